@@ -1,0 +1,30 @@
+// Package api is the vocabulary shared by a node's doors and its engine: the
+// generated requests and responses, and the limits on them.
+package api
+
+import (
+	"context"
+	"fmt"
+)
+
+// The limits of the contract.
+const (
+	MaxRequestVariables  = 1 << 20
+	MaxInstanceVariables = 4 << 20
+	MaxDeployment        = 4 << 20
+	MaxName              = 256
+)
+
+// A Backend answers requests.
+type Backend interface {
+	// Submit takes over req and calls done exactly once, on any goroutine and
+	// possibly before it returns. done must not block. Every request is answered
+	// within a bounded time; ctx only tells a waiting job activation that its
+	// caller has left.
+	Submit(ctx context.Context, req *Request, done func(*Response))
+}
+
+// Failure builds a response with a code other than OK.
+func Failure(code Code, format string, args ...any) *Response {
+	return &Response{Code: code, Detail: fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,51 @@
+// Package loop runs a node's work as functions on serial loops.
+//
+// Engine code never starts a goroutine, sleeps or reads the system's clock. It
+// is handed a Runtime, and each piece of state belongs to one Loop. In a real
+// node a loop is a goroutine; in the simulation one seeded scheduler steps all
+// the loops of a whole cluster.
+package loop
+
+import "time"
+
+// A Runtime supplies a node's clocks and loops. It is safe on any goroutine.
+type Runtime interface {
+	// Now is a monotonic clock: the time since the node started.
+	Now() time.Duration
+	// Wall is the machine's clock, which may be wrong and may jump.
+	Wall() time.Time
+	// NewLoop starts a loop.
+	NewLoop(kind Kind) Loop
+}
+
+// Kind says what a loop's functions do with their time.
+type Kind int
+
+const (
+	// Control loops never wait for a disk.
+	Control Kind = iota
+	// Apply loops run a state machine, and may wait for reads.
+	Apply
+	// Sync loops write and fsync while callers wait.
+	Sync
+	// Background loops do bulk disk work that nobody waits for.
+	Background
+)
+
+// A Loop runs functions one at a time, in the order they were posted. Its
+// methods are safe on any goroutine.
+type Loop interface {
+	Post(f func())
+	// After posts f once d has passed.
+	After(d time.Duration, f func())
+}
+
+// Every runs f on l again and again, with a pause of d before each run.
+func Every(l Loop, d time.Duration, f func()) {
+	var run func()
+	run = func() {
+		f()
+		l.After(d, run)
+	}
+	l.After(d, run)
+}
