@@ -1,0 +1,75 @@
+// Package keys lays out the 63-bit keys of instances, jobs, messages and
+// signals, and the slots that place them.
+//
+//	| slot: 18 bits | block: 42 bits | member: 3 bits |
+//
+// The slot says which shard owns the key. The block comes from that shard's
+// counter, which both halves inherit when it splits. An instance takes a whole
+// block and gives the other seven members to its first jobs and elements, so
+// those lead back to the instance without a row of their own.
+package keys
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	slotBits   = 18
+	blockBits  = 42
+	memberBits = 3
+	slotShift  = blockBits + memberBits
+	memberMask = 1<<memberBits - 1
+
+	// Slots is the number of slots.
+	Slots = 1 << slotBits
+)
+
+// A Range is the slots from First to Last, inclusive.
+type Range struct{ First, Last uint32 }
+
+// Contains reports whether slot is in r.
+func (r Range) Contains(slot uint32) bool { return r.First <= slot && slot <= r.Last }
+
+// Keys returns the first and the last key in r.
+func (r Range) Keys() (first, last uint64) {
+	return max(1, New(r.First, 0)), New(r.Last+1, 0) - 1
+}
+
+// SlotOf places a name chosen by a client. The cluster's salt keeps any set of
+// names from being bad everywhere.
+func SlotOf(salt uint64, name string) uint32 {
+	var d xxhash.Digest
+	d.ResetWithSeed(salt)
+	_, _ = d.WriteString(name)
+	return uint32(d.Sum64() >> (64 - slotBits))
+}
+
+// New returns the first key of a block.
+func New(slot uint32, block uint64) uint64 { return uint64(slot)<<slotShift | block<<memberBits }
+
+// Valid reports whether key could have been handed out.
+func Valid(key uint64) bool { return key > 0 && key < 1<<63 }
+
+// Slot returns the slot of key.
+func Slot(key uint64) uint32 { return uint32(key >> slotShift) }
+
+// Head returns the first key of key's block.
+func Head(key uint64) uint64 { return key &^ memberMask }
+
+// Next returns the key after key, if its block has one.
+func Next(key uint64) (uint64, bool) { return key + 1, key&memberMask != memberMask }
+
+// AppendByAge appends key in a form that sorts older keys first, whatever their
+// slot. Rows keyed this way are written at the end of their table, where the
+// storage engine rarely has to merge them with old ones.
+func AppendByAge(dst []byte, key uint64) []byte {
+	return binary.BigEndian.AppendUint64(dst, key<<(64-slotShift)|key>>slotShift)
+}
+
+// FromAge undoes AppendByAge.
+func FromAge(b []byte) uint64 {
+	v := binary.BigEndian.Uint64(b)
+	return v>>(64-slotShift) | v<<slotShift
+}
