@@ -1,0 +1,185 @@
+// Package client is the Go client of Millrace.
+//
+// Every method blocks until it has an answer and may be called from any number
+// of goroutines. Concurrent calls travel in batches on one stream for each node,
+// so the way to go fast is to make many calls at once.
+//
+// A write gets one request id, the caller's or a random one, and is repeated
+// under it, on other nodes if need be, until it is answered or its context
+// ends. So it takes effect at most once; see [OutcomeOf] for whether it did.
+// Give your own id where your program may itself restart and send it again.
+//
+// A Variables field takes nil, anything that encoding/json turns into an
+// object, or a [json.RawMessage] or []byte, which is sent as it is.
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/wire"
+)
+
+// The pause between attempts doubles from the first to the last.
+const (
+	firstBackOff = 10 * time.Millisecond
+	lastBackOff  = time.Second
+)
+
+// A Client talks to the nodes of one cluster.
+type Client struct {
+	options
+	nodes []*node
+	turn  atomic.Uint64
+
+	idPrefix string
+	idCount  atomic.Uint64
+
+	open  context.Context
+	close context.CancelCauseFunc
+}
+
+type options struct {
+	linger         time.Duration
+	attemptTimeout time.Duration
+	once           bool
+	dial           []grpc.DialOption
+}
+
+// An Option changes a default of [Dial].
+type Option func(*options)
+
+// WithLinger sets the least time between two batches to a node (default 2 ms).
+// Zero lowers latency under load and costs the nodes more processor time.
+func WithLinger(d time.Duration) Option { return func(o *options) { o.linger = d } }
+
+// WithAttemptTimeout sets how long a node may stay silent about a request before
+// it goes to another (default 10 s). A job activation's own wait is added.
+func WithAttemptTimeout(d time.Duration) Option { return func(o *options) { o.attemptTimeout = d } }
+
+// WithoutRetries makes each call a single attempt and reports its exact outcome.
+func WithoutRetries() Option { return func(o *options) { o.once = true } }
+
+// WithDialOptions passes options to gRPC, such as credentials. The default is plain text.
+func WithDialOptions(dial ...grpc.DialOption) Option {
+	return func(o *options) { o.dial = append(o.dial, dial...) }
+}
+
+// Dial returns a client that spreads its calls over the nodes at these gRPC
+// addresses (HOST:PORT). It connects on first use, so they need not be up yet.
+func Dial(addresses []string, opts ...Option) (*Client, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("no addresses: give at least one node's gRPC address, such as 127.0.0.1:26500")
+	}
+	c := &Client{
+		options:  options{linger: wire.Linger, attemptTimeout: 10 * time.Second},
+		idPrefix: rand.Text()[:16],
+	}
+	for _, opt := range opts {
+		opt(&c.options)
+	}
+	c.turn.Store(uint64(mathrand.Uint32()))
+	c.open, c.close = context.WithCancelCause(context.Background())
+	for _, address := range addresses {
+		n, err := newNode(c.open, address, c.options)
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("address %q: %w", address, err), c.Close())
+		}
+		c.nodes = append(c.nodes, n)
+	}
+	return c, nil
+}
+
+// Close ends all calls and workers at once, with [ErrClosed].
+func (c *Client) Close() (err error) {
+	c.close(ErrClosed)
+	for _, n := range c.nodes {
+		err = errors.Join(err, n.conn.Close())
+	}
+	return err
+}
+
+func (c *Client) write(ctx context.Context, id string, req *api.Request) (*api.Response, error) {
+	if id == "" {
+		id = c.idPrefix + strconv.FormatUint(c.idCount.Add(1), 36)
+	}
+	req.RequestId = id
+	return c.call(ctx, req, 0)
+}
+
+// call repeats req until it has a final answer. wait is how long a healthy node
+// may hold it on purpose.
+func (c *Client) call(ctx context.Context, req *api.Request, wait time.Duration) (*api.Response, error) {
+	body, err := req.MarshalVT()
+	if err != nil {
+		return nil, invalid(err)
+	}
+	if len(body) > wire.MaxItem {
+		return nil, newError(req, api.Failure(api.Code_TOO_LARGE, "the request is %d bytes: send less", len(body)), false, nil)
+	}
+	var (
+		resp    = neverSent
+		at      = int(c.turn.Add(1) % uint64(len(c.nodes)))
+		inDoubt bool
+	)
+	for backOff := firstBackOff; c.interrupted(ctx) == nil; backOff = min(2*backOff, lastBackOff) {
+		at = c.pick(at)
+		resp = c.nodes[at].attempt(ctx, body, c.attemptTimeout+wait)
+		if resp.Code == api.Code_OK {
+			return resp, nil
+		}
+		inDoubt = inDoubt || resp.Code == api.Code_UNKNOWN
+		if !Code(resp.Code).transient() {
+			return nil, newError(req, resp, inDoubt, nil)
+		}
+		if c.once {
+			break
+		}
+		c.pause(ctx, backOff/2+mathrand.N(backOff/2))
+	}
+	return nil, newError(req, resp, inDoubt, c.interrupted(ctx))
+}
+
+var neverSent = api.Failure(api.Code_UNAVAILABLE, "the request was not sent")
+
+// pick returns the node after previous. In place of one that is down it draws
+// among those that are up, so that no neighbour gets a double share.
+func (c *Client) pick(previous int) int {
+	next := (previous + 1) % len(c.nodes)
+	if !c.nodes[next].down.Load() {
+		return next
+	}
+	up := 0
+	for i, n := range c.nodes {
+		if !n.down.Load() {
+			if up++; mathrand.N(up) == 0 {
+				next = i
+			}
+		}
+	}
+	return next
+}
+
+func (c *Client) interrupted(ctx context.Context) error {
+	if c.open.Err() != nil {
+		return ErrClosed
+	}
+	return ctx.Err()
+}
+
+func (c *Client) pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	case <-c.open.Done():
+	}
+}

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// A Job is a piece of work that an instance waits for.
+type Job struct {
+	Key                int64
+	Type               string
+	InstanceKey        int64
+	BusinessID         string
+	Definition         Definition
+	ElementID          string
+	ElementInstanceKey int64
+	// CustomHeaders is a JSON object of strings.
+	CustomHeaders json.RawMessage
+	Worker        string
+	Retries       int32
+	// Deadline is when the lease ends and the job may go to another worker.
+	Deadline  time.Time
+	Variables json.RawMessage
+}
+
+// ActivateJobsRequest asks for leases on jobs of one type.
+type ActivateJobsRequest struct {
+	Type   string
+	Worker string
+	// Timeout is the length of the lease.
+	Timeout time.Duration
+	MaxJobs int
+	// RequestTimeout is how long to wait for a first job. Zero is 10 s; a negative
+	// value waits only long enough to hear from other nodes.
+	RequestTimeout time.Duration
+	// FetchVariables names the variables wanted. Empty means all.
+	FetchVariables []string
+}
+
+// ActivateJobs leases jobs, or returns none when the wait is over. Jobs granted
+// after ctx has ended are handed out again when their lease does.
+func (c *Client) ActivateJobs(ctx context.Context, r ActivateJobsRequest) ([]Job, error) {
+	wait := cmp.Or(r.RequestTimeout, 10*time.Second)
+	op := &api.ActivateJobs{
+		Type: r.Type, Worker: r.Worker, Timeout: r.Timeout.Milliseconds(), MaxJobs: int32(r.MaxJobs),
+		RequestTimeout: cmp.Or(wait.Milliseconds(), -1), FetchVariables: r.FetchVariables,
+	}
+	resp, err := c.call(ctx, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: op}}, max(wait, 0))
+	return convert(resp.GetJobs().GetJobs(), jobOf), err
+}
+
+func jobOf(j *api.Job) Job {
+	return Job{
+		Key: int64(j.Key), Type: j.Type, InstanceKey: int64(j.InstanceKey), BusinessID: j.BusinessId,
+		Definition: definitionOf(j.Definition), ElementID: j.ElementId, ElementInstanceKey: int64(j.ElementInstanceKey),
+		CustomHeaders: object(j.CustomHeaders), Worker: j.Worker, Retries: j.Retries,
+		Deadline: timeOf(j.Deadline), Variables: object(j.Variables),
+	}
+}
+
+// CompleteJobRequest is the result of a job that succeeded.
+type CompleteJobRequest struct {
+	JobKey    int64
+	Variables any
+	RequestID string
+}
+
+// CompleteJob moves the job's instance on.
+func (c *Client) CompleteJob(ctx context.Context, r CompleteJobRequest) error {
+	op := &api.CompleteJob{JobKey: uint64(r.JobKey)}
+	_, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: op}}, &op.Variables, r.Variables)
+	return err
+}
+
+// FailJobRequest is the result of a job that met a technical fault.
+type FailJobRequest struct {
+	JobKey int64
+	// Retries is how many are left. Without any, an incident is raised.
+	Retries      int32
+	ErrorMessage string
+	RetryBackOff time.Duration
+	Variables    any
+	RequestID    string
+}
+
+// FailJob gives a job back.
+func (c *Client) FailJob(ctx context.Context, r FailJobRequest) error {
+	op := &api.FailJob{JobKey: uint64(r.JobKey), Retries: r.Retries, ErrorMessage: r.ErrorMessage, RetryBackOff: r.RetryBackOff.Milliseconds()}
+	_, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_FailJob{FailJob: op}}, &op.Variables, r.Variables)
+	return err
+}
+
+// ThrowErrorRequest is the result of a job that met an error for the model to handle.
+type ThrowErrorRequest struct {
+	JobKey       int64
+	ErrorCode    string
+	ErrorMessage string
+	Variables    any
+	RequestID    string
+}
+
+// ThrowError ends a job with a BPMN error.
+func (c *Client) ThrowError(ctx context.Context, r ThrowErrorRequest) error {
+	op := &api.ThrowError{JobKey: uint64(r.JobKey), ErrorCode: r.ErrorCode, ErrorMessage: r.ErrorMessage}
+	_, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_ThrowError{ThrowError: op}}, &op.Variables, r.Variables)
+	return err
+}
+
+// UpdateJobRequest sets the retries that a job has left.
+type UpdateJobRequest struct {
+	JobKey    int64
+	Retries   int32
+	RequestID string
+}
+
+// UpdateJob gives a job new retries, as is needed before its incident is resolved.
+func (c *Client) UpdateJob(ctx context.Context, r UpdateJobRequest) error {
+	op := &api.UpdateJob{JobKey: uint64(r.JobKey), Retries: r.Retries}
+	_, err := c.write(ctx, r.RequestID, &api.Request{Op: &api.Request_UpdateJob{UpdateJob: op}})
+	return err
+}

@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// State is how far an instance has come.
+type State string
+
+// The states of an instance.
+const (
+	Active     State = "ACTIVE"
+	Completed  State = "COMPLETED"
+	Terminated State = "TERMINATED"
+)
+
+// A View sums up an instance as of JournalVersion.
+type View struct {
+	InstanceKey    int64
+	JournalVersion int64
+	State          State
+	Definition     Definition
+	BusinessID     string
+	StartedAt      time.Time
+	// EndedAt is zero while the instance is active.
+	EndedAt     time.Time
+	HasIncident bool
+}
+
+// View reads an instance from the view, which may lag its journal. If minVersion
+// is not zero it waits until the view reflects that journal version.
+func (c *Client) View(ctx context.Context, instanceKey, minVersion int64) (View, error) {
+	op := &api.GetView{InstanceKey: uint64(instanceKey), MinVersion: uint64(minVersion)}
+	resp, err := c.call(ctx, &api.Request{Op: &api.Request_GetView{GetView: op}}, 0)
+	return viewOf(resp.GetView()), err
+}
+
+func viewOf(v *api.View) View {
+	if v == nil {
+		return View{}
+	}
+	return View{
+		InstanceKey: int64(v.InstanceKey), JournalVersion: int64(v.JournalVersion), State: State(v.State.String()),
+		Definition: definitionOf(v.Definition), BusinessID: v.BusinessId,
+		StartedAt: timeOf(v.StartedAt), EndedAt: timeOf(v.EndedAt), HasIncident: v.HasIncident,
+	}
+}
+
+// An Instance is the present state of an instance.
+type Instance struct {
+	View
+	Variables json.RawMessage
+	Waits     []Wait
+}
+
+// A Wait is something that must happen before an instance can move on.
+type Wait struct {
+	// Kind is JOB, TIMER, MESSAGE, SIGNAL or INCIDENT.
+	Kind               string
+	ElementID          string
+	ElementInstanceKey int64
+	Since              time.Time
+	// Key is a job's or an incident's.
+	Key int64
+	// Name is a job's or an incident's type, or a message's or a signal's name.
+	Name           string
+	CorrelationKey string
+	DueAt          time.Time
+	Retries        int32
+	ErrorMessage   string
+}
+
+// Instance reads an instance from its shard. It reflects every acknowledged write.
+func (c *Client) Instance(ctx context.Context, instanceKey int64) (Instance, error) {
+	op := &api.GetInstance{InstanceKey: uint64(instanceKey)}
+	resp, err := c.call(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: op}}, 0)
+	i := resp.GetInstance()
+	return Instance{View: viewOf(i.GetSummary()), Variables: object(i.GetVariables()), Waits: convert(i.GetWaits(), waitOf)}, err
+}
+
+func waitOf(w *api.Wait) Wait {
+	return Wait{
+		Kind: w.Kind, ElementID: w.ElementId, ElementInstanceKey: int64(w.ElementInstanceKey), Since: timeOf(w.Since),
+		Key: int64(w.Key), Name: w.Name, CorrelationKey: w.CorrelationKey, DueAt: timeOf(w.DueAt),
+		Retries: w.Retries, ErrorMessage: w.ErrorMessage,
+	}
+}
+
+// A Journal is a page of an instance's history.
+type Journal struct {
+	Events []Event
+	// JournalVersion is that of the last event, on this page or not.
+	JournalVersion int64
+}
+
+// An Event is an entry in a journal. The fields after Time are set where they apply.
+type Event struct {
+	Version   int64
+	Type      string
+	Time      time.Time
+	ElementID string
+	RequestID string
+	Variables json.RawMessage
+	// Local says that the variables went to an element's own scope.
+	Local bool
+	DueAt time.Time
+	// Key is that of the job, incident, message or signal that the event is about.
+	Key            int64
+	Name           string
+	CorrelationKey string
+	Retries        int32
+	ErrorMessage   string
+}
+
+// Journal reads up to limit events (zero means 1,000), starting at version from.
+// A page may end early for its size, but is empty only past the journal's end.
+func (c *Client) Journal(ctx context.Context, instanceKey, from int64, limit int) (Journal, error) {
+	op := &api.GetJournal{InstanceKey: uint64(instanceKey), From: uint64(from), Limit: uint32(limit)}
+	resp, err := c.call(ctx, &api.Request{Op: &api.Request_GetJournal{GetJournal: op}}, 0)
+	j := resp.GetJournal()
+	return Journal{Events: convert(j.GetEvents(), eventOf), JournalVersion: int64(j.GetJournalVersion())}, err
+}
+
+func eventOf(e *api.Event) Event {
+	return Event{
+		Version: int64(e.Version), Type: e.Type, Time: timeOf(e.Time), ElementID: e.ElementId, RequestID: e.RequestId,
+		Variables: e.Variables, Local: e.Local, DueAt: timeOf(e.DueAt), Key: int64(e.Key), Name: e.Name,
+		CorrelationKey: e.CorrelationKey, Retries: e.Retries, ErrorMessage: e.ErrorMessage,
+	}
+}
+
+// MessageStatus says what has become of a published message.
+type MessageStatus struct {
+	Key            int64
+	Name           string
+	CorrelationKey string
+	MessageID      string
+	// State is BUFFERED, DELIVERED or EXPIRED.
+	State       string
+	PublishedAt time.Time
+	ExpiresAt   time.Time
+	Deliveries  []Delivery
+}
+
+// A Delivery names an instance that took a message.
+type Delivery struct {
+	ProcessID   string
+	InstanceKey int64
+}
+
+// MessageStatus reads the status of the message whose key Publish returned.
+func (c *Client) MessageStatus(ctx context.Context, messageKey int64) (MessageStatus, error) {
+	op := &api.GetMessage{MessageKey: uint64(messageKey)}
+	resp, err := c.call(ctx, &api.Request{Op: &api.Request_GetMessage{GetMessage: op}}, 0)
+	m := resp.GetMessage()
+	if m == nil {
+		return MessageStatus{}, err
+	}
+	return MessageStatus{
+		Key: int64(m.Key), Name: m.Name, CorrelationKey: m.CorrelationKey, MessageID: m.MessageId,
+		State: m.State.String(), PublishedAt: timeOf(m.PublishedAt), ExpiresAt: timeOf(m.ExpiresAt),
+		Deliveries: convert(m.Deliveries, func(d *api.Delivery) Delivery {
+			return Delivery{ProcessID: d.ProcessId, InstanceKey: int64(d.InstanceKey)}
+		}),
+	}, nil
+}
+
+// SignalStatus says how far a signal has spread.
+type SignalStatus struct {
+	Key         int64
+	Name        string
+	BroadcastAt time.Time
+	Complete    bool
+	// Delivered counts the instances reached by the shards that are done.
+	Delivered  int64
+	Shards     int
+	ShardsDone int
+}
+
+// SignalStatus reads the progress of the signal whose key Broadcast returned.
+func (c *Client) SignalStatus(ctx context.Context, signalKey int64) (SignalStatus, error) {
+	op := &api.GetSignal{SignalKey: uint64(signalKey)}
+	resp, err := c.call(ctx, &api.Request{Op: &api.Request_GetSignal{GetSignal: op}}, 0)
+	s := resp.GetSignal()
+	return SignalStatus{
+		Key: int64(s.GetKey()), Name: s.GetName(), BroadcastAt: timeOf(s.GetBroadcastAt()), Complete: s.GetComplete(),
+		Delivered: int64(s.GetDelivered()), Shards: int(s.GetShards()), ShardsDone: int(s.GetShardsDone()),
+	}, err
+}

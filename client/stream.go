@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/wire"
+)
+
+// A stream is one Exchange call and the attempts that wait on it.
+type stream struct {
+	address string
+	alive   context.Context
+	fail    context.CancelCauseFunc
+	outbox  *wire.Outbox[uint64]
+
+	mu      sync.Mutex
+	lastTag uint64
+	pending map[uint64]*attempt
+	broken  bool
+}
+
+// An attempt belongs to whoever removes it from pending, and that one answers it.
+type attempt struct {
+	body wire.Raw
+	// sent is set before the first byte can leave, so without it the attempt is surely refused.
+	sent bool
+	// reply takes the response, or nil if the stream broke.
+	reply chan *api.Response
+}
+
+func openStream(n *node) *stream {
+	s := &stream{address: n.address, outbox: wire.NewOutbox[uint64](), pending: map[uint64]*attempt{}}
+	s.alive, s.fail = context.WithCancelCause(n.open)
+	context.AfterFunc(s.alive, s.releaseAll)
+	go func() {
+		rpc, err := api.NewMillraceClient(n.conn).Exchange(s.alive)
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		go func() { s.fail(s.receive(rpc)) }()
+		w := &wire.Writer{Stream: rpc}
+		err = s.outbox.Drain(s.alive, n.linger, func(tags []uint64) error { return s.send(w, tags) })
+		if err != io.EOF { // After EOF the receiver has the real reason.
+			s.fail(err)
+		}
+	}()
+	return s
+}
+
+// exchange sends body and reports whether the response is the node's own.
+func (s *stream) exchange(ctx context.Context, body wire.Raw, timeout time.Duration) (*api.Response, bool) {
+	a := &attempt{body: body, reply: make(chan *api.Response, 1)}
+	tag, ok := s.register(a)
+	if !ok {
+		return s.lost(a, context.Cause(s.alive)), false
+	}
+	s.outbox.Put(tag)
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+
+	var resp *api.Response
+	select {
+	case resp = <-a.reply:
+	case <-timer.C:
+		if s.remove(tag) != nil {
+			return s.lost(a, fmt.Errorf("silent for %s", timeout)), false
+		}
+		resp = <-a.reply
+	case <-ctx.Done():
+		if s.remove(tag) != nil {
+			return s.lost(a, "the caller stopped waiting"), false
+		}
+		resp = <-a.reply
+	}
+	if resp == nil {
+		return s.lost(a, context.Cause(s.alive)), false
+	}
+	return resp, true
+}
+
+func (s *stream) lost(a *attempt, reason any) *api.Response {
+	if a.sent {
+		return api.Failure(api.Code_UNKNOWN, "no answer from %s: %v", s.address, reason)
+	}
+	return api.Failure(api.Code_UNAVAILABLE, "not sent to %s: %v", s.address, reason)
+}
+
+func (s *stream) register(a *attempt) (tag uint64, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.broken {
+		return 0, false
+	}
+	s.lastTag++
+	s.pending[s.lastTag] = a
+	return s.lastTag, true
+}
+
+func (s *stream) remove(tag uint64) *attempt {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a := s.pending[tag]
+	delete(s.pending, tag)
+	return a
+}
+
+func (s *stream) releaseAll() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range s.pending {
+		a.reply <- nil
+	}
+	s.pending, s.broken = nil, true
+}
+
+// send writes the attempts whose callers still wait.
+func (s *stream) send(w *wire.Writer, tags []uint64) error {
+	for _, tag := range tags {
+		s.mu.Lock()
+		a := s.pending[tag]
+		if a != nil {
+			a.sent = true
+		}
+		s.mu.Unlock()
+		if a == nil {
+			continue
+		}
+		if err := w.Add(tag, &a.body); err != nil {
+			return err
+		}
+	}
+	return w.Flush()
+}
+
+func (s *stream) receive(rpc api.Millrace_ExchangeClient) error {
+	for {
+		batch, err := rpc.Recv()
+		if err != nil {
+			return err
+		}
+		for _, resp := range batch.Responses {
+			if a := s.remove(resp.Tag); a != nil {
+				a.reply <- resp
+			}
+		}
+	}
+}

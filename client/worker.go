@@ -1,0 +1,207 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"time"
+)
+
+// A Handler does a job and returns the variables to complete it with. A
+// [*BPMNError] is thrown to the model; any other error, or a panic, fails the job
+// and uses up a retry. Its context ends with the lease.
+//
+// A job may be handed out more than once, so what a handler does to the outside
+// world should be safe to repeat. [Job.Key] is the same each time.
+type Handler func(ctx context.Context, job Job) (variables any, err error)
+
+// A BPMNError is a handler's way to take an error boundary event.
+type BPMNError struct {
+	Code      string
+	Message   string
+	Variables any
+}
+
+func (e *BPMNError) Error() string { return fmt.Sprintf("BPMN error %s: %s", e.Code, e.Message) }
+
+// WorkOptions tune a worker. The zero value is usable.
+type WorkOptions struct {
+	// Name is shown as the holder of the leases.
+	Name string
+	// Concurrency is the most jobs held at once (default 32).
+	Concurrency int
+	// Lease is how long a job stays with this worker (default 1 minute).
+	Lease time.Duration
+	// PollWait is the length of a long poll, and so of the wait to stop (default 2 s).
+	PollWait time.Duration
+	// RetryBackOff is how long a failed job rests.
+	RetryBackOff time.Duration
+	// FetchVariables names the variables that the handler needs. Empty means all.
+	FetchVariables []string
+	// OnError hears of panics and of results that were not acknowledged, on any
+	// goroutine. The default logs them with log/slog.
+	OnError func(Job, error)
+}
+
+const (
+	// pollsAtOnce keeps a worker's rate from being one batch for each round trip.
+	pollsAtOnce = 4
+	// reportTimeout bounds the retries of a result. The job is handed out again after that.
+	reportTimeout = 30 * time.Second
+	pollPause     = 100 * time.Millisecond
+)
+
+type worker struct {
+	WorkOptions
+	client  *Client
+	jobType string
+	handler Handler
+	// free holds a token for each job that may still be taken.
+	free    chan struct{}
+	running sync.WaitGroup
+}
+
+// Work hands jobs of a type to handler until ctx ends. It then lets its open
+// polls and running jobs finish, so that no job is left under a dead lease, and
+// returns nil. It returns an error if the client is closed or the cluster refuses
+// the options. Close the client to stop without waiting for the polls.
+func (c *Client) Work(ctx context.Context, jobType string, handler Handler, opts WorkOptions) error {
+	opts.Concurrency = cmp.Or(max(opts.Concurrency, 0), 32)
+	opts.Lease = cmp.Or(opts.Lease, time.Minute)
+	opts.PollWait = cmp.Or(opts.PollWait, 2*time.Second)
+	if opts.OnError == nil {
+		opts.OnError = func(job Job, err error) { slog.Warn("job", "type", job.Type, "key", job.Key, "error", err) }
+	}
+	w := &worker{WorkOptions: opts, client: c, jobType: jobType, handler: handler, free: make(chan struct{}, opts.Concurrency)}
+	w.release(opts.Concurrency)
+
+	polling, stop := context.WithCancel(ctx)
+	defer stop()
+	errs := make([]error, min(pollsAtOnce, opts.Concurrency))
+	for i := range errs {
+		w.running.Go(func() {
+			errs[i] = w.poll(polling)
+			stop()
+		})
+	}
+	w.running.Wait()
+	return cmp.Or(errs...)
+}
+
+func (w *worker) poll(ctx context.Context) error {
+	// Jobs keep ctx's values but are cut short only by closing the client.
+	detached, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var jobs sync.WaitGroup
+	defer cancel()
+	defer context.AfterFunc(w.client.open, cancel)()
+	defer jobs.Wait()
+
+	for room := w.reserve(ctx); room > 0; room = w.reserve(ctx) {
+		batch, err := w.activate(ctx, room)
+		w.release(room - len(batch))
+		for _, job := range batch {
+			jobs.Go(func() {
+				w.do(detached, job)
+				w.release(1)
+			})
+		}
+		if err == nil {
+			continue
+		}
+		if errors.Is(err, ErrClosed) || !CodeOf(err).transient() {
+			return err
+		}
+		w.client.pause(ctx, pollPause)
+	}
+	return nil
+}
+
+// activate lets a poll run for its whole wait after ctx ends, because a node
+// cannot be told to drop it.
+func (w *worker) activate(ctx context.Context, room int) ([]Job, error) {
+	poll, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		w.client.pause(poll, w.PollWait+pollPause)
+		cancel()
+	})()
+	return w.client.ActivateJobs(poll, ActivateJobsRequest{
+		Type: w.jobType, Worker: w.Name, Timeout: w.Lease, MaxJobs: room,
+		RequestTimeout: w.PollWait, FetchVariables: w.FetchVariables,
+	})
+}
+
+// reserve waits for room and takes up to one poll's share of it. Zero means that ctx has ended.
+func (w *worker) reserve(ctx context.Context) int {
+	select {
+	case <-w.free:
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return 0
+	}
+	room := 1
+	for ; room*pollsAtOnce < w.Concurrency; room++ {
+		select {
+		case <-w.free:
+		default:
+			return room
+		}
+	}
+	return room
+}
+
+func (w *worker) release(n int) {
+	for range n {
+		w.free <- struct{}{}
+	}
+}
+
+func (w *worker) do(ctx context.Context, job Job) {
+	variables, err := w.handle(ctx, job)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	if err := w.report(ctx, job, variables, err); err != nil {
+		w.OnError(job, err)
+	}
+}
+
+func (w *worker) handle(ctx context.Context, job Job) (variables any, err error) {
+	// The lease is measured here, since Job.Deadline is by another machine's clock.
+	ctx, cancel := context.WithTimeout(ctx, w.Lease)
+	defer cancel()
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the handler panicked: %v\n%s", cause, debug.Stack())
+			w.OnError(job, err)
+		}
+	}()
+	return w.handler(ctx, job)
+}
+
+// report sends a handler's result. One that can never be accepted fails the job
+// instead, so that it ends in an incident and does not come back for ever.
+func (w *worker) report(ctx context.Context, job Job, variables any, failure error) error {
+	var err error
+	if thrown, ok := errors.AsType[*BPMNError](failure); ok {
+		err = w.client.ThrowError(ctx, ThrowErrorRequest{JobKey: job.Key, ErrorCode: thrown.Code, ErrorMessage: thrown.Message, Variables: thrown.Variables})
+	} else if failure != nil {
+		return w.fail(ctx, job, failure)
+	} else {
+		err = w.client.CompleteJob(ctx, CompleteJobRequest{JobKey: job.Key, Variables: variables})
+	}
+	if code := CodeOf(err); code == CodeInvalidArgument || code == CodeTooLarge {
+		return w.fail(ctx, job, fmt.Errorf("the handler's result was refused: %w", err))
+	}
+	return err
+}
+
+func (w *worker) fail(ctx context.Context, job Job, failure error) error {
+	return w.client.FailJob(ctx, FailJobRequest{
+		JobKey: job.Key, Retries: max(job.Retries-1, 0), ErrorMessage: failure.Error(), RetryBackOff: w.RetryBackOff,
+	})
+}

@@ -1,0 +1,187 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// A Resource is a file to deploy.
+type Resource struct {
+	Name    string
+	Content []byte
+}
+
+// DeployRequest is a set of files that are deployed together or not at all.
+type DeployRequest struct {
+	Resources []Resource
+	RequestID string
+}
+
+// A Definition is one version of a process.
+type Definition struct {
+	Key          int64
+	ProcessID    string
+	Version      int32
+	ResourceName string
+}
+
+// A Deployment is the result of Deploy.
+type Deployment struct {
+	Key         int64
+	Definitions []Definition
+	// UnreachedNodes may still start an earlier version.
+	UnreachedNodes []int64
+}
+
+// Deploy makes the processes in the resources available to start.
+func (c *Client) Deploy(ctx context.Context, r DeployRequest) (Deployment, error) {
+	op := &api.Deploy{Resources: convert(r.Resources, func(r Resource) *api.Resource {
+		return &api.Resource{Name: r.Name, Content: r.Content}
+	})}
+	resp, err := c.write(ctx, r.RequestID, &api.Request{Op: &api.Request_Deploy{Deploy: op}})
+	d := resp.GetDeployment()
+	return Deployment{
+		Key:            int64(d.GetKey()),
+		Definitions:    convert(d.GetDefinitions(), definitionOf),
+		UnreachedNodes: signed(d.GetUnreachedNodes()),
+	}, err
+}
+
+// StartRequest names a process either by ProcessID or by DefinitionKey.
+type StartRequest struct {
+	ProcessID string
+	// Version goes with ProcessID. Zero is the latest.
+	Version       int32
+	DefinitionKey int64
+	// BusinessID, if set, must be unique among the process's active instances.
+	BusinessID string
+	Variables  any
+	RequestID  string
+}
+
+// Started is the result of Start.
+type Started struct {
+	InstanceKey int64
+	Definition  Definition
+}
+
+// Start starts an instance.
+func (c *Client) Start(ctx context.Context, r StartRequest) (Started, error) {
+	op := &api.Start{ProcessId: r.ProcessID, Version: r.Version, DefinitionKey: uint64(r.DefinitionKey), BusinessId: r.BusinessID}
+	resp, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_Start{Start: op}}, &op.Variables, r.Variables)
+	return Started{InstanceKey: int64(resp.GetKey()), Definition: definitionOf(resp.GetDefinition())}, err
+}
+
+// PublishRequest is a message for whichever instances wait for its name and key.
+type PublishRequest struct {
+	Name           string
+	CorrelationKey string
+	// TimeToLive is how long the message is kept if nobody waits for it.
+	TimeToLive time.Duration
+	Variables  any
+	// RequestID is also the message's id.
+	RequestID string
+}
+
+// Publish publishes a message and returns its key, for [Client.MessageStatus].
+func (c *Client) Publish(ctx context.Context, r PublishRequest) (int64, error) {
+	op := &api.Publish{Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds()}
+	resp, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_Publish{Publish: op}}, &op.Variables, r.Variables)
+	return int64(resp.GetKey()), err
+}
+
+// BroadcastRequest is a signal for every instance that waits for its name.
+type BroadcastRequest struct {
+	Name      string
+	Variables any
+	RequestID string
+}
+
+// Broadcast sends a signal and returns its key, for [Client.SignalStatus].
+func (c *Client) Broadcast(ctx context.Context, r BroadcastRequest) (int64, error) {
+	op := &api.Broadcast{Name: r.Name}
+	resp, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_Broadcast{Broadcast: op}}, &op.Variables, r.Variables)
+	return int64(resp.GetKey()), err
+}
+
+// SendMessageRequest is a message for one instance.
+type SendMessageRequest struct {
+	InstanceKey int64
+	Name        string
+	Variables   any
+	RequestID   string
+}
+
+// SendMessage puts a message in an instance's journal, where it waits for a matching catch.
+func (c *Client) SendMessage(ctx context.Context, r SendMessageRequest) error {
+	op := &api.SendMessage{InstanceKey: uint64(r.InstanceKey), Name: r.Name}
+	_, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_SendMessage{SendMessage: op}}, &op.Variables, r.Variables)
+	return err
+}
+
+// CancelRequest names an active instance.
+type CancelRequest struct {
+	InstanceKey int64
+	RequestID   string
+}
+
+// Cancel terminates an instance.
+func (c *Client) Cancel(ctx context.Context, r CancelRequest) error {
+	op := &api.Cancel{InstanceKey: uint64(r.InstanceKey)}
+	_, err := c.write(ctx, r.RequestID, &api.Request{Op: &api.Request_Cancel{Cancel: op}})
+	return err
+}
+
+// ResolveIncidentRequest names an open incident.
+type ResolveIncidentRequest struct {
+	IncidentKey int64
+	RequestID   string
+}
+
+// ResolveIncident has an instance try again what raised the incident.
+func (c *Client) ResolveIncident(ctx context.Context, r ResolveIncidentRequest) error {
+	op := &api.ResolveIncident{IncidentKey: uint64(r.IncidentKey)}
+	_, err := c.write(ctx, r.RequestID, &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: op}})
+	return err
+}
+
+// SetVariablesRequest is a change to the variables of a running instance.
+type SetVariablesRequest struct {
+	// ScopeKey is the key of the instance or of one of its active elements.
+	ScopeKey  int64
+	Variables any
+	// Local keeps the variables in that scope.
+	Local     bool
+	RequestID string
+}
+
+// SetVariables creates or replaces variables.
+func (c *Client) SetVariables(ctx context.Context, r SetVariablesRequest) error {
+	op := &api.SetVariables{ScopeKey: uint64(r.ScopeKey), Local: r.Local}
+	_, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_SetVariables{SetVariables: op}}, &op.Variables, r.Variables)
+	return err
+}
+
+// writeWith encodes variables into field, a part of req, and writes req.
+func (c *Client) writeWith(ctx context.Context, id string, req *api.Request, field *[]byte, variables any) (*api.Response, error) {
+	switch v := variables.(type) {
+	case nil:
+	case json.RawMessage:
+		*field = v
+	case []byte:
+		*field = v
+	default:
+		var err error
+		if *field, err = json.Marshal(v); err != nil {
+			return nil, invalid(err)
+		}
+	}
+	return c.write(ctx, id, req)
+}
+
+func definitionOf(d *api.Definition) Definition {
+	return Definition{Key: int64(d.GetKey()), ProcessID: d.GetProcessId(), Version: d.GetVersion(), ResourceName: d.GetResourceName()}
+}

@@ -1,0 +1,57 @@
+package wire
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Linger is the usual least time between two sends on a stream. A packet costs
+// a node far more than a request in it does.
+const Linger = 2 * time.Millisecond
+
+// An Outbox gathers items from many goroutines for one sender. Its users bound it.
+type Outbox[T any] struct {
+	mu    sync.Mutex
+	items []T
+	wake  chan struct{}
+}
+
+// NewOutbox returns an empty Outbox.
+func NewOutbox[T any]() *Outbox[T] { return &Outbox[T]{wake: make(chan struct{}, 1)} }
+
+// Put queues item and never blocks.
+func (o *Outbox[T]) Put(item T) {
+	o.mu.Lock()
+	o.items = append(o.items, item)
+	first := len(o.items) == 1
+	o.mu.Unlock()
+	if first {
+		select {
+		case o.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Drain passes what is queued to send until ctx ends or send fails. It lingers
+// after a send and not before, so an item that finds the stream quiet leaves at once.
+func (o *Outbox[T]) Drain(ctx context.Context, linger time.Duration, send func([]T) error) error {
+	var taken []T
+	for {
+		select {
+		case <-o.wake:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		began := time.Now()
+		o.mu.Lock()
+		taken, o.items = o.items, taken[:0]
+		o.mu.Unlock()
+		if err := send(taken); err != nil {
+			return err
+		}
+		clear(taken)
+		time.Sleep(linger - time.Since(began))
+	}
+}
