@@ -1,0 +1,146 @@
+// Package variables works on a JSON object as bytes, without decoding it.
+//
+// Normalize checks what a client sent, once, at the door. Everything else takes
+// a normalized document, in which nil stands for the empty object. Given other
+// bytes those functions return nonsense, but they do return.
+package variables
+
+import (
+	"bytes"
+	"iter"
+)
+
+// All yields each variable's unescaped name and raw value, in document order.
+// Both alias doc, except for a name that has escapes.
+func All(doc []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(name, value []byte) bool) {
+		for at := 1; ; {
+			name, value, next := memberAt(doc, at)
+			if value == nil || !yield(name, value) {
+				return
+			}
+			at = next
+		}
+	}
+}
+
+// Get returns the raw value of a variable, or nil.
+func Get(doc []byte, name string) []byte {
+	for n, value := range All(doc) {
+		if string(n) == name {
+			return value
+		}
+	}
+	return nil
+}
+
+// Take returns a copy of doc without a variable, and that variable's raw value.
+// If there is no such variable it returns doc itself and nil.
+func Take(doc []byte, name string) (rest, value []byte) {
+	// A name can hide from the search only behind an escape.
+	if !bytes.Contains(doc, []byte(name)) && bytes.IndexByte(doc, '\\') < 0 {
+		return doc, nil
+	}
+	if value = Get(doc, name); value == nil {
+		return doc, nil
+	}
+	return without(doc, name), value
+}
+
+// Append adds a variable to doc, overwriting its closing brace, so the caller
+// must own doc. The name must be new to it.
+func Append(doc, name, value []byte) []byte {
+	if len(doc) == 0 {
+		doc = append(doc, '{')
+	} else {
+		doc[len(doc)-1] = ','
+	}
+	doc = append(AppendString(doc, name), ':')
+	return append(append(doc, value...), '}')
+}
+
+// Size returns the bytes that Append adds for a variable, which is never more
+// than the variable took in the document that it came from.
+func Size(name, value []byte) int {
+	var scratch [64]byte
+	return len(AppendString(scratch[:0], name)) + len(value) + len(":,")
+}
+
+// SetPath returns a copy of the raw value old with value at path, creating
+// objects on the way. Whatever is in the way and is not an object is replaced.
+func SetPath(old []byte, path []string, value []byte) []byte {
+	if len(path) == 0 {
+		return value
+	}
+	if len(old) == 0 || old[0] != '{' {
+		old = nil
+	}
+	inner := SetPath(Get(old, path[0]), path[1:], value)
+	return Append(without(old, path[0]), []byte(path[0]), inner)
+}
+
+func without(doc []byte, name string) (rest []byte) {
+	for n, value := range All(doc) {
+		if string(n) == name {
+			continue
+		}
+		if rest == nil {
+			rest = make([]byte, 0, len(doc))
+		}
+		rest = Append(rest, n, value)
+	}
+	return rest
+}
+
+// memberAt reads the member that starts at doc[at]. The value is nil if none does.
+func memberAt(doc []byte, at int) (name, value []byte, next int) {
+	if at >= len(doc) || doc[at] != '"' {
+		return nil, nil, 0
+	}
+	colon := stringEnd(doc, at)
+	if colon+1 >= len(doc) {
+		return nil, nil, 0
+	}
+	end := valueEnd(doc, colon+1)
+	return unescape(doc[at+1 : colon-1]), doc[colon+1 : end : end], end + 1
+}
+
+// stringEnd returns the offset just past the string that opens at doc[at].
+func stringEnd(doc []byte, at int) int {
+	for i := at + 1; ; i++ {
+		n := bytes.IndexByte(doc[i:], '"')
+		if n < 0 {
+			return len(doc)
+		}
+		i += n
+		backslashes := 0
+		for doc[i-1-backslashes] == '\\' {
+			backslashes++
+		}
+		if backslashes%2 == 0 {
+			return i + 1
+		}
+	}
+}
+
+// valueEnd returns the offset of the comma or bracket after the value at doc[at].
+func valueEnd(doc []byte, at int) int {
+	for depth := 0; at < len(doc); at++ {
+		switch doc[at] {
+		case '"':
+			at = stringEnd(doc, at) - 1
+		case '{', '[':
+			depth++
+		case '}', ']':
+			if depth == 0 {
+				return at
+			}
+			depth--
+		case ',':
+			if depth == 0 {
+				return at
+			}
+		}
+	}
+	return len(doc)
+}
