@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"encoding/json"
+	"math"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+// A check goes through one request and keeps the first fault that it finds.
+type check struct {
+	req          *api.Request
+	payloadLimit int
+	refusal      *api.Response
+}
+
+func (c *check) refuse(code api.Code, format string, args ...any) {
+	if c.refusal == nil {
+		c.refusal = api.Failure(code, format, args...)
+	}
+}
+
+func (c *check) invalid(format string, args ...any) {
+	c.refuse(api.Code_INVALID_ARGUMENT, format, args...)
+}
+
+func (c *check) required(what, name string) {
+	if name == "" {
+		c.invalid("the %s is missing", what)
+	}
+	c.optional(what, name)
+}
+
+func (c *check) optional(what, name string) {
+	if len(name) > api.MaxName {
+		c.invalid("the %s is %d bytes: shorten it to %d", what, len(name), api.MaxName)
+	} else if !utf8.ValidString(name) {
+		c.invalid("the %s is not valid UTF-8", what)
+	}
+}
+
+func (c *check) key(what string, key uint64) {
+	if !keys.Valid(key) {
+		c.invalid("the %s is %d: it must be a positive 64-bit integer", what, int64(key))
+	}
+}
+
+func (c *check) positive(what string, n int64) {
+	if n < 1 {
+		c.invalid("the %s is %d: it must be at least 1", what, n)
+	}
+}
+
+func (c *check) position(what string, n uint64) {
+	if n > math.MaxInt64 {
+		c.invalid("the %s is %d: it must not be negative", what, int64(n))
+	}
+}
+
+func (c *check) duration(what string, millis *int64) {
+	if *millis < 0 {
+		c.invalid("the %s is %d ms: it must not be negative", what, *millis)
+	}
+	*millis = min(*millis, MaxDuration)
+}
+
+func (c *check) variables(field *[]byte) {
+	doc, err := variables.Normalize(*field)
+	if err != nil {
+		c.invalid("the variables are not usable: %v", err)
+		return
+	}
+	doc, id := variables.Take(doc, RequestIDVariable)
+	if len(doc) > api.MaxRequestVariables {
+		c.refuse(api.Code_TOO_LARGE, "the variables are %d bytes and the limit is %d: store large data elsewhere and pass a reference", len(doc), api.MaxRequestVariables)
+	}
+	*field = doc
+	if id != nil && c.req.RequestId == "" && json.Unmarshal(id, &c.req.RequestId) != nil {
+		c.invalid("the variable %s must be a string", RequestIDVariable)
+	}
+}
+
+// truncate makes any text fit to be stored. Refusing it would leave a failed job unreported.
+func truncate(message string) string {
+	message = strings.ToValidUTF8(message, "\uFFFD")
+	if len(message) <= MaxErrorMessage {
+		return message
+	}
+	const ellipsis = "…"
+	return strings.ToValidUTF8(message[:MaxErrorMessage-len(ellipsis)], "") + ellipsis
+}

@@ -1,0 +1,185 @@
+// Package gateway holds what all of a node's doors share: the checks that stand
+// between a client and the engine.
+package gateway
+
+import (
+	"context"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// Checked returns a backend that refuses bad requests itself, and hands the rest
+// to engine in normal form:
+//
+//   - names and ids are valid UTF-8 of at most api.MaxName bytes;
+//   - keys are positive and fit 63 bits;
+//   - variables are normalized, within their limit, and free of RequestIDVariable;
+//   - durations and counts are within the bounds below, so sums of them cannot overflow.
+//
+// A request without an id keeps none. Wrapping twice checks once.
+func Checked(engine api.Backend) api.Backend {
+	if _, ok := engine.(checked); ok {
+		return engine
+	}
+	return checked{engine}
+}
+
+// RequestIDVariable carries the request id of a client that can set no header.
+const RequestIDVariable = "millraceRequestId"
+
+// A value above these bounds is lowered, not refused, because clients say "for
+// ever" and "all you have" with the largest number that they know.
+const (
+	// MaxDuration bounds times to live, leases and back-offs: 100 years, in milliseconds.
+	MaxDuration = 100 * 365 * 24 * 3600 * 1000
+	// MaxPollWait bounds the wait of a job activation, in milliseconds.
+	MaxPollWait = 60 * 1000
+	// MaxJobs bounds the jobs of one activation.
+	MaxJobs = 1024
+	// MaxJournalPage bounds the events of one page.
+	MaxJournalPage = 10_000
+	// MaxErrorMessage bounds a job's error message, in bytes.
+	MaxErrorMessage = 10_000
+)
+
+const (
+	// maxList bounds a deployment's files and an activation's variable names.
+	maxList = 1000
+	// maxEnvelope is room for all of a request but its variables or files.
+	maxEnvelope = 2 * maxList * api.MaxName
+)
+
+type checked struct{ engine api.Backend }
+
+func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	c := check{req: req, payloadLimit: api.MaxRequestVariables}
+	c.op()
+	c.optional("request id", req.RequestId)
+	// Only protobuf fields that this version does not know can make up such a size.
+	if size := req.SizeVT(); size > c.payloadLimit+maxEnvelope {
+		c.refuse(api.Code_TOO_LARGE, "the request is %d bytes: send less", size)
+	}
+	if c.refusal != nil {
+		done(c.refusal)
+		return
+	}
+	b.engine.Submit(ctx, req, done)
+}
+
+func (c *check) op() {
+	switch op := c.req.Op.(type) {
+	case *api.Request_Start:
+		c.start(op.Start)
+	case *api.Request_Publish:
+		c.required("message name", op.Publish.Name)
+		c.optional("correlation key", op.Publish.CorrelationKey)
+		c.duration("time to live", &op.Publish.TimeToLive)
+		c.variables(&op.Publish.Variables)
+	case *api.Request_Broadcast:
+		c.required("signal name", op.Broadcast.Name)
+		c.variables(&op.Broadcast.Variables)
+	case *api.Request_SendMessage:
+		c.key("instance key", op.SendMessage.InstanceKey)
+		c.required("message name", op.SendMessage.Name)
+		c.variables(&op.SendMessage.Variables)
+	case *api.Request_Cancel:
+		c.key("instance key", op.Cancel.InstanceKey)
+	case *api.Request_ActivateJobs:
+		c.activate(op.ActivateJobs)
+	case *api.Request_CompleteJob:
+		c.key("job key", op.CompleteJob.JobKey)
+		c.variables(&op.CompleteJob.Variables)
+	case *api.Request_FailJob:
+		c.failJob(op.FailJob)
+	case *api.Request_ThrowError:
+		c.key("job key", op.ThrowError.JobKey)
+		c.required("error code", op.ThrowError.ErrorCode)
+		op.ThrowError.ErrorMessage = truncate(op.ThrowError.ErrorMessage)
+		c.variables(&op.ThrowError.Variables)
+	case *api.Request_UpdateJob:
+		c.key("job key", op.UpdateJob.JobKey)
+		c.positive("number of retries", int64(op.UpdateJob.Retries))
+	case *api.Request_ResolveIncident:
+		c.key("incident key", op.ResolveIncident.IncidentKey)
+	case *api.Request_SetVariables:
+		c.key("scope key", op.SetVariables.ScopeKey)
+		c.variables(&op.SetVariables.Variables)
+	case *api.Request_Deploy:
+		c.deploy(op.Deploy)
+	case *api.Request_GetView:
+		c.key("instance key", op.GetView.InstanceKey)
+		c.position("least version", op.GetView.MinVersion)
+	case *api.Request_GetInstance:
+		c.key("instance key", op.GetInstance.InstanceKey)
+	case *api.Request_GetJournal:
+		c.key("instance key", op.GetJournal.InstanceKey)
+		c.position("first version", op.GetJournal.From)
+		op.GetJournal.Limit = min(op.GetJournal.Limit, MaxJournalPage)
+	case *api.Request_GetMessage:
+		c.key("message key", op.GetMessage.MessageKey)
+	case *api.Request_GetSignal:
+		c.key("signal key", op.GetSignal.SignalKey)
+	case *api.Request_ListInstances:
+		c.key("shard id", op.ListInstances.Shard)
+		c.position("key to list after", op.ListInstances.After)
+	case *api.Request_GetCluster:
+	default:
+		c.invalid("the request has no operation that this node knows: set one, or upgrade the node")
+	}
+}
+
+func (c *check) start(s *api.Start) {
+	switch {
+	case (s.ProcessId == "") == (s.DefinitionKey == 0):
+		c.invalid("give either a process definition id or a process definition key")
+	case s.Version < -1:
+		c.invalid("the version is %d: give a positive one, or none for the latest", s.Version)
+	case s.DefinitionKey != 0:
+		c.key("process definition key", s.DefinitionKey)
+		s.Version = 0
+	default:
+		c.required("process definition id", s.ProcessId)
+		s.Version = max(s.Version, 0) // Camunda's clients say -1 for the latest.
+	}
+	c.optional("business id", s.BusinessId)
+	c.variables(&s.Variables)
+}
+
+func (c *check) activate(a *api.ActivateJobs) {
+	c.required("job type", a.Type)
+	c.optional("worker name", a.Worker)
+	c.positive("job timeout", a.Timeout)
+	c.positive("number of jobs to activate", int64(a.MaxJobs))
+	a.Timeout = min(a.Timeout, MaxDuration)
+	a.MaxJobs = min(a.MaxJobs, MaxJobs)
+	a.RequestTimeout = min(max(a.RequestTimeout, -1), MaxPollWait)
+	if len(a.FetchVariables) > maxList {
+		c.invalid("%d variables are to be fetched: name at most %d, or none to get all", len(a.FetchVariables), maxList)
+	}
+	for _, name := range a.FetchVariables {
+		c.optional("name of a variable to fetch", name)
+	}
+}
+
+func (c *check) failJob(f *api.FailJob) {
+	c.key("job key", f.JobKey)
+	c.duration("retry back-off", &f.RetryBackOff)
+	c.variables(&f.Variables)
+	f.Retries = max(f.Retries, 0) // Stock workers send retries-1 without looking.
+	f.ErrorMessage = truncate(f.ErrorMessage)
+}
+
+func (c *check) deploy(d *api.Deploy) {
+	c.payloadLimit = api.MaxDeployment
+	if n := len(d.Resources); n == 0 || n > maxList {
+		c.invalid("the deployment has %d resources: send from 1 to %d", n, maxList)
+	}
+	size := 0
+	for _, r := range d.Resources {
+		c.required("resource name", r.Name)
+		size += len(r.Content)
+	}
+	if size > api.MaxDeployment {
+		c.refuse(api.Code_TOO_LARGE, "the deployment is %d bytes and the limit is %d: deploy fewer files at a time", size, api.MaxDeployment)
+	}
+}

@@ -1,0 +1,137 @@
+package rest
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"reflect"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// Bodies may exceed the limits on their content, to leave room for white space
+// and for multipart headers.
+const (
+	maxJSONBody      = 2 * api.MaxRequestVariables
+	maxMultipartBody = api.MaxDeployment + 1<<20
+)
+
+// A call reads one HTTP request and keeps the first fault that it finds.
+type call struct {
+	w       http.ResponseWriter
+	r       *http.Request
+	problem *Problem
+}
+
+func (c *call) fail(code api.Code, format string, args ...any) {
+	if c.problem == nil {
+		c.problem = problemOf(api.Failure(code, format, args...))
+	}
+}
+
+func (c *call) invalid(format string, args ...any) {
+	c.fail(api.Code_INVALID_ARGUMENT, format, args...)
+}
+
+func (c *call) unreadable(err error) {
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		c.fail(api.Code_TOO_LARGE, "the body is over %d bytes: a request may carry %d bytes of variables, and a deployment %d bytes of files",
+			tooLarge.Limit, api.MaxRequestVariables, api.MaxDeployment)
+	} else {
+		c.invalid("cannot read the body: %v", err)
+	}
+}
+
+func (c *call) path(name string) uint64 { return c.number(name, c.r.PathValue(name)) }
+
+// query returns zero for a parameter that is absent or empty.
+func (c *call) query(name string) uint64 {
+	if text := c.r.URL.Query().Get(name); text != "" {
+		return c.number(name, text)
+	}
+	return 0
+}
+
+func (c *call) number(name, text string) uint64 {
+	n, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		c.invalid("%s is %.40q: it must be a positive 64-bit integer", name, text)
+	}
+	return n
+}
+
+// decode reads the JSON body, which may be empty, into body. It passes over
+// members that Camunda's API does not have, since stock clients send some.
+func (c *call) decode(body any) {
+	data, err := io.ReadAll(http.MaxBytesReader(c.w, c.r.Body, maxJSONBody))
+	switch {
+	case err != nil:
+		c.unreadable(err)
+	case !utf8.Valid(data): // encoding/json would turn two different bad ids into the same one.
+		c.invalid("the body is not valid UTF-8")
+	case len(bytes.TrimSpace(data)) > 0:
+		c.explain(json.Unmarshal(data, body))
+	}
+}
+
+func (c *call) explain(err error) {
+	syntax, isSyntax := errors.AsType[*json.SyntaxError](err)
+	wrong, isWrong := errors.AsType[*json.UnmarshalTypeError](err)
+	switch {
+	case err == nil:
+	case isSyntax:
+		c.invalid("the body is not JSON: %v, at byte %d", syntax, syntax.Offset)
+	case !isWrong || wrong.Field == "":
+		c.invalid("the body must be a JSON object")
+	case wrong.Type == reflect.TypeFor[unsupported]():
+		c.invalid("%s is not supported: leave it out", wrong.Field)
+	default:
+		c.invalid("%s must be %s", wrong.Field, expected(wrong.Type))
+	}
+}
+
+func expected(t reflect.Type) string {
+	switch {
+	case t == reflect.TypeFor[Key]():
+		return "a positive 64-bit integer, as a string or a number"
+	case t == reflect.TypeFor[tenant]():
+		return strconv.Quote(defaultTenant) + " or left out: there are no other tenants"
+	case t.Kind() == reflect.Int32, t.Kind() == reflect.Int64:
+		return "an integer of at most " + strconv.Itoa(t.Bits()) + " bits"
+	}
+	return "a JSON " + jsonKinds[t.Kind()]
+}
+
+// resources reads the files of a multipart deployment.
+func (c *call) resources() (resources []*api.Resource) {
+	c.r.Body = http.MaxBytesReader(c.w, c.r.Body, maxMultipartBody)
+	parts, err := c.r.MultipartReader()
+	if err != nil {
+		c.invalid("send the files as multipart/form-data parts named resources, as in curl -F resources=@order.bpmn")
+	}
+	for c.problem == nil {
+		part, err := parts.NextPart()
+		if err == io.EOF {
+			break
+		}
+		var content []byte
+		if err == nil {
+			content, err = io.ReadAll(part)
+		}
+		switch {
+		case err != nil:
+			c.unreadable(err)
+		case part.FormName() == "resources":
+			resources = append(resources, &api.Resource{Name: part.FileName(), Content: content})
+		case part.FormName() != "tenantId":
+			c.invalid("there is a part named %.40q: name each file's part resources", part.FormName())
+		case !tenant(content).valid():
+			c.invalid("tenantId must be %s", expected(reflect.TypeFor[tenant]()))
+		}
+	}
+	return resources
+}

@@ -1,0 +1,179 @@
+package rest
+
+import (
+	"encoding/json"
+	"math"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// A Definition is one version of a process, as replies embed it.
+type Definition struct {
+	ProcessDefinitionID      string `json:"processDefinitionId"`
+	ProcessDefinitionVersion int32  `json:"processDefinitionVersion"`
+	ProcessDefinitionKey     Key    `json:"processDefinitionKey"`
+	TenantID                 string `json:"tenantId"`
+}
+
+func definitionOf(d *api.Definition) Definition {
+	return Definition{d.GetProcessId(), d.GetVersion(), Key(d.GetKey()), defaultTenant}
+}
+
+type startRequest struct {
+	ProcessDefinitionID      string          `json:"processDefinitionId,omitempty" doc:"Give either this or processDefinitionKey."`
+	ProcessDefinitionVersion int32           `json:"processDefinitionVersion,omitempty" doc:"The default is the latest."`
+	ProcessDefinitionKey     Key             `json:"processDefinitionKey,omitempty"`
+	BusinessID               string          `json:"businessId,omitempty" doc:"Unique among the process's active instances."`
+	Variables                json.RawMessage `json:"variables,omitempty"`
+	TenantID                 tenant          `json:"tenantId,omitempty"`
+	AwaitCompletion          unsupported     `json:"awaitCompletion"`
+	StartInstructions        unsupported     `json:"startInstructions"`
+	RuntimeInstructions      unsupported     `json:"runtimeInstructions"`
+	Tags                     unsupported     `json:"tags"`
+}
+
+func start(_ *call, b *startRequest) *api.Request {
+	return &api.Request{Op: &api.Request_Start{Start: &api.Start{
+		ProcessId: b.ProcessDefinitionID, Version: b.ProcessDefinitionVersion, DefinitionKey: uint64(b.ProcessDefinitionKey),
+		BusinessId: b.BusinessID, Variables: b.Variables,
+	}}}
+}
+
+// Started answers a start.
+type Started struct {
+	ProcessInstanceKey Key `json:"processInstanceKey"`
+	Definition
+	Variables json.RawMessage `json:"variables" doc:"Always empty."`
+	Tags      []string        `json:"tags" doc:"Always empty."`
+}
+
+func startedOf(resp *api.Response) Started {
+	return Started{Key(resp.Key), definitionOf(resp.GetDefinition()), object(nil), []string{}}
+}
+
+type emptyRequest struct{}
+
+func cancel(c *call, _ *emptyRequest) *api.Request {
+	return &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: c.path("key")}}}
+}
+
+func resolveIncident(c *call, _ *emptyRequest) *api.Request {
+	return &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: c.path("key")}}}
+}
+
+type variablesRequest struct {
+	Variables json.RawMessage `json:"variables"`
+	Local     bool            `json:"local,omitempty" doc:"Keeps the variables in the element's own scope."`
+}
+
+func setVariables(c *call, b *variablesRequest) *api.Request {
+	if b.Variables == nil {
+		c.invalid(`variables is missing: send {"variables": {"name": value}}`)
+	}
+	return &api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{
+		ScopeKey: c.path("key"), Variables: b.Variables, Local: b.Local,
+	}}}
+}
+
+func getView(c *call) *api.Request {
+	return &api.Request{Op: &api.Request_GetView{GetView: &api.GetView{InstanceKey: c.path("key"), MinVersion: c.query("minVersion")}}}
+}
+
+// A View sums up an instance as of a journal version.
+type View struct {
+	ProcessInstanceKey Key    `json:"processInstanceKey"`
+	State              string `json:"state" doc:"ACTIVE, COMPLETED or TERMINATED."`
+	JournalVersion     uint64 `json:"journalVersion" doc:"The last event that this reply reflects."`
+	Definition
+	ProcessDefinitionName string   `json:"processDefinitionName" doc:"The same as processDefinitionId."`
+	BusinessID            string   `json:"businessId,omitempty"`
+	StartDate             Time     `json:"startDate"`
+	EndDate               Time     `json:"endDate,omitempty"`
+	HasIncident           bool     `json:"hasIncident"`
+	Tags                  []string `json:"tags" doc:"Always empty."`
+}
+
+func viewReply(resp *api.Response) View { return viewOf(resp.GetView()) }
+
+func viewOf(v *api.View) View {
+	return View{
+		ProcessInstanceKey: Key(v.GetInstanceKey()), State: v.GetState().String(), JournalVersion: v.GetJournalVersion(),
+		Definition: definitionOf(v.GetDefinition()), ProcessDefinitionName: v.GetDefinition().GetProcessId(),
+		BusinessID: v.GetBusinessId(), StartDate: timeOf(v.GetStartedAt()), EndDate: optionalTime(v.GetEndedAt()),
+		HasIncident: v.GetHasIncident(), Tags: []string{},
+	}
+}
+
+func getInstance(c *call) *api.Request {
+	return &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: c.path("key")}}}
+}
+
+// An Instance is the present state of an instance.
+type Instance struct {
+	View
+	Variables json.RawMessage `json:"variables"`
+	Waits     []Wait          `json:"waits"`
+}
+
+// A Wait is something that must happen before an instance can move on.
+type Wait struct {
+	Kind               string `json:"kind" doc:"JOB, TIMER, MESSAGE, SIGNAL or INCIDENT."`
+	ElementID          string `json:"elementId"`
+	ElementInstanceKey Key    `json:"elementInstanceKey,omitzero"`
+	Since              Time   `json:"since,omitempty"`
+	Subject
+}
+
+// A Subject says what a wait or an event is about. Each member is set where it applies.
+type Subject struct {
+	Key            Key    `json:"key,omitzero" doc:"Of the job, incident, message or signal."`
+	Name           string `json:"name,omitempty" doc:"A job's or an incident's type, or a message's or a signal's name."`
+	CorrelationKey string `json:"correlationKey,omitempty"`
+	DueAt          Time   `json:"dueAt,omitempty"`
+	Retries        int32  `json:"retries,omitempty"`
+	ErrorMessage   string `json:"errorMessage,omitempty"`
+}
+
+func instanceOf(resp *api.Response) Instance {
+	i := resp.GetInstance()
+	return Instance{viewOf(i.GetSummary()), object(i.GetVariables()), list(i.GetWaits(), func(w *api.Wait) Wait {
+		return Wait{
+			w.Kind, w.ElementId, Key(w.ElementInstanceKey), optionalTime(w.Since),
+			Subject{Key(w.Key), w.Name, w.CorrelationKey, optionalTime(w.DueAt), w.Retries, w.ErrorMessage},
+		}
+	})}
+}
+
+func getJournal(c *call) *api.Request {
+	return &api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{
+		InstanceKey: c.path("key"), From: c.query("from"), Limit: uint32(min(c.query("limit"), math.MaxUint32)),
+	}}}
+}
+
+// A Journal is a page of an instance's history.
+type Journal struct {
+	Events         []Event `json:"events" doc:"A page may end early for its size, but is empty only past the journal's end."`
+	JournalVersion uint64  `json:"journalVersion" doc:"Of the journal's last event, on this page or not."`
+}
+
+// An Event is an entry in a journal.
+type Event struct {
+	Version   uint64          `json:"version"`
+	Type      string          `json:"type"`
+	Time      Time            `json:"time"`
+	ElementID string          `json:"elementId,omitempty"`
+	RequestID string          `json:"requestId,omitempty"`
+	Variables json.RawMessage `json:"variables,omitempty"`
+	Local     bool            `json:"local,omitempty" doc:"The variables went to an element's own scope."`
+	Subject
+}
+
+func journalOf(resp *api.Response) Journal {
+	j := resp.GetJournal()
+	return Journal{list(j.GetEvents(), func(e *api.Event) Event {
+		return Event{
+			e.Version, e.Type, timeOf(e.Time), e.ElementId, e.RequestId, e.Variables, e.Local,
+			Subject{Key(e.Key), e.Name, e.CorrelationKey, optionalTime(e.DueAt), e.Retries, e.ErrorMessage},
+		}
+	}), j.GetJournalVersion()}
+}

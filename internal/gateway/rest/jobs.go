@@ -1,0 +1,104 @@
+package rest
+
+import (
+	"encoding/json"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+type activationRequest struct {
+	Type              string   `json:"type"`
+	Worker            string   `json:"worker,omitempty"`
+	Timeout           int64    `json:"timeout" doc:"The length of the lease, in milliseconds."`
+	MaxJobsToActivate int32    `json:"maxJobsToActivate"`
+	FetchVariable     []string `json:"fetchVariable,omitempty" doc:"The default is all."`
+	RequestTimeout    int64    `json:"requestTimeout,omitempty" doc:"Milliseconds to wait for a job. Zero is 10 s; a negative value waits only long enough to hear from other nodes."`
+	TenantIDs         []tenant `json:"tenantIds,omitempty"`
+}
+
+func activateJobs(_ *call, b *activationRequest) *api.Request {
+	return &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
+		Type: b.Type, Worker: b.Worker, Timeout: b.Timeout, MaxJobs: b.MaxJobsToActivate,
+		RequestTimeout: b.RequestTimeout, FetchVariables: b.FetchVariable,
+	}}}
+}
+
+type jobs struct {
+	Jobs []job `json:"jobs"`
+}
+
+type job struct {
+	JobKey             Key    `json:"jobKey"`
+	Type               string `json:"type"`
+	ProcessInstanceKey Key    `json:"processInstanceKey"`
+	BusinessID         string `json:"businessId,omitempty"`
+	Definition
+	ElementID          string          `json:"elementId"`
+	ElementInstanceKey Key             `json:"elementInstanceKey"`
+	CustomHeaders      json.RawMessage `json:"customHeaders"`
+	Worker             string          `json:"worker"`
+	Retries            int32           `json:"retries"`
+	Deadline           int64           `json:"deadline" doc:"The end of the lease, in milliseconds since the Unix epoch."`
+	Variables          json.RawMessage `json:"variables"`
+	Kind               string          `json:"kind" doc:"Always BPMN_ELEMENT."`
+	ListenerEventType  string          `json:"listenerEventType" doc:"Always UNSPECIFIED."`
+	Tags               []string        `json:"tags" doc:"Always empty."`
+}
+
+func jobsOf(resp *api.Response) jobs {
+	return jobs{list(resp.GetJobs().GetJobs(), func(j *api.Job) job {
+		return job{
+			JobKey: Key(j.Key), Type: j.Type, ProcessInstanceKey: Key(j.InstanceKey), BusinessID: j.BusinessId,
+			Definition: definitionOf(j.Definition), ElementID: j.ElementId, ElementInstanceKey: Key(j.ElementInstanceKey),
+			CustomHeaders: object(j.CustomHeaders), Worker: j.Worker, Retries: j.Retries, Deadline: j.Deadline,
+			Variables: object(j.Variables), Kind: "BPMN_ELEMENT", ListenerEventType: "UNSPECIFIED", Tags: []string{},
+		}
+	})}
+}
+
+type completionRequest struct {
+	Variables json.RawMessage `json:"variables,omitempty"`
+	Result    unsupported     `json:"result"`
+}
+
+func completeJob(c *call, b *completionRequest) *api.Request {
+	return &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: c.path("key"), Variables: b.Variables}}}
+}
+
+type failureRequest struct {
+	Retries      int32           `json:"retries,omitempty" doc:"How many are left. Without any, an incident is raised."`
+	ErrorMessage string          `json:"errorMessage,omitempty"`
+	RetryBackOff int64           `json:"retryBackOff,omitempty" doc:"Milliseconds before the job is handed out again."`
+	Variables    json.RawMessage `json:"variables,omitempty"`
+}
+
+func failJob(c *call, b *failureRequest) *api.Request {
+	return &api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{
+		JobKey: c.path("key"), Retries: b.Retries, ErrorMessage: b.ErrorMessage, RetryBackOff: b.RetryBackOff, Variables: b.Variables,
+	}}}
+}
+
+type errorRequest struct {
+	ErrorCode    string          `json:"errorCode"`
+	ErrorMessage string          `json:"errorMessage,omitempty"`
+	Variables    json.RawMessage `json:"variables,omitempty"`
+}
+
+func throwError(c *call, b *errorRequest) *api.Request {
+	return &api.Request{Op: &api.Request_ThrowError{ThrowError: &api.ThrowError{
+		JobKey: c.path("key"), ErrorCode: b.ErrorCode, ErrorMessage: b.ErrorMessage, Variables: b.Variables,
+	}}}
+}
+
+type jobUpdateRequest struct {
+	Changeset changeset `json:"changeset"`
+}
+
+type changeset struct {
+	Retries int32       `json:"retries"`
+	Timeout unsupported `json:"timeout"`
+}
+
+func updateJob(c *call, b *jobUpdateRequest) *api.Request {
+	return &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: c.path("key"), Retries: b.Changeset.Retries}}}
+}

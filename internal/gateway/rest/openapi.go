@@ -1,0 +1,179 @@
+package rest
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"reflect"
+	"strings"
+)
+
+// A dict is a JSON object of the OpenAPI document.
+type dict = map[string]any
+
+// openAPI describes the routes from the very types that they decode and encode.
+// A member is required unless its tag says that it may be omitted.
+func openAPI() dict {
+	s := schemas{}
+	paths := dict{
+		searchPath: dict{"post": dict{
+			"summary": "Search instances", "responses": dict{"501": s.problem("Search is not implemented.")},
+		}},
+		"/openapi.json": page("This document", nil),
+		"/healthz":      page("Whether the node is alive", nil),
+		"/readyz":       page("Whether every replica of the node is caught up and voting", dict{"503": dict{"description": "Not yet."}}),
+		"/metrics":      page("Metrics for Prometheus", nil),
+		"/":             page("The console", nil),
+	}
+	for _, route := range routes {
+		if paths[route.path] == nil {
+			paths[route.path] = dict{}
+		}
+		paths[route.path].(dict)[strings.ToLower(route.method)] = s.operation(route)
+	}
+	return dict{
+		"openapi": "3.1.0",
+		"info": dict{
+			"title": "Millrace", "version": "1",
+			"description": "/v2 follows Camunda 8's Orchestration Cluster REST API; /api/v1 is what that API lacks. Any node answers any request.",
+		},
+		"paths":      paths,
+		"components": dict{"schemas": s},
+	}
+}
+
+func page(summary string, otherResponses dict) dict {
+	responses := dict{"200": dict{"description": "OK."}}
+	maps.Copy(responses, otherResponses)
+	return dict{"get": dict{"summary": summary, "responses": responses}}
+}
+
+// schemas collects the named types that operations refer to.
+type schemas map[string]dict
+
+func (s schemas) operation(r route) dict {
+	responses := dict{
+		"400": s.problem("Refused: the request is malformed."),
+		"404": s.problem("Refused: what it addresses does not exist."),
+		"503": s.problem("Refused for now. Send it again after Retry-After."),
+		"504": s.problem("No answer in time. A write may take effect: repeat it with the same request id."),
+	}
+	op := dict{"operationId": operationID(r.summary), "summary": r.summary, "parameters": parameters(r), "responses": responses}
+	if r.reply.body == nil {
+		responses["204"] = dict{"description": "Acknowledged."}
+	} else {
+		responses["200"] = dict{"description": "OK.", "content": s.content(jsonType, r.reply.body)}
+	}
+	if r.request.body == nil {
+		return op
+	}
+	mediaType := jsonType
+	if r.request.body == reflect.TypeFor[deploymentForm]() {
+		mediaType = "multipart/form-data"
+	}
+	op["requestBody"] = dict{"content": s.content(mediaType, r.request.body)}
+	responses["409"] = s.problem("Refused: the business id is in use, or what it addresses cannot take it as it is.")
+	responses["413"] = s.problem("Refused: it is over a size limit.")
+	responses["422"] = s.problem("Refused: the request id was used before with other content.")
+	return op
+}
+
+// operationID turns "Fail a job" into "failJob".
+func operationID(summary string) string {
+	words := strings.Fields(strings.ToLower(summary))
+	id := words[0]
+	for _, word := range words[1:] {
+		if word != "a" && word != "an" && word != "the" {
+			id += strings.ToUpper(word[:1]) + word[1:]
+		}
+	}
+	return id
+}
+
+var queryDocs = map[string]string{
+	"minVersion": "Waits until the view reflects this journal version.",
+	"from":       "The first version wanted.",
+	"limit":      "The most events wanted: 1,000 by default, and no more than 10,000.",
+	"after":      "The last key of the page before.",
+}
+
+func parameters(r route) []dict {
+	all := []dict{}
+	if _, rest, found := strings.Cut(r.path, "{"); found {
+		name, _, _ := strings.Cut(rest, "}")
+		all = append(all, dict{"name": name, "in": "path", "required": true, "schema": digits})
+	}
+	for _, name := range r.request.query {
+		all = append(all, dict{"name": name, "in": "query", "description": queryDocs[name], "schema": digits})
+	}
+	if r.method != http.MethodGet && r.path != activationPath {
+		all = append(all, dict{
+			"name": RequestIDHeader, "in": "header", "schema": dict{"type": "string"},
+			"description": "The request id, up to 256 bytes. A repeat gets the first answer again.",
+		})
+	}
+	return all
+}
+
+func (s schemas) problem(description string) dict {
+	return dict{"description": description, "content": s.content(problemType, reflect.TypeFor[Problem]())}
+}
+
+func (s schemas) content(mediaType string, t reflect.Type) dict {
+	return dict{mediaType: dict{"schema": s.of(t)}}
+}
+
+var (
+	digits = dict{"type": "string", "pattern": "^[0-9]+$"}
+
+	specialSchemas = map[reflect.Type]dict{
+		reflect.TypeFor[Key]():             digits,
+		reflect.TypeFor[Time]():            {"type": "string", "format": "date-time"},
+		reflect.TypeFor[file]():            {"type": "string", "format": "binary"},
+		reflect.TypeFor[tenant]():          {"type": "string", "enum": []string{defaultTenant}},
+		reflect.TypeFor[json.RawMessage](): {"type": "object", "additionalProperties": true},
+	}
+
+	jsonKinds = map[reflect.Kind]string{
+		reflect.String: "string", reflect.Bool: "boolean", reflect.Slice: "array", reflect.Struct: "object",
+		reflect.Int: "integer", reflect.Int32: "integer", reflect.Int64: "integer", reflect.Uint32: "integer", reflect.Uint64: "integer",
+	}
+)
+
+func (s schemas) of(t reflect.Type) dict {
+	if special, ok := specialSchemas[t]; ok {
+		return maps.Clone(special)
+	}
+	switch t.Kind() {
+	case reflect.Pointer:
+		return dict{"type": []string{jsonKinds[t.Elem().Kind()], "null"}}
+	case reflect.Slice:
+		return dict{"type": "array", "items": s.of(t.Elem())}
+	case reflect.Struct:
+		name := strings.ToUpper(t.Name()[:1]) + t.Name()[1:]
+		s[name] = s.members(t)
+		return dict{"$ref": "#/components/schemas/" + name}
+	case reflect.Int64, reflect.Uint64:
+		return dict{"type": "integer", "format": "int64"}
+	}
+	return dict{"type": jsonKinds[t.Kind()]}
+}
+
+func (s schemas) members(t reflect.Type) dict {
+	properties, required := dict{}, []string{}
+	for _, field := range reflect.VisibleFields(t) {
+		if field.Anonymous || field.Type == reflect.TypeFor[unsupported]() {
+			continue
+		}
+		name, _, optional := strings.Cut(field.Tag.Get("json"), ",omit")
+		schema := s.of(field.Type)
+		if doc := field.Tag.Get("doc"); doc != "" {
+			schema["description"] = doc
+		}
+		properties[name] = schema
+		if !optional {
+			required = append(required, name)
+		}
+	}
+	return dict{"type": "object", "properties": properties, "required": required}
+}

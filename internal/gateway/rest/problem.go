@@ -1,0 +1,61 @@
+package rest
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+const problemType = "application/problem+json"
+
+// A Problem is an error as RFC 9457 has it.
+type Problem struct {
+	Type     string `json:"type"`
+	Title    string `json:"title" doc:"The code, such as NOT_FOUND or RESOURCE_EXHAUSTED."`
+	Status   int    `json:"status"`
+	Detail   string `json:"detail" doc:"What went wrong and what to change."`
+	Instance string `json:"instance,omitempty" doc:"The path of the request."`
+
+	ProcessInstanceKey Key `json:"processInstanceKey,omitzero" doc:"With ALREADY_EXISTS: the instance that has the business id."`
+}
+
+func (p *Problem) Error() string { return p.Title + ": " + p.Detail }
+
+// statuses is the contract's table of outcomes. Stock clients resend on 503
+// without an id, so only the refusals may have it.
+var statuses = map[api.Code]int{
+	api.Code_UNKNOWN:            http.StatusGatewayTimeout,
+	api.Code_INVALID_ARGUMENT:   http.StatusBadRequest,
+	api.Code_NOT_FOUND:          http.StatusNotFound,
+	api.Code_ALREADY_EXISTS:     http.StatusConflict,
+	api.Code_INVALID_STATE:      http.StatusConflict,
+	api.Code_REQUEST_ID_REUSED:  http.StatusUnprocessableEntity,
+	api.Code_TOO_LARGE:          http.StatusRequestEntityTooLarge,
+	api.Code_RESOURCE_EXHAUSTED: http.StatusServiceUnavailable,
+	api.Code_UNAVAILABLE:        http.StatusServiceUnavailable,
+}
+
+func problem(status int, title, format string, args ...any) *Problem {
+	return &Problem{Type: "about:blank", Title: title, Status: status, Detail: fmt.Sprintf(format, args...)}
+}
+
+func problemOf(resp *api.Response) *Problem {
+	status, known := statuses[resp.Code]
+	if !known { // A newer node answered, and its code may not be a refusal.
+		status = http.StatusGatewayTimeout
+	}
+	p := problem(status, resp.Code.String(), "%s", resp.Detail)
+	if resp.Code == api.Code_ALREADY_EXISTS {
+		p.ProcessInstanceKey = Key(resp.Key)
+	}
+	return p
+}
+
+func refuse(w http.ResponseWriter, r *http.Request, p *Problem) {
+	p.Instance = r.URL.EscapedPath()
+	if p.Status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	send(w, p.Status, problemType, p)
+}

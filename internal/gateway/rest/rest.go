@@ -1,0 +1,106 @@
+// Package rest is the HTTP door. /v2 follows Camunda 8's Orchestration Cluster
+// REST API, and /api/v1 is what that API lacks.
+package rest
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway"
+)
+
+// RequestIDHeader carries the request id of a write.
+const RequestIDHeader = "Idempotency-Key"
+
+// New returns the handler of /v2, /api/v1 and /openapi.json. Any other path gets
+// a problem document. Requests are checked before backend sees them.
+func New(backend api.Backend) http.Handler {
+	backend = gateway.Checked(backend)
+	document := openAPI()
+	paths := map[string]methods{
+		"/openapi.json": {http.MethodGet: func(w http.ResponseWriter, _ *http.Request) {
+			send(w, http.StatusOK, jsonType, document)
+		}},
+		searchPath: {http.MethodPost: func(w http.ResponseWriter, r *http.Request) {
+			refuse(w, r, problem(http.StatusNotImplemented, "NOT_IMPLEMENTED",
+				"search (POST %s) is not implemented: list keys with GET /api/v1/shards/{id}/instances", searchPath))
+		}},
+	}
+	for _, route := range routes {
+		if paths[route.path] == nil {
+			paths[route.path] = methods{}
+		}
+		paths[route.path][route.method] = func(w http.ResponseWriter, r *http.Request) { route.serve(backend, w, r) }
+	}
+
+	mux := http.NewServeMux()
+	for path, handler := range paths {
+		mux.Handle(path, handler)
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		refuse(w, r, problem(http.StatusNotFound, "NOT_FOUND", "there is no such route: /openapi.json lists them"))
+	})
+	return mux
+}
+
+// methods serves one path. ServeMux could pick the method, but answers a wrong one in plain text.
+type methods map[string]http.HandlerFunc
+
+func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	method := r.Method
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	if serve, ok := m[method]; ok {
+		serve(w, r)
+		return
+	}
+	allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")
+	w.Header().Set("Allow", allowed)
+	refuse(w, r, problem(http.StatusMethodNotAllowed, "METHOD_NOT_ALLOWED", "this route takes %s, not %s", allowed, r.Method))
+}
+
+func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Request) {
+	c := &call{w: w, r: r}
+	req := route.request.parse(c)
+	if c.problem != nil {
+		refuse(w, r, c.problem)
+		return
+	}
+	if req.RequestId == "" {
+		req.RequestId = r.Header.Get(RequestIDHeader)
+	}
+	answered := make(chan *api.Response, 1)
+	backend.Submit(r.Context(), req, func(resp *api.Response) { answered <- resp })
+	switch resp := <-answered; {
+	case resp.Code != api.Code_OK:
+		refuse(w, r, problemOf(resp))
+	case route.reply.render == nil:
+		w.WriteHeader(http.StatusNoContent)
+	default:
+		send(w, http.StatusOK, jsonType, route.reply.render(resp))
+	}
+}
+
+const jsonType = "application/json"
+
+func send(w http.ResponseWriter, status int, contentType string, document any) {
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(document); err != nil {
+		send(w, http.StatusInternalServerError, problemType,
+			problem(http.StatusInternalServerError, "INTERNAL", "cannot encode the reply: %v", err))
+		return
+	}
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(body.Len()))
+	w.WriteHeader(status)
+	_, _ = w.Write(body.Bytes()) // A client that has gone cannot be told so.
+}

@@ -1,0 +1,91 @@
+package rest
+
+import (
+	"bytes"
+	"encoding/json"
+	"reflect"
+	"strconv"
+	"time"
+)
+
+// A Key is sent as a string, since JavaScript's numbers cannot hold one, and is
+// accepted as a string or a number.
+type Key uint64
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Key) MarshalText() ([]byte, error) { return strconv.AppendUint(nil, uint64(k), 10), nil }
+
+// UnmarshalJSON takes null and -1, which Camunda's clients send, for no key.
+func (k *Key) UnmarshalJSON(data []byte) error {
+	text := string(bytes.Trim(data, `"`))
+	if text == "null" || text == "-1" || text == "" {
+		return nil
+	}
+	n, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return notA[Key]()
+	}
+	*k = Key(n)
+	return nil
+}
+
+// A Time is RFC 3339 in UTC with milliseconds.
+type Time string
+
+func timeOf(millis int64) Time {
+	return Time(time.UnixMilli(millis).UTC().Format("2006-01-02T15:04:05.000Z"))
+}
+
+func optionalTime(millis int64) Time {
+	if millis == 0 {
+		return ""
+	}
+	return timeOf(millis)
+}
+
+const defaultTenant = "<default>"
+
+// A tenant accepts only the default one, lest tenants believe that they are kept apart.
+type tenant string
+
+func (t tenant) valid() bool { return t == "" || t == defaultTenant }
+
+func (t *tenant) UnmarshalJSON(data []byte) error {
+	if json.Unmarshal(data, (*string)(t)) != nil || !t.valid() {
+		return notA[tenant]()
+	}
+	return nil
+}
+
+// unsupported is a member of Camunda's API that would be wrong to ignore. It
+// accepts only the empty values that generated clients send when it is not used.
+type unsupported struct{}
+
+func (*unsupported) UnmarshalJSON(data []byte) error {
+	switch string(bytes.Join(bytes.Fields(data), nil)) {
+	case "null", "false", "[]", "{}":
+		return nil
+	}
+	return notA[unsupported]()
+}
+
+// notA returns the one kind of error to which encoding/json adds the member's name.
+func notA[T any]() error { return &json.UnmarshalTypeError{Type: reflect.TypeFor[T]()} }
+
+func object(raw []byte) json.RawMessage {
+	if len(raw) == 0 {
+		return json.RawMessage("{}")
+	}
+	return raw
+}
+
+// list converts items, and never returns nil, which would be sent as null.
+func list[From, To any](items []From, convert func(From) To) []To {
+	converted := make([]To, 0, len(items))
+	for _, item := range items {
+		converted = append(converted, convert(item))
+	}
+	return converted
+}
+
+func ids(list []uint64) []uint64 { return append([]uint64{}, list...) }
