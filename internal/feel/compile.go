@@ -1,0 +1,219 @@
+package feel
+
+import "fmt"
+
+// inputName stands for the tested value in a unary test: x in (? > 5).
+const inputName = "?"
+
+type compiler struct {
+	// slots numbers the names that may turn out to be variables of the scope.
+	slots map[string]int
+	// locals are the names bound around the node being compiled, innermost last. They tell the
+	// call of a function literal from a mistyped built-in.
+	locals []local
+	// nodes counts what has been compiled, to price a body that runs repeatedly.
+	nodes  int
+	height int
+}
+
+type local struct {
+	name       string
+	isFunction bool
+}
+
+func (c *compiler) compile(n node) code {
+	// The parser limits chains one at a time, and one chain can be the first link of another.
+	if c.height++; c.height > maxNesting {
+		panic(refuse(0, "the expression nests more than %d deep: name its parts in a context", maxNesting))
+	}
+	c.nodes++
+	outer := len(c.locals)
+	run := c.compileNode(n)
+	c.locals = c.locals[:outer]
+	c.height--
+	return run
+}
+
+func (c *compiler) compileNode(n node) code {
+	switch n := n.(type) {
+	case literalNode:
+		return func(*machine, *frame) Value { return n.value }
+	case nameNode:
+		return c.name(n.name)
+	case negationNode:
+		operand := c.compile(n.operand)
+		return func(m *machine, f *frame) Value { return negate(operand(m, f)) }
+	case binaryNode:
+		return c.binary(n)
+	case betweenNode:
+		return c.between(n)
+	case inNode:
+		return c.in(n)
+	case instanceNode:
+		return c.instanceOf(n)
+	case ifNode:
+		return c.conditional(n)
+	case loopNode:
+		return c.loop(n)
+	case listNode:
+		return c.list(n)
+	case contextNode:
+		return c.context(n)
+	case rangeNode:
+		return c.interval(n)
+	case pathNode:
+		target := c.compile(n.target)
+		return func(m *machine, f *frame) Value { return m.property(target(m, f), n.name) }
+	case filterNode:
+		return c.filter(n)
+	case functionNode:
+		return c.function(n)
+	case callNode:
+		return c.call(n)
+	}
+	panic(fmt.Sprintf("feel: the parser made a %T, which the compiler does not know", n))
+}
+
+// repeated compiles a node that may run many times, and charges each run for all its nodes.
+// Other nodes run at most once, so the size of the source bounds them.
+func (c *compiler) repeated(n node) code {
+	before := c.nodes
+	run := c.compile(n)
+	steps := c.nodes - before
+	return func(m *machine, f *frame) Value {
+		m.spend(steps)
+		return run(m, f)
+	}
+}
+
+func (c *compiler) name(name string) code {
+	slot, ok := c.slots[name]
+	if !ok {
+		slot = len(c.slots)
+		c.slots[name] = slot
+	}
+	return func(m *machine, f *frame) Value { return m.lookup(f, name, slot) }
+}
+
+func (c *compiler) binary(n binaryNode) code {
+	left, right := c.compile(n.left), c.compile(n.right)
+	if n.operator == "and" || n.operator == "or" {
+		return logical(left, right, n.operator == "or")
+	}
+	operate := operators[n.operator]
+	return func(m *machine, f *frame) Value {
+		a, b := left(m, f), right(m, f)
+		m.touch(a)
+		m.touch(b)
+		return operate(m, a, b)
+	}
+}
+
+func logical(left, right code, decisive bool) code {
+	return func(m *machine, f *frame) Value {
+		v := verdict{decisive: decisive}
+		_ = v.settledBy(left(m, f)) || v.settledBy(right(m, f))
+		return v.result()
+	}
+}
+
+func (c *compiler) between(n betweenNode) code {
+	value, low, high := c.compile(n.value), c.compile(n.low), c.compile(n.high)
+	return func(m *machine, f *frame) Value {
+		v := value(m, f)
+		return m.within(v, Range{low(m, f), high(m, f), true, true})
+	}
+}
+
+func (c *compiler) in(n inNode) code {
+	value := c.compile(n.value)
+	tests := make([]testCode, len(n.tests))
+	for i, test := range n.tests {
+		tests[i] = c.unaryTest(test)
+	}
+	return func(m *machine, f *frame) Value {
+		input, v := value(m, f), verdict{decisive: true}
+		for _, test := range tests {
+			if v.settledBy(test(m, f, input)) {
+				break
+			}
+		}
+		return v.result()
+	}
+}
+
+type testCode func(m *machine, f *frame, input Value) Value
+
+func (c *compiler) unaryTest(t unaryTest) testCode {
+	operand := c.compile(t.operand)
+	if t.usesInput {
+		return func(m *machine, f *frame, input Value) Value {
+			return operand(m, &frame{name: inputName, value: input, parent: f})
+		}
+	}
+	test := (*machine).isIn
+	if t.operator != "" {
+		test = operators[t.operator]
+	}
+	return func(m *machine, f *frame, input Value) Value { return test(m, input, operand(m, f)) }
+}
+
+func (c *compiler) instanceOf(n instanceNode) code {
+	value := c.compile(n.value)
+	return func(m *machine, f *frame) Value {
+		v := value(m, f)
+		return TypeName(v) == n.typeName || n.typeName == "Any" && v != nil
+	}
+}
+
+func (c *compiler) conditional(n ifNode) code {
+	condition, then, otherwise := c.compile(n.condition), c.compile(n.then), c.compile(n.otherwise)
+	return func(m *machine, f *frame) Value {
+		if condition(m, f) == true {
+			return then(m, f)
+		}
+		return otherwise(m, f)
+	}
+}
+
+func (c *compiler) list(n listNode) code {
+	items := make([]code, len(n.items))
+	for i, item := range n.items {
+		items[i] = c.compile(item)
+	}
+	return func(m *machine, f *frame) Value {
+		list := make(List, len(items))
+		for i, item := range items {
+			list[i] = item(m, f)
+		}
+		return list
+	}
+}
+
+// context lets each entry see the ones before it. A function sees the finished context, and so
+// can call itself.
+func (c *compiler) context(n contextNode) code {
+	values := make([]code, len(n.entries))
+	for i, e := range n.entries {
+		_, isFunction := e.value.(functionNode)
+		c.locals = append(c.locals, local{e.name, isFunction})
+		values[i] = c.compile(e.value)
+	}
+	return func(m *machine, f *frame) Value {
+		context := &Context{entries: make([]entry, 0, len(values))}
+		inner := &frame{entries: context, parent: f}
+		for i, value := range values {
+			m.put(context, n.entries[i].name, value(m, inner))
+		}
+		return context
+	}
+}
+
+func (c *compiler) interval(n rangeNode) code {
+	start, end := c.compile(n.start), c.compile(n.end)
+	return func(m *machine, f *frame) Value {
+		r := Range{start(m, f), end(m, f), n.startIncluded, n.endIncluded}
+		_, ordered := m.compare(r.start, r.end)
+		return orNull(r, ordered)
+	}
+}

@@ -1,0 +1,141 @@
+package feel
+
+import "slices"
+
+// walk visits the bindings of a loop's variables until visit returns false. It reports whether
+// there was something to iterate over; if not, the loop is null.
+type walk func(m *machine, f *frame, visit func(*frame) bool) (iterable bool)
+
+func (c *compiler) loop(n loopNode) code {
+	each := c.iterators(n.iterators)
+	body := c.repeated(n.body)
+	if n.keyword == "for" {
+		return collect(each, body)
+	}
+	decisive := n.keyword == "some"
+	return func(m *machine, f *frame) Value {
+		v := verdict{decisive: decisive}
+		if !each(m, f, func(f *frame) bool { return !v.settledBy(body(m, f)) }) {
+			return nil
+		}
+		return v.result()
+	}
+}
+
+func collect(each walk, body code) code {
+	return func(m *machine, f *frame) Value {
+		results := List{}
+		iterable := each(m, f, func(f *frame) bool {
+			m.spend(2)
+			results = append(results, body(m, &frame{name: "partial", value: slices.Clip(results), parent: f}))
+			return true
+		})
+		return orNull(results, iterable)
+	}
+}
+
+// iterators nests the walks, so that a later source can use an earlier variable.
+func (c *compiler) iterators(iterators []iterator) walk {
+	outer := c.iterator(iterators[0])
+	if len(iterators) == 1 {
+		return outer
+	}
+	inner := c.iterators(iterators[1:])
+	return func(m *machine, f *frame, visit func(*frame) bool) bool {
+		more, iterable := true, true
+		return outer(m, f, func(f *frame) bool {
+			iterable = inner(m, f, func(f *frame) bool {
+				more = visit(f)
+				return more
+			})
+			return more && iterable
+		}) && iterable
+	}
+}
+
+func (c *compiler) iterator(it iterator) walk {
+	source := c.repeated(it.source)
+	if it.end != nil {
+		return counter(it.name, source, c.repeated(it.end))
+	}
+	c.locals = append(c.locals, local{name: it.name})
+	return func(m *machine, f *frame, visit func(*frame) bool) bool {
+		list, ok := source(m, f).(List)
+		for _, item := range list {
+			if !visit(&frame{name: it.name, value: item, parent: f}) {
+				break
+			}
+		}
+		return ok
+	}
+}
+
+// counter counts up or down without building the list.
+func counter(name string, start, end code) walk {
+	return func(m *machine, f *frame, visit func(*frame) bool) bool {
+		i, startOK := m.wholeNumber(start(m, f))
+		last, endOK := m.wholeNumber(end(m, f))
+		if !startOK || !endOK {
+			return false
+		}
+		step := int64(1)
+		if last < i {
+			step = -1
+		}
+		for visit(&frame{name: name, value: integer(i), parent: f}) && i != last {
+			i += step
+		}
+		return true
+	}
+}
+
+func (m *machine) wholeNumber(v Value) (int64, bool) {
+	m.touch(v)
+	if n, ok := v.(Number); ok {
+		return n.Int64()
+	}
+	return 0, false
+}
+
+// filter compiles list[x], which is an index if x is a number without the help of an item.
+func (c *compiler) filter(n filterNode) code {
+	target, condition := c.compile(n.target), c.repeated(n.condition)
+	binary, isBinary := n.condition.(binaryNode)
+	mayBeIndex := !isBinary || precedence[binary.operator] > comparisonLevel
+	return func(m *machine, f *frame) Value {
+		list, ok := target(m, f).(List)
+		if !ok {
+			return nil
+		}
+		if mayBeIndex {
+			if position, ok := condition(m, f).(Number); ok {
+				return itemAt(list, position)
+			}
+		}
+		kept := List{}
+		for _, item := range list {
+			entries, _ := item.(*Context)
+			if condition(m, &frame{name: "item", value: item, entries: entries, parent: f}) == true {
+				kept = append(kept, item)
+			}
+		}
+		return kept
+	}
+}
+
+func itemAt(list List, position Number) Value {
+	if i, ok := indexAt(position, len(list)); ok && i < len(list) {
+		return list[i]
+	}
+	return nil
+}
+
+// indexAt converts a position that counts from 1 at the start or from -1 at the end. The index
+// may be length itself, the place after the last item.
+func indexAt(position Number, length int) (int, bool) {
+	p, ok := position.truncated()
+	if p < 0 {
+		p += length + 1
+	}
+	return p - 1, ok && 1 <= p && p <= length+1
+}

@@ -1,0 +1,137 @@
+package feel
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// ParseDateTime reads an ISO 8601 date and time. The zone may be absent, an offset, a name
+// (@Europe/Berlin), or both (+01:00[Europe/Berlin]).
+func ParseDateTime(s string) (DateTime, error) {
+	d, ok := parseDateTime(s)
+	if !ok {
+		return DateTime{}, fmt.Errorf("%.64q is not a date and time: write it like 2027-03-01T09:30:00Z or 2027-03-01T09:30:00@Europe/Berlin", s)
+	}
+	return d, nil
+}
+
+func parseDateTime(s string) (DateTime, bool) {
+	const split = len(dateLayout)
+	if len(s) <= split || s[split] != 'T' {
+		return DateTime{}, false
+	}
+	date, dateOK := parseDate(s[:split])
+	clock, suffix, clockOK := cutClock(s[split+1:])
+	offset, name, bracketed := strings.Cut(suffix, "[")
+	zone, kind, zoneOK := parseZone(offset)
+	if !dateOK || !clockOK || !zoneOK {
+		return DateTime{}, false
+	}
+	t := atWallClock(date.midnight.Add(clock), zone)
+	if !bracketed {
+		return DateTime{t, kind}, true
+	}
+	name, closed := strings.CutSuffix(name, "]")
+	named, known := LoadZone(name)
+	if !closed || !known || kind != offsetZone {
+		return DateTime{}, false
+	}
+	return DateTime{t.In(named), namedZone}, inRange(t.In(named))
+}
+
+func parseDate(s string) (Date, bool) {
+	if len(s) != len(dateLayout) || skipDigits(s, 0) != 4 {
+		return Date{}, false
+	}
+	month, rest, monthOK := cutField(s[4:], '-')
+	day, _, dayOK := cutField(rest, '-')
+	date, valid := newDate(int(digitsValue(s[:4])), month, day)
+	return date, monthOK && dayOK && valid
+}
+
+func parseTime(s string) (Time, bool) {
+	clock, suffix, clockOK := cutClock(strings.TrimPrefix(s, "T"))
+	zone, kind, zoneOK := parseZone(suffix)
+	if !clockOK || !zoneOK {
+		return Time{}, false
+	}
+	if kind == namedZone {
+		zone = standardZone(zone)
+	}
+	return newTime(clock, zone, kind), true
+}
+
+// cutField takes a separator and two digits from the start of s.
+func cutField(s string, separator byte) (value int, rest string, ok bool) {
+	if len(s) < 3 || s[0] != separator || !isDigit(s[1]) || !isDigit(s[2]) {
+		return 0, s, false
+	}
+	return int(s[1]-'0')*10 + int(s[2]-'0'), s[3:], true
+}
+
+// cutClock takes hh:mm, hh:mm:ss or hh:mm:ss.fraction from the start of s.
+func cutClock(s string) (clock time.Duration, rest string, ok bool) {
+	if skipDigits(s, 0) != 2 {
+		return 0, s, false
+	}
+	minute, rest, minuteOK := cutField(s[2:], ':')
+	second, rest, secondOK := cutField(rest, ':')
+	var nanos int64
+	if secondOK {
+		nanos, rest = cutFraction(rest)
+	}
+	clock, ok = newClock(int(digitsValue(s[:2])), minute, second, int(nanos))
+	return clock, rest, ok && minuteOK
+}
+
+// cutFraction takes a decimal mark and digits, if s starts with them, and returns billionths.
+func cutFraction(s string) (billionths int64, rest string) {
+	if len(s) < 2 || s[0] != '.' && s[0] != ',' || !isDigit(s[1]) {
+		return 0, s
+	}
+	end := skipDigits(s, 1)
+	for i := 1; i <= 9; i++ {
+		billionths *= 10
+		if i < end {
+			billionths += int64(s[i] - '0')
+		}
+	}
+	return billionths, s[end:]
+}
+
+func parseZone(s string) (*time.Location, zoneKind, bool) {
+	switch {
+	case s == "":
+		return time.UTC, localZone, true
+	case s == "Z":
+		return time.UTC, offsetZone, true
+	case s[0] == '@':
+		zone, ok := LoadZone(s[1:])
+		return zone, namedZone, ok
+	}
+	unsigned, negative := cutSign(s)
+	clock, rest, ok := cutClock(unsigned)
+	seconds := int(clock / time.Second)
+	if !ok || unsigned == s || rest != "" || seconds > maxOffset {
+		return nil, 0, false
+	}
+	if negative {
+		seconds = -seconds
+	}
+	return fixedZone(seconds), offsetZone, true
+}
+
+// parseTemporal reads the text of an @"..." literal.
+func parseTemporal(s string) Value {
+	if d, ok := parseDate(s); ok {
+		return d
+	}
+	if d, ok := parseDateTime(s); ok {
+		return d
+	}
+	if t, ok := parseTime(s); ok {
+		return t
+	}
+	return parseDuration(s)
+}

@@ -1,0 +1,83 @@
+// Package feel evaluates FEEL, the expression language of BPMN and DMN, in Camunda 8's dialect.
+//
+// Every replica of a shard evaluates the same expression and must reach the same result, or
+// the same error. So the package reads no clock, file or setting of the host, computes in
+// decimal only, and measures its limits in steps and bytes rather than in time.
+//
+// Source text passes through the lexer, the parser and the compiler, which turns each syntax
+// node into a closure. The closures share nothing mutable: all the state of one evaluation is
+// in its machine.
+package feel
+
+import (
+	"fmt"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+// Scope supplies the variables of one evaluation.
+type Scope interface {
+	// Variable returns raw JSON. It is called only if evaluation reaches the name, and at most
+	// once for each name. The bytes are not kept.
+	Variable(name string) (json []byte, ok bool)
+}
+
+// Expression is compiled FEEL. It is immutable, so goroutines may share it.
+type Expression struct {
+	source    string
+	run       code
+	variables int
+}
+
+// Compile checks source, which has no leading "=". Its error names the column and a remedy.
+func Compile(source string) (e *Expression, err error) {
+	if len(source) > maxSourceBytes {
+		return nil, fmt.Errorf("the expression has %d bytes and the limit is %d: move data into variables", len(source), maxSourceBytes)
+	}
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+		case refusal:
+			err = fmt.Errorf("%s: %s", position(source, r.offset), r.message)
+		default:
+			panic(r)
+		}
+	}()
+	c := compiler{slots: map[string]int{}}
+	run := c.compile(parse(source))
+	return &Expression{source: source, run: run, variables: len(c.slots)}, nil
+}
+
+// Eval computes the expression; a nil scope has no variables. As in Camunda, a missing variable
+// or an operand of the wrong type gives null. An error is an exceeded budget or a failed assert.
+func (e *Expression) Eval(scope Scope, now time.Time) (result Value, err error) {
+	m := acquireMachine(scope, now, e.variables)
+	defer m.release()
+	defer catchAbort(&err)
+	v := e.run(m, nil)
+	m.measure(v)
+	return v, nil
+}
+
+// String returns the source.
+func (e *Expression) String() string { return e.source }
+
+// refusal unwinds the lexer, parser and compiler to Compile.
+type refusal struct {
+	offset  int
+	message string
+}
+
+func refuse(offset int, format string, args ...any) refusal {
+	return refusal{offset, fmt.Sprintf(format, args...)}
+}
+
+func position(source string, offset int) string {
+	before := source[:offset]
+	column := utf8.RuneCountInString(before[strings.LastIndexByte(before, '\n')+1:]) + 1
+	if line := strings.Count(before, "\n") + 1; line > 1 {
+		return fmt.Sprintf("line %d, column %d", line, column)
+	}
+	return fmt.Sprintf("column %d", column)
+}

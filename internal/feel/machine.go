@@ -1,0 +1,186 @@
+package feel
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"time"
+)
+
+// These limits, and what each operation is charged against them, decide whether a logged
+// command succeeds. Replicas that disagree on them diverge.
+const (
+	maxSourceBytes = 64 << 10
+	// maxNesting bounds the height of the syntax tree, and with maxDepth the Go stack.
+	maxNesting = 500
+	// maxDepth bounds function calls and levels of lists and contexts together.
+	maxDepth = 256
+	// maxSteps bounds time. It bounds memory other than text as well, since a step allocates
+	// no more than one small value.
+	maxSteps = 1_000_000
+	// maxTextBytes bounds all the strings that an evaluation reads in, builds and returns.
+	maxTextBytes = 32 << 20
+	// bytesPerStep is how much text one step may scan.
+	bytesPerStep = 32
+)
+
+var (
+	errSteps = fmt.Errorf("the expression needs more than %d steps: give it less data or move the work to a job worker", maxSteps)
+	errText  = fmt.Errorf("the expression handles more than %d MiB of text: give it less data or move the work to a job worker", maxTextBytes>>20)
+	errDepth = fmt.Errorf("function calls or values nest more than %d deep: end the recursion sooner or flatten the data", maxDepth)
+)
+
+// code is a compiled syntax node.
+type code func(m *machine, f *frame) Value
+
+// frame binds a name, the entries of a context, or both, in front of its parent's bindings.
+type frame struct {
+	name    string
+	value   Value
+	entries *Context
+	parent  *frame
+}
+
+// machine is the state of one evaluation.
+type machine struct {
+	scope Scope
+	now   time.Time
+	// steps and text are what is left of the budgets.
+	steps, text int64
+	depth       int
+	variables   []variable
+	// arguments is a stack, so that calling a built-in function allocates nothing.
+	arguments []Value
+	patterns  map[string]*pattern
+}
+
+type variable struct {
+	value  Value
+	loaded bool
+}
+
+var machines = sync.Pool{New: func() any { return new(machine) }}
+
+func acquireMachine(scope Scope, now time.Time, variables int) *machine {
+	m := machines.Get().(*machine)
+	m.scope, m.now = scope, now
+	m.steps, m.text, m.depth = maxSteps, maxTextBytes, 0
+	if cap(m.variables) < variables {
+		m.variables = make([]variable, variables)
+	}
+	m.variables = m.variables[:variables]
+	return m
+}
+
+func (m *machine) release() {
+	clear(m.variables)
+	m.dropArguments(0)
+	m.scope, m.patterns = nil, nil
+	machines.Put(m)
+}
+
+func (m *machine) dropArguments(from int) {
+	clear(m.arguments[from:])
+	m.arguments = m.arguments[:from]
+}
+
+// unmetered serves conversions outside an evaluation, whose work is linear in a size that the
+// caller has already bounded. It still limits depth.
+func unmetered() machine { return machine{steps: math.MaxInt64, text: math.MaxInt64} }
+
+// abort unwinds an evaluation. FEEL cannot catch errors, so a panic saves every closure from
+// returning and testing one.
+type abort struct{ err error }
+
+func catchAbort(err *error) {
+	switch r := recover().(type) {
+	case nil:
+	case abort:
+		*err = r.err
+	default:
+		panic(r)
+	}
+}
+
+func (m *machine) spend(steps int) {
+	if m.steps -= int64(steps); m.steps < 0 {
+		panic(abort{errSteps})
+	}
+}
+
+func (m *machine) reserve(bytes int) {
+	if m.text -= int64(bytes); m.text < 0 {
+		panic(abort{errText})
+	}
+}
+
+func (m *machine) descend() {
+	if m.depth++; m.depth > maxDepth {
+		panic(abort{errDepth})
+	}
+}
+
+func (m *machine) ascend() { m.depth-- }
+
+// touch charges for one operation on v, without what v contains.
+func (m *machine) touch(v Value) {
+	switch v := v.(type) {
+	case string:
+		m.spend(1 + len(v)/bytesPerStep)
+	case Number:
+		m.spend(1 + v.padding())
+	default:
+		m.spend(1)
+	}
+}
+
+// measure charges for v as if written out. A value that holds one list many times is cheap to
+// build and may be exponentially large to whoever walks it next.
+func (m *machine) measure(v Value) {
+	m.spend(1)
+	switch v := v.(type) {
+	case string:
+		m.reserve(len(v))
+	case Number:
+		m.reserve(v.padding())
+	case Range:
+		m.measure(v.start)
+		m.measure(v.end)
+	case List:
+		m.descend()
+		for _, item := range v {
+			m.measure(item)
+		}
+		m.ascend()
+	case *Context:
+		m.descend()
+		for _, e := range v.entries {
+			m.reserve(len(e.name))
+			m.measure(e.value)
+		}
+		m.ascend()
+	}
+}
+
+// lookup searches the frames from the inside out, and then the scope.
+func (m *machine) lookup(f *frame, name string, slot int) Value {
+	for ; f != nil; f = f.parent {
+		m.spend(1 + len(name)/bytesPerStep)
+		if f.entries != nil {
+			if v, ok := f.entries.Get(name); ok {
+				return v
+			}
+		}
+		if f.name == name {
+			return f.value
+		}
+	}
+	v := &m.variables[slot]
+	if !v.loaded && m.scope != nil {
+		v.loaded = true
+		if raw, ok := m.scope.Variable(name); ok {
+			v.value, _ = m.decodeJSON(raw)
+		}
+	}
+	return v.value
+}

@@ -1,0 +1,97 @@
+package feel
+
+import (
+	"archive/zip"
+	_ "embed"
+	"io/fs"
+	"strings"
+	"sync"
+	"time"
+)
+
+// zoneRules is release 2025c of the IANA time zone database (public domain), as Go ships it in
+// lib/time. time.LoadLocation would prefer the host's files even with time/tzdata imported, and
+// replicas on hosts with different rules would diverge.
+//
+//go:embed zoneinfo.zip
+var zoneRules string
+
+var zones = sync.OnceValue(func() map[string]func() (*time.Location, error) {
+	archive, err := zip.NewReader(strings.NewReader(zoneRules), int64(len(zoneRules)))
+	if err != nil {
+		panic("feel: the embedded zone rules are damaged: " + err.Error())
+	}
+	loaders := map[string]func() (*time.Location, error){}
+	for _, file := range archive.File {
+		loaders[file.Name] = sync.OnceValues(func() (*time.Location, error) {
+			rules, err := fs.ReadFile(archive, file.Name)
+			if err != nil {
+				return nil, err
+			}
+			return time.LoadLocationFromTZData(file.Name, rules)
+		})
+	}
+	return loaders
+})
+
+// LoadZone finds an IANA zone, such as Europe/Berlin, in rules that are the same on every host.
+func LoadZone(name string) (*time.Location, bool) {
+	load, ok := zones()[name]
+	if !ok {
+		return nil, false
+	}
+	location, err := load()
+	return location, err == nil
+}
+
+type zoneKind uint8
+
+const (
+	// localZone is a clock reading that names no zone. It is kept as if in UTC.
+	localZone zoneKind = iota
+	offsetZone
+	namedZone
+)
+
+const (
+	secondsPerDay = 24 * 60 * 60
+	maxOffset     = 18 * 60 * 60
+)
+
+func fixedZone(seconds int) *time.Location {
+	if seconds == 0 {
+		return time.UTC
+	}
+	return time.FixedZone("", seconds)
+}
+
+func offsetOf(t time.Time) int {
+	_, seconds := t.Zone()
+	return seconds
+}
+
+// wallClock returns what a clock in the zone of t shows, as a time in UTC.
+func wallClock(t time.Time) time.Time {
+	return t.UTC().Add(time.Duration(offsetOf(t)) * time.Second)
+}
+
+// atWallClock is the inverse of wallClock. A reading that occurs twice is the earlier one, and
+// one that is skipped moves later by the gap; time.Date promises neither.
+func atWallClock(wall time.Time, zone *time.Location) time.Time {
+	if zone == time.UTC {
+		return wall
+	}
+	using := func(offset int) time.Time { return wall.Add(-time.Duration(offset) * time.Second).In(zone) }
+	before, after := offsetOf(using(secondsPerDay)), offsetOf(using(-secondsPerDay))
+	if offsetOf(using(before)) != before && offsetOf(using(after)) == after {
+		return using(after)
+	}
+	return using(before)
+}
+
+// standardZone pins a zone to its offset outside summer time, for a time that has no date.
+func standardZone(zone *time.Location) *time.Location {
+	january := time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+	july := january.AddDate(0, 6, 0)
+	return time.FixedZone(zone.String(), min(offsetOf(january.In(zone)), offsetOf(july.In(zone))))
+}
