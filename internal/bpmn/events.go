@@ -1,0 +1,179 @@
+package bpmn
+
+import (
+	"strings"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/feel"
+)
+
+func isEventDefinition(tag string) bool {
+	return strings.HasSuffix(tag, "EventDefinition") || tag == "eventDefinitionRef"
+}
+
+func (p *parser) event(e *Element, n *node) {
+	definition := p.eventDefinition(n)
+	switch n.Name.Local {
+	case "startEvent":
+		p.startEvent(e, definition)
+	case "intermediateCatchEvent":
+		e.Kind, e.Trigger = CatchEvent, p.awaited(n, definition)
+	case "boundaryEvent":
+		e.Kind, e.Trigger = BoundaryEvent, p.awaited(n, definition)
+		e.NonInterrupting = !n.flag("cancelActivity", true)
+	case "endEvent":
+		p.throwEvent(e, definition, EndEvent)
+	default:
+		p.throwEvent(e, definition, PassThrough)
+	}
+	if e.Kind == unsupported {
+		return
+	}
+	// A start event's form is for whoever sends the start to show.
+	p.allowExtensions(n, "ioMapping", "formDefinition")
+	p.mappings(e, n)
+}
+
+func (p *parser) eventDefinition(event *node) (definition *node) {
+	for child := range event.in(bpmnSpace) {
+		switch {
+		case !isEventDefinition(child.Name.Local):
+		case definition != nil:
+			p.refuse(child, "an event can have only one event definition: draw an event for each")
+		default:
+			definition = child
+			p.allowExtensions(child)
+		}
+	}
+	return definition
+}
+
+func (p *parser) startEvent(e *Element, definition *node) {
+	switch {
+	case definition == nil:
+		e.Kind = StartEvent
+	case definition.Name.Local == "messageEventDefinition":
+		e.Kind, e.Trigger = StartEvent, &Trigger{Kind: Message}
+		if _, trigger := p.referredTrigger(definition, "message"); trigger != nil {
+			e.Trigger.Name.Static = p.startName(definition, trigger.Name)
+		}
+	default:
+		p.refuse(definition, "%.100s is not supported on a start event: use a none or message start event", definition.Name.Local)
+	}
+}
+
+// startName fixes a message start's name now, since no instance exists yet
+// when the message arrives.
+func (p *parser) startName(at *node, name Text) string {
+	if name.Expression == nil {
+		return name.Static
+	}
+	static, ok := p.startNames[name.Expression]
+	if !ok {
+		if value, err := name.Expression.Eval(noVariables{}, time.Unix(0, 0).UTC()); err == nil {
+			static, _ = value.(string)
+		}
+		p.startNames[name.Expression] = static
+	}
+	if static == "" || len(static) > api.MaxName {
+		p.refuse(at, "the name of a start message must give 1 to %d bytes of text without any variables: enter a fixed name", api.MaxName)
+		return ""
+	}
+	return static
+}
+
+type noVariables struct{}
+
+func (noVariables) Variable(string) ([]byte, bool) { return nil, false }
+
+func (p *parser) throwEvent(e *Element, definition *node, kind Kind) {
+	if definition != nil {
+		p.refuse(definition, "%.100s is not supported on an end or throw event: use a none event, after a service task that has the effect", definition.Name.Local)
+		return
+	}
+	e.Kind = kind
+}
+
+// awaited reads what a catch or boundary event waits for.
+func (p *parser) awaited(event, definition *node) *Trigger {
+	if definition == nil {
+		p.refuse(event, "the event waits for nothing: make it a message, timer or signal event")
+		return nil
+	}
+	switch definition.Name.Local {
+	case "messageEventDefinition":
+		return p.correlatedMessage(definition)
+	case "signalEventDefinition":
+		_, trigger := p.referredTrigger(definition, "signal")
+		return trigger
+	case "timerEventDefinition":
+		return p.timer(definition)
+	}
+	p.refuseUnsupported(definition)
+	return nil
+}
+
+func (p *parser) correlatedMessage(referrer *node) *Trigger {
+	message, trigger := p.referredTrigger(referrer, "message")
+	if trigger == nil || p.keyed[message] {
+		return trigger
+	}
+	p.keyed[message] = true
+	if subscription := message.extension("subscription"); subscription != nil {
+		trigger.CorrelationKey = p.name(subscription, "correlation key", subscription.attr("correlationKey"))
+	} else {
+		p.refuse(referrer, `message %.256q has no correlation key: add <zeebe:subscription correlationKey="=..."/> to it`, message.attr("id"))
+	}
+	return trigger
+}
+
+// referredTrigger follows a messageRef or a signalRef.
+func (p *parser) referredTrigger(referrer *node, tag string) (*node, *Trigger) {
+	ref := referrer.attr(tag + "Ref")
+	// A reference is a qualified name, and some modelers do write the prefix.
+	n := p.byID[ref[strings.IndexByte(ref, ':')+1:]]
+	if n == nil || n.Name.Local != tag {
+		p.refuse(referrer, "%sRef %.256q is not a %[1]s of this file: choose or create one", tag, ref)
+		return nil, nil
+	}
+	if p.named[n] == nil {
+		trigger := &Trigger{Kind: Message, Name: p.name(n, tag+" name", n.attr("name"))}
+		if tag == "signal" {
+			trigger.Kind = Signal
+		}
+		p.allowExtensions(n, "subscription")
+		p.named[n] = trigger
+	}
+	return n, p.named[n]
+}
+
+func (p *parser) timer(definition *node) *Trigger {
+	var times []*node
+	for child := range definition.in(bpmnSpace) {
+		if !isDrawing(child.Name.Local) {
+			times = append(times, child)
+		}
+	}
+	if len(times) != 1 {
+		p.refuse(definition, "a timer needs exactly one duration or date: enter one, such as PT48H")
+		return nil
+	}
+	n := times[0]
+	switch n.Name.Local {
+	case "timeDuration":
+		text := p.text(n, "duration", n.content())
+		if _, err := feel.ParsePeriod(text.Static); err != nil && text.Static != "" {
+			p.refuse(n, "the duration %.40q is not ISO 8601: write it like PT48H or P7D", text.Static)
+		}
+		return &Trigger{Kind: Duration, Time: text}
+	case "timeDate":
+		text := p.text(n, "date", n.content())
+		if _, err := feel.ParseDateTime(text.Static); err != nil && text.Static != "" {
+			p.refuse(n, "the date %.60q is not ISO 8601: write it like 2030-01-31T00:00:00Z", text.Static)
+		}
+		return &Trigger{Kind: Date, Time: text}
+	}
+	p.refuseUnsupported(n)
+	return nil
+}

@@ -1,0 +1,137 @@
+package bpmn
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+)
+
+const (
+	bpmnSpace  = "http://www.omg.org/spec/BPMN/20100524/MODEL"
+	zeebeSpace = "http://camunda.org/schema/zeebe/1.0"
+
+	maxXMLDepth = 100
+)
+
+// A node is an XML element that remembers its line.
+type node struct {
+	xml.StartElement
+	line     int
+	text     []byte
+	parent   *node
+	children []*node
+}
+
+// readXML returns the root element, or an error and its line.
+func readXML(document []byte) (root *node, line int, err error) {
+	decoder := xml.NewDecoder(bytes.NewReader(document))
+	decoder.CharsetReader = func(string, io.Reader) (io.Reader, error) {
+		return nil, errors.New("save the file as UTF-8")
+	}
+	top := &node{}
+	for open, depth := top, 0; depth <= maxXMLDepth; {
+		line, _ = decoder.InputPos()
+		token, err := decoder.Token()
+		if errors.Is(err, io.EOF) {
+			if len(top.children) != 1 {
+				return nil, line, errors.New("there must be exactly one root element")
+			}
+			return top.children[0], 0, nil
+		}
+		if err != nil {
+			line, _ = decoder.InputPos()
+			return nil, line, err
+		}
+		switch token := token.(type) {
+		case xml.StartElement:
+			child := &node{StartElement: token, line: line, parent: open}
+			open.children = append(open.children, child)
+			open, depth = child, depth+1
+		case xml.EndElement:
+			open, depth = open.parent, depth-1
+		case xml.CharData:
+			open.text = append(open.text, token...)
+		}
+	}
+	return nil, line, fmt.Errorf("elements nest more than %d levels deep", maxXMLDepth)
+}
+
+func (n *node) attr(name string) string {
+	for _, a := range n.Attr {
+		if a.Name == (xml.Name{Local: name}) {
+			return a.Value
+		}
+	}
+	return ""
+}
+
+// flag reads an xsd:boolean.
+func (n *node) flag(name string, otherwise bool) bool {
+	value := strings.TrimSpace(n.attr(name))
+	if value == "" {
+		return otherwise
+	}
+	return value == "true" || value == "1"
+}
+
+func (n *node) content() string { return string(bytes.TrimSpace(n.text)) }
+
+// in yields the children in a namespace. A nil node has none.
+func (n *node) in(space string) iter.Seq[*node] {
+	return func(yield func(*node) bool) {
+		if n == nil {
+			return
+		}
+		for _, child := range n.children {
+			if child.Name.Space == space && !yield(child) {
+				return
+			}
+		}
+	}
+}
+
+func (n *node) child(space, tag string) *node {
+	for child := range n.in(space) {
+		if child.Name.Local == tag {
+			return child
+		}
+	}
+	return nil
+}
+
+// extensions yields the zeebe: extension elements.
+func (n *node) extensions() iter.Seq[*node] {
+	return func(yield func(*node) bool) {
+		for child := range n.in(bpmnSpace) {
+			if child.Name.Local != "extensionElements" {
+				continue
+			}
+			for extension := range child.in(zeebeSpace) {
+				if !yield(extension) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (n *node) extension(tag string) *node {
+	for extension := range n.extensions() {
+		if extension.Name.Local == tag {
+			return extension
+		}
+	}
+	return nil
+}
+
+// owner returns the element that someone would click on in a modeler to change n.
+func (n *node) owner() *node {
+	for n.parent.parent != nil && (n.attr("id") == "" || strings.HasSuffix(n.Name.Local, "EventDefinition")) {
+		n = n.parent
+	}
+	return n
+}

@@ -1,0 +1,80 @@
+package process
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+// Job returns a job as a worker gets it, less its definition and lease, or nil
+// if there is no such job. An empty fetch means all variables.
+func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
+	t, refusal := inst.jobToken(jobKey)
+	if refusal != nil {
+		return nil
+	}
+	job := &api.Job{
+		Key: jobKey, Type: t.job.kind, Retries: t.job.retries, CustomHeaders: t.element.Job.Headers,
+		InstanceKey: inst.Key, BusinessId: inst.BusinessID, ElementId: t.element.ID, ElementInstanceKey: t.key,
+	}
+	if len(fetch) == 0 {
+		job.Variables = t.visible()
+		return job
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(fetch))) {
+		if value := t.lookup(name); value != nil {
+			job.Variables = variables.Append(job.Variables, []byte(name), value)
+		}
+	}
+	return job
+}
+
+// visible returns all the variables that t sees.
+func (t *token) visible() []byte {
+	if t.parent == nil {
+		return t.variables.document()
+	}
+	if t.variables.empty() {
+		return t.parent.visible()
+	}
+	var merged store
+	merged.set(t.parent.visible())
+	merged.set(t.variables.document())
+	return merged.document()
+}
+
+// Summary returns the instance's view, less its definition.
+func (inst *Instance) Summary() *api.View {
+	return &api.View{
+		InstanceKey: inst.Key, JournalVersion: inst.Version, State: inst.State, BusinessId: inst.BusinessID,
+		StartedAt: inst.StartedAt, EndedAt: inst.EndedAt,
+		HasIncident: inst.findToken(func(t *token) bool { return t.incident != nil }) != nil,
+	}
+}
+
+// Describe returns the instance's variables, its waits and then its incidents.
+// A job that cannot be activated shows its key and retries in its back-off,
+// which is a timer, or its retries in its incident.
+func (inst *Instance) Describe() *api.Instance {
+	described := &api.Instance{Summary: inst.Summary(), Variables: inst.root.visible()}
+	for _, w := range inst.waits {
+		shown := &api.Wait{
+			Kind: w.Kind.String(), ElementId: elementID(w.element), ElementInstanceKey: w.token.key,
+			Since: w.OpenedAt, Name: w.Name, CorrelationKey: w.CorrelationKey, DueAt: w.DueAt,
+		}
+		if w.element == w.token.element {
+			shown.Key, shown.Retries = w.token.job.key, w.token.job.retries
+		}
+		described.Waits = append(described.Waits, shown)
+	}
+	for _, t := range inst.tokens {
+		if i := t.incident; i != nil {
+			described.Waits = append(described.Waits, &api.Wait{
+				Kind: "INCIDENT", ElementId: t.element.ID, ElementInstanceKey: t.key,
+				Since: i.raisedAt, Key: i.key, Name: i.kind, ErrorMessage: i.message, Retries: t.job.retries,
+			})
+		}
+	}
+	return described
+}

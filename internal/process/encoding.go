@@ -1,0 +1,81 @@
+package process
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// formatVersion is stored in every step and snapshot.
+const formatVersion = 1
+
+var errCorrupt = errors.New("the bytes are cut short, corrupt, or of another model or a newer release")
+
+func appendBytes[T string | []byte](dst []byte, b T) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
+}
+
+func appendNumbers(dst []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return dst
+}
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// A reader yields zeros after its first failure, so that a decoder can read on
+// and check once.
+type reader struct {
+	rest   []byte
+	failed bool
+}
+
+func (r *reader) fail() { r.rest, r.failed = nil, true }
+
+func (r *reader) more() bool { return len(r.rest) > 0 }
+
+func (r *reader) uint() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+// int undoes binary.AppendVarint.
+func (r *reader) int() int64 {
+	v := r.uint()
+	return int64(v>>1) ^ -int64(v&1)
+}
+
+// below reads an index into something of the given length.
+func (r *reader) below(length int) int {
+	if v := r.uint(); v < uint64(length) {
+		return int(v)
+	}
+	r.fail()
+	return 0
+}
+
+func (r *reader) take(n uint64) []byte {
+	if n > uint64(len(r.rest)) {
+		r.fail()
+	}
+	if n == 0 || r.failed {
+		return nil
+	}
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+func (r *reader) bytes() []byte { return r.take(r.uint()) }
+
+func (r *reader) string() string { return string(r.bytes()) }

@@ -1,0 +1,253 @@
+package process
+
+import (
+	"encoding/binary"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+type eventKind uint8
+
+// These values are stored: add new ones at the end.
+const (
+	instanceStarted eventKind = iota
+	instanceCompleted
+	instanceTerminated
+	elementActivated
+	elementCompleted
+	elementTerminated
+	joinReached
+	variablesSet
+	variablesUpdated
+	scriptEvaluated
+	jobCreated
+	jobCompleted
+	jobFailed
+	jobErrorThrown
+	jobUpdated
+	jobBackOffStarted
+	jobRetried
+	timerScheduled
+	timerFired
+	messageWaitOpened
+	messageReceived
+	messageConsumed
+	signalWaitOpened
+	signalWaitRequested
+	signalWaitConfirmed
+	signalReceived
+	incidentRaised
+	incidentResolved
+	executionPaused
+	executionResumed
+)
+
+var eventKinds = [...]struct {
+	name string
+	// request marks the kinds that stand for a request and show its id. A step
+	// has at most one such event.
+	request bool
+	// named marks the kinds whose name is left out if the model fixes it.
+	named bool
+}{
+	instanceStarted:     {name: "INSTANCE_STARTED", request: true},
+	instanceCompleted:   {name: "INSTANCE_COMPLETED"},
+	instanceTerminated:  {name: "INSTANCE_TERMINATED", request: true},
+	elementActivated:    {name: "ELEMENT_ACTIVATED"},
+	elementCompleted:    {name: "ELEMENT_COMPLETED"},
+	elementTerminated:   {name: "ELEMENT_TERMINATED"},
+	joinReached:         {name: "JOIN_REACHED"},
+	variablesSet:        {name: "VARIABLES_SET"},
+	variablesUpdated:    {name: "VARIABLES_UPDATED", request: true},
+	scriptEvaluated:     {name: "SCRIPT_EVALUATED"},
+	jobCreated:          {name: "JOB_CREATED", named: true},
+	jobCompleted:        {name: "JOB_COMPLETED", request: true},
+	jobFailed:           {name: "JOB_FAILED", request: true},
+	jobErrorThrown:      {name: "JOB_ERROR_THROWN", request: true},
+	jobUpdated:          {name: "JOB_UPDATED", request: true},
+	jobBackOffStarted:   {name: "JOB_BACKOFF_STARTED"},
+	jobRetried:          {name: "JOB_RETRIED"},
+	timerScheduled:      {name: "TIMER_SCHEDULED"},
+	timerFired:          {name: "TIMER_FIRED"},
+	messageWaitOpened:   {name: "MESSAGE_WAIT_OPENED", named: true},
+	messageReceived:     {name: "MESSAGE_RECEIVED", named: true, request: true},
+	messageConsumed:     {name: "MESSAGE_CONSUMED", named: true},
+	signalWaitOpened:    {name: "SIGNAL_WAIT_OPENED", named: true},
+	signalWaitRequested: {name: "SIGNAL_WAIT_REQUESTED", named: true},
+	signalWaitConfirmed: {name: "SIGNAL_WAIT_OPENED", named: true},
+	signalReceived:      {name: "SIGNAL_RECEIVED", named: true, request: true},
+	incidentRaised:      {name: "INCIDENT_RAISED"},
+	incidentResolved:    {name: "INCIDENT_RESOLVED", request: true},
+	executionPaused:     {name: "EXECUTION_PAUSED"},
+	executionResumed:    {name: "EXECUTION_RESUMED"},
+}
+
+// An event holds what a reader is shown without needing the state before it,
+// and what the fold needs besides.
+type event struct {
+	kind eventKind
+	// element is the process itself for an event about the whole instance.
+	element *bpmn.Element
+	// subject is the ID of the token or wait that the event is about.
+	subject uint64
+	// key is a job's, an incident's, a message's or a signal's.
+	key uint64
+	// tokenKey is set by the event that gives the subject its key.
+	tokenKey uint64
+	// number is a start's definition key, or the position from 1 of the flow
+	// that an exclusive gateway took.
+	number               uint64
+	dueAt                int64
+	retries              int32
+	name, correlationKey string
+	// text is a start's business id, or an error message.
+	text        string
+	variables   []byte
+	destination destination
+}
+
+// An event is stored as its kind, its element's index, a set of these bits, and
+// the fields that they name. The commonest seven fit the set's first byte.
+const (
+	hasSubject = 1 << iota
+	hasKey
+	hasDueAt
+	hasName
+	hasCorrelationKey
+	hasVariables
+	hasText
+	hasTokenKey
+	hasRetries
+	hasNumber
+	hasDestination
+	allFields = 1<<iota - 1
+)
+
+// A position is what an event's fields are stored relative to, which makes most
+// of them one byte.
+type position struct {
+	instanceKey, version uint64
+	time                 int64
+}
+
+func (e *event) fields() uint64 {
+	implied := eventKinds[e.kind].named && e.name == e.element.StaticName()
+	return hasSubject*bit(e.subject != 0) | hasKey*bit(e.key != 0) | hasDueAt*bit(e.dueAt != 0) |
+		hasName*bit(e.name != "" && !implied) | hasCorrelationKey*bit(e.correlationKey != "") |
+		hasVariables*bit(len(e.variables) > 0) | hasText*bit(e.text != "") |
+		hasTokenKey*bit(e.tokenKey != 0) | hasRetries*bit(e.retries != 0) |
+		hasNumber*bit(e.number != 0) | hasDestination*bit(e.destination != toInstance)
+}
+
+func (e *event) append(b []byte, at position) []byte {
+	fields := e.fields()
+	b = appendNumbers(b, uint64(e.kind), uint64(e.element.Index), fields)
+	if fields&hasSubject != 0 {
+		b = binary.AppendUvarint(b, at.version-e.subject)
+	}
+	if fields&hasKey != 0 {
+		b = binary.AppendUvarint(b, e.key^at.instanceKey)
+	}
+	if fields&hasDueAt != 0 {
+		b = binary.AppendVarint(b, e.dueAt-at.time)
+	}
+	if fields&hasName != 0 {
+		b = appendBytes(b, e.name)
+	}
+	if fields&hasCorrelationKey != 0 {
+		b = appendBytes(b, e.correlationKey)
+	}
+	if fields&hasVariables != 0 {
+		b = appendBytes(b, e.variables)
+	}
+	if fields&hasText != 0 {
+		b = appendBytes(b, e.text)
+	}
+	if fields&hasTokenKey != 0 {
+		b = binary.AppendUvarint(b, e.tokenKey^at.instanceKey)
+	}
+	if fields&hasRetries != 0 {
+		b = binary.AppendUvarint(b, uint64(e.retries))
+	}
+	if fields&hasNumber != 0 {
+		b = binary.AppendUvarint(b, e.number)
+	}
+	if fields&hasDestination != 0 {
+		b = binary.AppendUvarint(b, uint64(e.destination))
+	}
+	return b
+}
+
+func (e *event) read(r *reader, model *bpmn.Process, at position) {
+	*e = event{}
+	e.kind = eventKind(r.below(len(eventKinds)))
+	e.element = model.Elements[r.below(len(model.Elements))]
+	if eventKinds[e.kind].named {
+		e.name = e.element.StaticName()
+	}
+	e.readFields(r, at)
+}
+
+func (e *event) readFields(r *reader, at position) {
+	fields := r.below(allFields + 1)
+	if fields&hasSubject != 0 {
+		e.subject = at.version - r.uint()
+	}
+	if fields&hasKey != 0 {
+		e.key = r.uint() ^ at.instanceKey
+	}
+	if fields&hasDueAt != 0 {
+		e.dueAt = at.time + r.int()
+	}
+	if fields&hasName != 0 {
+		e.name = r.string()
+	}
+	if fields&hasCorrelationKey != 0 {
+		e.correlationKey = r.string()
+	}
+	if fields&hasVariables != 0 {
+		e.variables = r.bytes()
+	}
+	if fields&hasText != 0 {
+		e.text = r.string()
+	}
+	if fields&hasTokenKey != 0 {
+		e.tokenKey = r.uint() ^ at.instanceKey
+	}
+	if fields&hasRetries != 0 {
+		e.retries = int32(r.uint())
+	}
+	if fields&hasNumber != 0 {
+		e.number = r.uint()
+	}
+	if fields&hasDestination != 0 {
+		e.destination = destination(r.below(int(nowhere) + 1))
+	}
+}
+
+// shown returns the event as a reader sees it.
+func (e *event) shown(at position, requestID []byte) *api.Event {
+	shown := &api.Event{
+		Version: at.version, Type: eventKinds[e.kind].name, Time: at.time, ElementId: elementID(e.element),
+		Key: e.key, Name: e.name, CorrelationKey: e.correlationKey, DueAt: e.dueAt, Retries: e.retries,
+		Variables: e.variables,
+		Local:     e.destination != toInstance && (len(e.variables) > 0 || e.kind == messageConsumed),
+	}
+	if e.kind != instanceStarted {
+		shown.ErrorMessage = e.text
+	} else if e.element.Trigger != nil {
+		return shown // The request is the message, which comes next.
+	}
+	if eventKinds[e.kind].request {
+		shown.RequestId = string(requestID)
+	}
+	return shown
+}
+
+func elementID(e *bpmn.Element) string {
+	if e.Kind == bpmn.Root {
+		return ""
+	}
+	return e.ID
+}

@@ -1,0 +1,111 @@
+package process
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/feel"
+)
+
+// expressionWork is charged for an evaluation, on top of the bytes that it reads.
+const expressionWork = 100
+
+// An expressionScope is the variables that an element's expressions see.
+type expressionScope struct {
+	token *token
+	// mapped holds the results of the mappings so far.
+	mapped    store
+	bytesRead int
+}
+
+func (s *expressionScope) reset(t *token) { *s = expressionScope{token: t} }
+
+// Variable implements feel.Scope.
+func (s *expressionScope) Variable(name string) ([]byte, bool) {
+	value := s.mapped.get(name)
+	if value == nil {
+		value = s.token.lookup(name)
+	}
+	s.bytesRead += len(value)
+	return value, value != nil
+}
+
+func (r *Runner) clock() time.Time { return time.UnixMilli(r.now).UTC() }
+
+func (r *Runner) evaluate(expression *feel.Expression) (feel.Value, *failure) {
+	if r.work > maxWork {
+		return nil, tooMuchWork()
+	}
+	r.scope.bytesRead = 0
+	value, err := expression.Eval(&r.scope, r.clock())
+	r.work += expressionWork + r.scope.bytesRead/bytesPerWork
+	if err != nil {
+		return nil, fail(extractValueError, "evaluating %.200q failed: %v", expression, err)
+	}
+	return value, nil
+}
+
+func (r *Runner) evaluateJSON(expression *feel.Expression) ([]byte, *failure) {
+	value, f := r.evaluate(expression)
+	if f != nil {
+		return nil, f
+	}
+	json, err := feel.AppendJSON(nil, value)
+	if err != nil {
+		return nil, fail(extractValueError, "the result of %.200q cannot be a variable: %v", expression, err)
+	}
+	r.work += len(json) / bytesPerWork
+	return json, nil
+}
+
+func (r *Runner) evaluateText(text bpmn.Text) (feel.Value, *failure) {
+	if text.Expression == nil {
+		return text.Static, nil
+	}
+	return r.evaluate(text.Expression)
+}
+
+// evaluateName gives a job type, a message or signal name, or a correlation key.
+func (r *Runner) evaluateName(what string, text bpmn.Text) (string, *failure) {
+	if text.Expression == nil {
+		return text.Static, nil
+	}
+	value, f := r.evaluate(text.Expression)
+	if f != nil {
+		return "", f
+	}
+	name := textOf(value)
+	if name == "" || len(name) > api.MaxName {
+		return "", wrongType(what, text.Expression, value, "a string or number of 1 to 256 bytes")
+	}
+	return name, nil
+}
+
+// textOf returns "" for anything but a string or a number.
+func textOf(value feel.Value) string {
+	switch value := value.(type) {
+	case string:
+		return value
+	case feel.Number:
+		return value.String()
+	}
+	return ""
+}
+
+// wrongType takes a nil expression for a static value.
+func wrongType(what string, expression *feel.Expression, value feel.Value, want string) *failure {
+	got := feel.TypeName(value)
+	if text := textOf(value); text != "" || value == "" {
+		got = fmt.Sprintf("the %s %.60q", got, text)
+	}
+	if expression != nil {
+		what = fmt.Sprintf("%s %.200q", what, expression)
+	}
+	return fail(extractValueError, "the %s is %s, but must be %s", what, got, want)
+}
+
+func tooMuchWork() *failure {
+	return fail(extractValueError, "the element's expressions together take too long: give them less data, or spread them over several elements")
+}

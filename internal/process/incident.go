@@ -1,0 +1,75 @@
+package process
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// The types of incident. All but the last two are Camunda's.
+const (
+	extractValueError = "EXTRACT_VALUE_ERROR"
+	ioMappingError    = "IO_MAPPING_ERROR"
+	conditionError    = "CONDITION_ERROR"
+	jobNoRetries      = "JOB_NO_RETRIES"
+	unhandledError    = "UNHANDLED_ERROR_EVENT"
+	variablesTooLarge = "VARIABLES_TOO_LARGE"
+	tooManyTokens     = "TOO_MANY_TOKENS"
+)
+
+// maxErrorMessage has room for a stack trace.
+const maxErrorMessage = 10_000
+
+// A failure is why an element cannot go on.
+type failure struct{ kind, message string }
+
+type incident struct {
+	key      uint64
+	raisedAt int64
+	failure
+}
+
+func fail(kind, format string, args ...any) *failure {
+	return &failure{kind, fmt.Sprintf(format, args...)}
+}
+
+func clip(text string, limit int) string {
+	return strings.ToValidUTF8(text[:min(len(text), limit)], "")
+}
+
+func (r *Runner) raise(t *token, f *failure) {
+	r.emitAbout(t, r.withKeys(t, &event{kind: incidentRaised, name: f.kind, text: clip(f.message, maxErrorMessage)}))
+}
+
+func (inst *Instance) setIncident(t *token, next *incident) {
+	if t.incident != nil {
+		inst.incidentBytes -= len(t.incident.message)
+	}
+	if t.incident = next; next != nil {
+		inst.incidentBytes += len(next.message)
+	}
+}
+
+// ResolveIncident tries again what failed. If that fails again, there is a new
+// incident.
+func (r *Runner) ResolveIncident(inst *Instance, c Cause, req *api.ResolveIncident) ([]byte, *Refusal) {
+	t := inst.findToken(func(t *token) bool { return t.incident != nil && t.incident.key == req.IncidentKey })
+	if t == nil {
+		return nil, refuse(api.Code_NOT_FOUND, "there is no incident %d: it may have been resolved, or have ended with its element", req.IncidentKey)
+	}
+	if t.incident.kind == jobNoRetries && t.job.retries == 0 {
+		return nil, refuse(api.Code_INVALID_STATE, "job %d has no retries left: update its retries, then resolve the incident", t.job.key)
+	}
+	r.begin(inst, &c)
+	r.emitAbout(t, &event{kind: incidentResolved, key: req.IncidentKey})
+	switch {
+	case t.job.key != 0:
+		r.retryJob(t)
+	case t.finished:
+		r.complete(t)
+	default:
+		r.enter(t)
+	}
+	return r.finish(), nil
+}

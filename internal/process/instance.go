@@ -1,0 +1,178 @@
+// Package process runs one process instance. An input becomes a step: a run of
+// events, encoded, that the caller appends to the instance's journal.
+//
+// The journal is the instance. A [Runner] only decides which events happen; the
+// state changes in one place, Instance.apply, whether the events are being
+// decided or replayed. Expressions are never evaluated on replay, so a later
+// release folds an old journal to the same state.
+//
+// Variables are not copied. An instance keeps slices of the documents, journals
+// and snapshots that it is given, which must not change afterwards, and what it
+// returns may alias them.
+package process
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+// An Instance is the fold of a journal. Its exported fields are for reading, and
+// it must not be copied.
+type Instance struct {
+	Key           uint64
+	Model         *bpmn.Process
+	DefinitionKey uint64
+	BusinessID    string
+	// Version is that of the last event.
+	Version            uint64
+	State              api.State
+	StartedAt, EndedAt int64
+	// These are set if a message started the instance.
+	StartMessage, StartCorrelationKey string
+
+	lastKey uint64
+	// root is the outermost scope. Its variables outlast the execution.
+	root token
+	execution
+}
+
+// execution is the part of an instance that is dropped when it ends.
+type execution struct {
+	// tokens and waits are in ID order, which is the order of their creation.
+	tokens []*token
+	waits  []*Wait
+	// arrivals are the flows taken whose targets are yet to be activated, oldest
+	// first. Between steps there are none, unless a step was cut short.
+	arrivals []arrival
+	inbox    inbox
+	// kept is the exact size of all variables outside the root scope.
+	kept int
+	// incidentBytes is the size of the incidents' messages.
+	incidentBytes int
+
+	// first backs the slices above while the instance has one path, as most do.
+	first struct {
+		tokens   [2]*token
+		waits    [2]*Wait
+		arrivals [1]arrival
+	}
+}
+
+// A token is an instance of an element, and the scope of its local variables.
+type token struct {
+	// id is the version of the event that created the token; the root's is zero.
+	id uint64
+	// key is zero until a job or an incident lets clients address the token.
+	key     uint64
+	element *bpmn.Element
+	parent  *token
+	// children counts the tokens, arrivals and joined arrivals in this scope.
+	children int
+	// joined counts, by flow index, the arrivals that wait at parallel gateways.
+	joined map[int]int
+
+	variables store
+	waits     *Wait
+	job       job
+	incident  *incident
+
+	// finished is set once the element has its result and only has to be left.
+	finished bool
+	// held is a result that could not go straight to the instance's variables.
+	held []byte
+}
+
+type arrival struct {
+	scope *token
+	flow  *bpmn.Flow
+}
+
+// New returns an instance without history, to replay a journal into.
+func New(key uint64, model *bpmn.Process) *Instance {
+	inst := &Instance{Key: key, Model: model, lastKey: key}
+	inst.root.key, inst.root.element = key, model.Elements[0]
+	inst.tokens, inst.waits, inst.arrivals = inst.first.tokens[:0], inst.first.waits[:0], inst.first.arrivals[:0]
+	return inst
+}
+
+// Size estimates the instance's memory in bytes. Equal states can differ in it,
+// so replicas must not decide anything by it.
+func (inst *Instance) Size() int {
+	const instanceSize, tokenSize, waitSize, arrivalSize = 600, 180, 160, 16
+	return instanceSize + inst.root.variables.bound + inst.kept + inst.incidentBytes +
+		len(inst.tokens)*tokenSize + len(inst.waits)*waitSize + len(inst.arrivals)*arrivalSize
+}
+
+func (inst *Instance) tokenIndex(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(inst.tokens, id, func(t *token, id uint64) int { return cmp.Compare(t.id, id) })
+}
+
+func (inst *Instance) token(id uint64) *token {
+	if id == 0 {
+		return &inst.root
+	}
+	if i, ok := inst.tokenIndex(id); ok {
+		return inst.tokens[i]
+	}
+	return nil
+}
+
+func (inst *Instance) findToken(match func(*token) bool) *token {
+	if i := slices.IndexFunc(inst.tokens, match); i >= 0 {
+		return inst.tokens[i]
+	}
+	return nil
+}
+
+func (inst *Instance) newestToken() *token { return inst.tokens[len(inst.tokens)-1] }
+
+func (inst *Instance) addToken(id uint64, element *bpmn.Element, parent *token) *token {
+	t := &token{id: id, element: element, parent: parent}
+	parent.children++
+	inst.tokens = append(inst.tokens, t)
+	return t
+}
+
+// finish ends everything that t waits for.
+func (inst *Instance) finish(t *token) {
+	for t.waits != nil {
+		inst.closeWait(t.waits)
+	}
+	inst.setIncident(t, nil)
+	t.job, t.finished = job{}, true
+}
+
+func (inst *Instance) removeToken(t *token) {
+	inst.finish(t)
+	inst.kept -= t.keeps()
+	t.parent.children--
+	i, _ := inst.tokenIndex(t.id)
+	inst.tokens = slices.Delete(inst.tokens, i, i+1)
+}
+
+func (t *token) keeps() int { return t.variables.size() + len(t.held) }
+
+func (inst *Instance) addArrival(scope *token, flow *bpmn.Flow) {
+	scope.children++
+	inst.arrivals = append(inst.arrivals, arrival{scope, flow})
+}
+
+func (inst *Instance) takeArrival() arrival {
+	a := inst.arrivals[0]
+	a.scope.children--
+	if len(inst.arrivals) == 1 {
+		inst.arrivals = inst.arrivals[:0] // Keeps the array for the next flow.
+	} else {
+		inst.arrivals = inst.arrivals[1:]
+	}
+	return a
+}
+
+func (inst *Instance) end(state api.State, now int64) {
+	inst.State, inst.EndedAt = state, now
+	inst.execution = execution{}
+	inst.root.children, inst.root.joined, inst.root.waits = 0, nil, nil
+}

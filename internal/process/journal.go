@@ -1,0 +1,159 @@
+package process
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+// A Cause is what made a step happen.
+type Cause struct {
+	// Time is in milliseconds, and never goes back.
+	Time      int64
+	RequestID string
+	Receipt   Receipt
+}
+
+// A Receipt lets a shard recognize a repeated request.
+type Receipt struct {
+	// Target is the key that the request addressed.
+	Target uint64
+	// Fingerprint stands for the request's content. Zero means no receipt.
+	Fingerprint uint64
+}
+
+// A journal is its steps one after another, and a step is, in varints:
+//
+//	length of the rest | format version * 2 + has receipt | time | request id |
+//	[ target xor instance key | fingerprint: 8 bytes ] | event...
+type step struct {
+	time      int64
+	requestID []byte
+	receipt   Receipt
+	events    reader
+}
+
+// lengthRoom is left before a step for its length, which is known last.
+const lengthRoom = binary.MaxVarintLen32
+
+func beginStep(b []byte, instanceKey uint64, c *Cause) []byte {
+	hasReceipt := c.Receipt.Fingerprint != 0
+	b = append(b[:0], make([]byte, lengthRoom)...)
+	b = appendNumbers(b, formatVersion<<1|bit(hasReceipt), uint64(c.Time))
+	b = appendBytes(b, c.RequestID)
+	if hasReceipt {
+		b = binary.AppendUvarint(b, c.Receipt.Target^instanceKey)
+		b = binary.LittleEndian.AppendUint64(b, c.Receipt.Fingerprint)
+	}
+	return b
+}
+
+func sealStep(b []byte) []byte {
+	var length [lengthRoom]byte
+	n := binary.PutUvarint(length[:], uint64(len(b)-lengthRoom))
+	b = b[lengthRoom-n:]
+	copy(b, length[:n])
+	return b
+}
+
+func (s *step) read(journal *reader, instanceKey uint64) bool {
+	r := reader{rest: journal.bytes()}
+	format := r.uint()
+	s.time, s.requestID, s.receipt = int64(r.uint()), r.bytes(), Receipt{}
+	if format&1 != 0 {
+		s.receipt.Target = r.uint() ^ instanceKey
+		if b := r.take(8); b != nil {
+			s.receipt.Fingerprint = binary.LittleEndian.Uint64(b)
+		}
+	}
+	s.events = r
+	return format>>1 == formatVersion && r.more()
+}
+
+// A cursor walks the events of a run of steps.
+type cursor struct {
+	journal reader
+	model   *bpmn.Process
+	step    step
+	at      position
+	event   event
+}
+
+func (c *cursor) more() bool { return c.step.events.more() || c.journal.more() }
+
+func (c *cursor) advance() error {
+	c.at.version++
+	if !c.step.events.more() && !c.step.read(&c.journal, c.at.instanceKey) {
+		return c.corrupt()
+	}
+	c.at.time = c.step.time
+	if c.event.read(&c.step.events, c.model, c.at); c.step.events.failed {
+		return c.corrupt()
+	}
+	return nil
+}
+
+func (c *cursor) corrupt() error {
+	return fmt.Errorf("journal of instance %d at version %d: %w", c.at.instanceKey, c.at.version, errCorrupt)
+}
+
+// Replay folds the steps that follow the instance's version. After an error the
+// instance is of no use.
+func (inst *Instance) Replay(steps []byte) error {
+	c := cursor{journal: reader{rest: steps}, model: inst.Model, at: position{instanceKey: inst.Key, version: inst.Version}}
+	for c.more() {
+		if err := c.advance(); err != nil {
+			return err
+		}
+		if !inst.apply(&c.event, c.at.time) {
+			return c.corrupt()
+		}
+	}
+	return nil
+}
+
+// Events decodes whole steps from anywhere in a journal, given the version of
+// their first event.
+func Events(key uint64, model *bpmn.Process, steps []byte, firstVersion uint64) ([]*api.Event, error) {
+	var events []*api.Event
+	c := cursor{journal: reader{rest: steps}, model: model, at: position{instanceKey: key, version: firstVersion - 1}}
+	for c.more() {
+		if err := c.advance(); err != nil {
+			return nil, err
+		}
+		events = append(events, c.event.shown(c.at, c.step.requestID))
+	}
+	return events, nil
+}
+
+// Receipts yields the request id and the receipt of each step that has a
+// receipt. It stops at corruption, which is for Replay to report.
+func Receipts(instanceKey uint64, steps []byte) iter.Seq2[[]byte, Receipt] {
+	return func(yield func([]byte, Receipt) bool) {
+		var s step
+		for journal := (reader{rest: steps}); s.read(&journal, instanceKey); {
+			if s.receipt.Fingerprint != 0 && !yield(s.requestID, s.receipt) {
+				return
+			}
+		}
+	}
+}
+
+// DefinitionOf reads the definition key from the start of a journal, which says
+// what model the rest needs.
+func DefinitionOf(steps []byte) (uint64, error) {
+	var s step
+	var e event
+	if s.read(&reader{rest: steps}, 0) {
+		e.kind = eventKind(s.events.below(len(eventKinds)))
+		s.events.uint()
+		e.readFields(&s.events, position{})
+		if !s.events.failed && e.kind == instanceStarted {
+			return e.number, nil
+		}
+	}
+	return 0, fmt.Errorf("start of a journal: %w", errCorrupt)
+}

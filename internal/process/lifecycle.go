@@ -1,0 +1,81 @@
+package process
+
+import (
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+// Start runs a new instance from its none start event.
+func (r *Runner) Start(key, definitionKey uint64, model *bpmn.Process, c Cause, businessID string, variables []byte) (*Instance, []byte, *Refusal) {
+	if model.NoneStart == nil {
+		return nil, nil, refuse(api.Code_INVALID_STATE,
+			"process %q has no none start event: start it by publishing the message %q", model.ID, model.MessageStarts[0])
+	}
+	inst := New(key, model)
+	r.begin(inst, &c)
+	to, fits := r.route(model.NoneStart, &inst.root, variables, 0)
+	if !fits {
+		return nil, nil, tooLarge()
+	}
+	r.emit(&event{kind: instanceStarted, element: model.NoneStart, number: definitionKey, text: businessID, variables: variables, destination: to})
+	r.complete(inst.newestToken())
+	return inst, r.finish(), nil
+}
+
+// StartByMessage runs a new instance from the start event for a message, whose
+// name must be among the model's MessageStarts.
+func (r *Runner) StartByMessage(key, definitionKey uint64, model *bpmn.Process, c Cause, m Message) (*Instance, []byte) {
+	inst, start := New(key, model), model.MessageStart(m.Name)
+	r.begin(inst, &c)
+	r.emit(&event{kind: instanceStarted, element: start, number: definitionKey})
+	e := m.received()
+	r.deliver(inst.newestToken(), &e)
+	return inst, r.finish()
+}
+
+// Cancel terminates an instance.
+func (r *Runner) Cancel(inst *Instance, c Cause) ([]byte, *Refusal) {
+	if inst.State != api.State_ACTIVE {
+		return nil, inst.hasEnded()
+	}
+	r.begin(inst, &c)
+	for len(inst.tokens) > 0 {
+		r.emitAbout(inst.newestToken(), &event{kind: elementTerminated})
+	}
+	r.emitAbout(&inst.root, &event{kind: instanceTerminated})
+	return r.finish(), nil
+}
+
+func (inst *Instance) hasEnded() *Refusal {
+	return refuse(api.Code_NOT_FOUND, "instance %d is no longer active: it is %s", inst.Key, inst.State)
+}
+
+// SetVariables sets variables in the scope of the instance or of an element, or
+// from there outwards.
+func (r *Runner) SetVariables(inst *Instance, c Cause, req *api.SetVariables) ([]byte, *Refusal) {
+	if inst.State != api.State_ACTIVE {
+		return nil, inst.hasEnded()
+	}
+	t := &inst.root
+	if req.ScopeKey != inst.Key {
+		t = inst.findToken(func(t *token) bool { return t.key != 0 && t.key == req.ScopeKey })
+	}
+	if t == nil {
+		return nil, refuse(api.Code_NOT_FOUND, "instance %d has no active element with key %d", inst.Key, req.ScopeKey)
+	}
+	r.begin(inst, &c)
+	writes := []write{{t, req.Variables}}
+	if !req.Local {
+		writes = r.spread(t, req.Variables)
+	}
+	if !inst.fits(writes, 0) {
+		return nil, tooLarge()
+	}
+	e := event{kind: variablesUpdated, variables: req.Variables, destination: nowhere}
+	if len(writes) == 1 && (writes[0].scope == t || writes[0].scope == &inst.root) {
+		e.destination, writes = writes[0].destination(), nil
+	}
+	r.emitAbout(t, &e)
+	r.write(writes)
+	return r.finish(), nil
+}

@@ -1,0 +1,154 @@
+package process
+
+import (
+	"fmt"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// Work is counted, not timed, so that every replica cuts a step short at the
+// same place. A unit is in the order of 10 ns.
+const (
+	// stepWork is what a step may spend before it leaves the rest to a later one.
+	stepWork = 1000 * elementWork
+	// maxWork stops a single element, which cannot be left half done.
+	maxWork = 50 * stepWork
+
+	elementWork  = 100
+	eventWork    = 2
+	bytesPerWork = 8
+)
+
+// A Host is the shard around an instance. Its methods must not run steps.
+type Host interface {
+	// NextKey returns the key after last, which at first is the instance's own.
+	NextKey(instance, last uint64) uint64
+	// Listening reports whether a wait for a signal can be open at once. If not,
+	// the wait is Pending until Runner.OpenSignalWait.
+	Listening(signal string) bool
+	// WaitOpened and WaitClosed are called when a step is complete, the closings
+	// first, and never on replay. A wait that lasted for less than a step is not
+	// reported.
+	WaitOpened(inst *Instance, w *Wait)
+	WaitClosed(inst *Instance, w *Wait)
+}
+
+// A Refusal says why a request was not run. The instance is unchanged.
+type Refusal struct {
+	Code   api.Code
+	Detail string
+}
+
+func refuse(code api.Code, format string, args ...any) *Refusal {
+	return &Refusal{code, fmt.Sprintf(format, args...)}
+}
+
+// A Runner runs steps, one at a time, on any number of instances. Its methods
+// take normalized variables and return the encoded step, which is valid until
+// the next call.
+type Runner struct {
+	host Host
+
+	inst *Instance
+	now  int64
+	work int
+	step []byte
+	// waitsBefore is compared with the waits after the step, so that the fold
+	// need not know of the host.
+	waitsBefore []*Wait
+	// mailDue is set while a message in the inbox may have a wait to take it.
+	mailDue bool
+
+	scope  expressionScope
+	staged []event
+	writes []write
+}
+
+// NewRunner returns a runner that reports to host.
+func NewRunner(host Host) *Runner { return &Runner{host: host} }
+
+func (r *Runner) begin(inst *Instance, c *Cause) {
+	r.inst, r.now, r.work, r.mailDue = inst, c.Time, 0, inst.paused()
+	r.step = beginStep(r.step, inst.Key, c)
+	r.waitsBefore = append(r.waitsBefore[:0], inst.waits...)
+}
+
+func (r *Runner) emit(e *event) {
+	inst, before := r.inst, len(r.step)
+	r.step = e.append(r.step, position{inst.Key, inst.Version + 1, r.now})
+	r.work += eventWork + (len(r.step)-before)/bytesPerWork
+	if !inst.apply(e, r.now) {
+		panic(fmt.Sprintf("instance %d: %s of %q does not fit version %d", inst.Key, eventKinds[e.kind].name, e.element.ID, inst.Version))
+	}
+}
+
+// emitAbout emits an event about a token's own element.
+func (r *Runner) emitAbout(t *token, e *event) {
+	e.element, e.subject = t.element, t.id
+	r.emit(e)
+}
+
+// finish runs the instance until it waits, and returns the step.
+func (r *Runner) finish() []byte {
+	if r.inst.State == api.State_ACTIVE {
+		r.run()
+	}
+	r.reportWaits()
+	return sealStep(r.step)
+}
+
+func (r *Runner) run() {
+	inst := r.inst
+	for len(inst.arrivals) > 0 || r.mailDue {
+		switch {
+		case r.work >= stepWork:
+			r.pause()
+			return
+		case len(inst.arrivals) > 0:
+			r.arrive(inst.arrivals[0])
+		default:
+			r.takeMail()
+		}
+	}
+	if inst.root.children == 0 {
+		r.emitAbout(&inst.root, &event{kind: instanceCompleted})
+	}
+}
+
+// pause leaves the rest of the work behind a timer that is due at once.
+func (r *Runner) pause() {
+	if !r.inst.paused() {
+		r.emitAbout(&r.inst.root, &event{kind: executionPaused, dueAt: r.now})
+	}
+}
+
+func (inst *Instance) paused() bool { return inst.root.waits != nil }
+
+// reportWaits relies on the order of waits: those that survived the step come
+// first, as they were, and the new ones follow.
+func (r *Runner) reportWaits() {
+	after := r.inst.waits
+	for _, w := range r.waitsBefore {
+		if len(after) > 0 && after[0] == w {
+			after = after[1:]
+		} else {
+			r.host.WaitClosed(r.inst, w)
+		}
+	}
+	for _, w := range after {
+		r.host.WaitOpened(r.inst, w)
+	}
+	clear(r.waitsBefore)
+}
+
+// withKeys gives a job's or an incident's event its key, and the token one too
+// if it has none.
+func (r *Runner) withKeys(t *token, e *event) *event {
+	last := r.inst.lastKey
+	if t.key == 0 {
+		last = r.host.NextKey(r.inst.Key, last)
+		e.tokenKey = last
+	}
+	e.key = r.host.NextKey(r.inst.Key, last)
+	return e
+}

@@ -1,0 +1,156 @@
+package process
+
+import (
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+// A destination says where the fold puts an event's variables. It is decided
+// live and journalled, so that neither the fold nor a reader needs the rules of
+// propagation. Its values are stored.
+type destination uint8
+
+const (
+	toInstance destination = iota
+	toLocals
+	// toHeld is for a result that is written by later events, when its element
+	// is left: it is spread over several scopes, or does not fit yet.
+	toHeld
+	nowhere
+)
+
+func (inst *Instance) put(t *token, to destination, doc []byte) {
+	switch {
+	case to == toInstance:
+		inst.root.variables.set(doc)
+	case t == &inst.root:
+	case to == toLocals:
+		inst.kept += t.variables.growth(doc)
+		t.variables.set(doc)
+	case to == toHeld:
+		inst.kept += len(doc) - len(t.held)
+		t.held = doc
+	}
+}
+
+// lookup returns the raw value of the variable that t sees under a name, or nil.
+func (t *token) lookup(name string) []byte {
+	for ; t != nil; t = t.parent {
+		if value := t.variables.get(name); value != nil {
+			return value
+		}
+	}
+	return nil
+}
+
+// A write is variables on their way to one scope.
+type write struct {
+	scope *token
+	doc   []byte
+}
+
+func (w write) destination() destination {
+	if w.scope.parent == nil {
+		return toInstance
+	}
+	return toLocals
+}
+
+func (w write) event() event {
+	return event{kind: variablesSet, element: w.scope.element, subject: w.scope.id, variables: w.doc, destination: w.destination()}
+}
+
+func (r *Runner) write(writes []write) {
+	for _, w := range writes {
+		e := w.event()
+		r.emit(&e)
+	}
+}
+
+// spread applies Camunda's propagation: a variable goes to the first scope, from
+// the given one outwards, that has its name, and otherwise to the instance. The
+// result is valid until the next call.
+func (r *Runner) spread(scope *token, doc []byte) []write {
+	r.writes = r.writes[:0]
+	for ; scope.parent != nil; scope = scope.parent {
+		if scope.variables.empty() {
+			continue
+		}
+		var local, rest []byte
+		for name, value := range variables.All(doc) {
+			if scope.variables.get(string(name)) != nil {
+				local = variables.Append(local, name, value)
+			} else {
+				rest = variables.Append(rest, name, value)
+			}
+		}
+		if local != nil {
+			r.writes, doc = append(r.writes, write{scope, local}), rest
+		}
+	}
+	if len(doc) > 0 {
+		r.writes = append(r.writes, write{scope, doc})
+	}
+	return r.writes
+}
+
+// route decides where an element's result goes, and whether the instance has
+// room for it once the size freed is gone. A result without room is still held,
+// for when an operator has made some, up to as much again as the limit.
+func (r *Runner) route(element *bpmn.Element, scope *token, doc []byte, freed int) (to destination, fits bool) {
+	switch {
+	case len(doc) == 0:
+		return toInstance, true
+	case len(element.Outputs) > 0:
+		// It lasts only until the mappings have picked from it.
+		to, fits = toLocals, true
+	default:
+		writes := r.spread(scope, doc)
+		to, fits = toHeld, r.inst.fits(writes, freed)
+		if fits && writes[0].destination() == toInstance {
+			return toInstance, true
+		}
+	}
+	if r.inst.kept+len(doc)-freed > api.MaxInstanceVariables {
+		return nowhere, false
+	}
+	return to, fits
+}
+
+// fits reports whether writes keep the instance within its limit. Those that
+// shrink it always do, so an instance that is over the limit can be mended.
+func (inst *Instance) fits(writes []write, freed int) bool {
+	most := 0
+	for _, w := range writes {
+		most += len(w.doc)
+	}
+	if inst.root.variables.bound+inst.kept+most-freed <= api.MaxInstanceVariables {
+		return true
+	}
+	growth := -freed
+	for _, w := range writes {
+		growth += w.scope.variables.growth(w.doc)
+	}
+	return growth <= 0 || inst.hasRoom(growth)
+}
+
+func (inst *Instance) hasRoom(size int) bool {
+	room := api.MaxInstanceVariables - inst.kept - size
+	return inst.root.variables.bound <= room || inst.root.variables.size() <= room
+}
+
+const overLimit = "the instance's variables and waiting messages would exceed %d bytes: "
+
+func tooLarge() *Refusal {
+	return refuse(api.Code_TOO_LARGE, overLimit+"keep large data elsewhere and pass a reference to it", api.MaxInstanceVariables)
+}
+
+func noRoom() *failure {
+	return fail(variablesTooLarge, overLimit+"set some variables to null, then resolve this", api.MaxInstanceVariables)
+}
+
+func resultDropped() *failure {
+	return fail(variablesTooLarge, overLimit+"this element's result is only in the journal; "+
+		"set the variables that are needed from it, then resolve this", api.MaxInstanceVariables)
+}

@@ -1,0 +1,30 @@
+package process
+
+import "github.com/millrace-io/millrace/internal/bpmn"
+
+func (r *Runner) awaitSignal(e *event, trigger *bpmn.Trigger) (f *failure) {
+	if e.name, f = r.evaluateName("signal name", trigger.Name); f != nil {
+		return f
+	}
+	e.kind = signalWaitRequested
+	if r.host.Listening(e.name) {
+		e.kind = signalWaitOpened
+	}
+	return nil
+}
+
+// OpenSignalWait journals that a Pending wait, which must exist, is now open.
+func (r *Runner) OpenSignalWait(inst *Instance, c Cause, waitID uint64) []byte {
+	w := inst.Wait(waitID)
+	r.begin(inst, &c)
+	r.emit(&event{kind: signalWaitConfirmed, element: w.element, subject: w.ID, name: w.Name})
+	return r.finish()
+}
+
+// Signal delivers a signal to a SignalWait, which must exist.
+func (r *Runner) Signal(inst *Instance, c Cause, waitID, signalKey uint64, variables []byte) []byte {
+	w := inst.Wait(waitID)
+	r.begin(inst, &c)
+	r.trigger(w, &event{kind: signalReceived, key: signalKey, name: w.Name, variables: variables}, variables, 0)
+	return r.finish()
+}

@@ -1,0 +1,149 @@
+package process
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+// Snapshot encodes the state, so that loading a long journal need not fold all
+// of it. Equal states give equal bytes, however they were reached.
+func (inst *Instance) Snapshot() []byte {
+	b := make([]byte, 0, inst.Size())
+	b = appendNumbers(b, formatVersion, inst.DefinitionKey, inst.Version, uint64(inst.State),
+		uint64(inst.StartedAt), uint64(inst.EndedAt), inst.lastKey^inst.Key)
+	b = appendBytes(appendBytes(appendBytes(b, inst.BusinessID), inst.StartMessage), inst.StartCorrelationKey)
+	b = inst.root.appendScope(b)
+
+	b = appendNumbers(b, uint64(len(inst.tokens)))
+	for _, t := range inst.tokens {
+		b = t.append(b)
+	}
+	b = appendNumbers(b, uint64(len(inst.waits)))
+	for _, w := range inst.waits {
+		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
+		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
+	}
+	b = appendNumbers(b, uint64(len(inst.arrivals)))
+	for _, a := range inst.arrivals {
+		b = appendNumbers(b, a.scope.id, uint64(a.flow.Index))
+	}
+	b = appendNumbers(b, uint64(len(inst.inbox)))
+	for _, name := range slices.Sorted(maps.Keys(inst.inbox)) {
+		b = appendNumbers(appendBytes(b, name), uint64(len(inst.inbox[name])))
+		for _, l := range inst.inbox[name] {
+			b = appendBytes(appendNumbers(b, l.version), l.variables)
+		}
+	}
+	return b
+}
+
+func (t *token) appendScope(b []byte) []byte {
+	b = appendNumbers(appendBytes(b, t.variables.document()), uint64(len(t.joined)))
+	for _, flow := range slices.Sorted(maps.Keys(t.joined)) {
+		b = appendNumbers(b, uint64(flow), uint64(t.joined[flow]))
+	}
+	return b
+}
+
+func (t *token) append(b []byte) []byte {
+	b = appendNumbers(b, t.id, t.parent.id, uint64(t.element.Index), t.key, bit(t.finished))
+	b = appendBytes(t.appendScope(b), t.held)
+	if b = appendNumbers(b, t.job.key); t.job.key != 0 {
+		b = appendNumbers(appendBytes(b, t.job.kind), uint64(t.job.retries))
+	}
+	if b = appendNumbers(b, bit(t.incident != nil)); t.incident != nil {
+		b = appendNumbers(b, t.incident.key, uint64(t.incident.raisedAt))
+		b = appendBytes(appendBytes(b, t.incident.kind), t.incident.message)
+	}
+	return b
+}
+
+// Restore undoes Snapshot.
+func Restore(key uint64, model *bpmn.Process, snapshot []byte) (*Instance, error) {
+	inst := New(key, model)
+	r := restorer{reader{rest: snapshot}, inst}
+	if r.uint() != formatVersion {
+		r.fail()
+	}
+	inst.DefinitionKey, inst.Version, inst.State = r.uint(), r.uint(), api.State(r.below(len(api.State_name)))
+	inst.StartedAt, inst.EndedAt, inst.lastKey = int64(r.uint()), int64(r.uint()), r.uint()^key
+	inst.BusinessID, inst.StartMessage, inst.StartCorrelationKey = r.string(), r.string(), r.string()
+	r.scope(&inst.root, toInstance)
+	r.repeat(r.token)
+	r.repeat(r.wait)
+	r.repeat(r.arrival)
+	r.repeat(r.letters)
+	if r.failed || r.more() {
+		return nil, fmt.Errorf("snapshot of instance %d: %w", key, errCorrupt)
+	}
+	return inst, nil
+}
+
+// A restorer builds the state with the fold's own operations, so counts and
+// sizes need not be stored.
+type restorer struct {
+	reader
+	inst *Instance
+}
+
+func (r *restorer) repeat(read func()) {
+	for n := r.uint(); n > 0 && !r.failed; n-- {
+		read()
+	}
+}
+
+func (r *restorer) element() *bpmn.Element {
+	return r.inst.Model.Elements[r.below(len(r.inst.Model.Elements))]
+}
+
+func (r *restorer) knownToken() *token {
+	if t := r.inst.token(r.uint()); t != nil {
+		return t
+	}
+	r.fail()
+	return &r.inst.root
+}
+
+func (r *restorer) scope(t *token, to destination) {
+	r.inst.put(t, to, r.bytes())
+	r.repeat(func() { t.addJoined(r.below(len(r.inst.Model.Flows)), r.below(math.MaxInt)) })
+}
+
+func (r *restorer) token() {
+	id, parent := r.uint(), r.knownToken()
+	t := r.inst.addToken(id, r.element(), parent)
+	t.key, t.finished = r.uint(), r.uint() != 0
+	r.scope(t, toLocals)
+	r.inst.put(t, toHeld, r.bytes())
+	if t.job.key = r.uint(); t.job.key != 0 {
+		if t.job.kind, t.job.retries = r.string(), int32(r.uint()); t.element.Job == nil {
+			r.fail()
+		}
+	}
+	if r.uint() != 0 {
+		r.inst.setIncident(t, &incident{key: r.uint(), raisedAt: int64(r.uint()), failure: failure{r.string(), r.string()}})
+	}
+}
+
+func (r *restorer) wait() {
+	r.inst.addWait(&Wait{
+		ID: r.uint(), token: r.knownToken(), element: r.element(), Kind: WaitKind(r.below(len(waitKindNames))), Pending: r.uint() != 0,
+		OpenedAt: int64(r.uint()), DueAt: int64(r.uint()), JobKey: r.uint(), Name: r.string(), CorrelationKey: r.string(),
+	})
+}
+
+func (r *restorer) arrival() {
+	if scope, flow := r.knownToken(), r.below(len(r.inst.Model.Flows)); !r.failed {
+		r.inst.addArrival(scope, r.inst.Model.Flows[flow])
+	}
+}
+
+func (r *restorer) letters() {
+	name := r.string()
+	r.repeat(func() { r.inst.addLetter(name, letter{r.uint(), r.bytes()}) })
+}

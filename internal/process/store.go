@@ -1,0 +1,153 @@
+package process
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+// Beyond these, scanning a store's documents costs more than indexing them.
+const (
+	maxLayers     = 6
+	maxLayerBytes = 2048
+)
+
+// A store holds one scope's variables, in the order of their last writing.
+//
+// Most instances get a few small documents and read a few variables, so a store
+// begins as a stack of those documents, untouched, and a write costs nothing. One
+// that outgrows this moves to an index for good, where neither a read nor a write
+// depends on the size of the rest. Only bound may betray which form it has: a
+// restored instance can have the other one.
+type store struct {
+	layers [][]byte
+	index  *index
+	// bound is at least the size, and equal to it with an index.
+	bound int
+}
+
+type index struct {
+	entries map[string]entry
+	writes  uint64
+}
+
+type entry struct {
+	value   []byte
+	written uint64
+}
+
+func (s *store) set(doc []byte) {
+	switch {
+	case len(doc) == 0:
+	case s.index != nil:
+		s.setIndexed(doc)
+	case len(s.layers) < maxLayers && s.bound+len(doc) <= maxLayerBytes:
+		if s.layers == nil {
+			s.layers = make([][]byte, 0, maxLayers/2)
+		}
+		s.layers = append(s.layers, doc)
+		s.bound += len(doc)
+	default:
+		layers := s.layers
+		*s = store{index: &index{entries: map[string]entry{}}}
+		for _, layer := range append(layers, doc) {
+			s.setIndexed(layer)
+		}
+	}
+}
+
+func (s *store) setIndexed(doc []byte) {
+	for name, value := range variables.All(doc) {
+		s.bound += s.growthBy(name, value)
+		s.index.writes++
+		// A copy, or one small variable could keep a large dead document alive.
+		s.index.entries[string(name)] = entry{bytes.Clone(value), s.index.writes}
+	}
+}
+
+// get returns a variable's raw value, or nil.
+func (s *store) get(name string) []byte {
+	if s.index != nil {
+		return s.index.entries[name].value
+	}
+	return newest(s.layers, name)
+}
+
+func newest(layers [][]byte, name string) []byte {
+	for _, layer := range slices.Backward(layers) {
+		if value := variables.Get(layer, name); value != nil {
+			return value
+		}
+	}
+	return nil
+}
+
+func (s *store) empty() bool { return s.bound == 0 }
+
+func (s *store) all() iter.Seq2[[]byte, []byte] {
+	if s.index != nil {
+		return s.index.all
+	}
+	return func(yield func(name, value []byte) bool) {
+		for i, layer := range s.layers {
+			for name, value := range variables.All(layer) {
+				if newest(s.layers[i+1:], string(name)) == nil && !yield(name, value) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (x *index) all(yield func(name, value []byte) bool) {
+	byAge := func(a, b string) int { return cmp.Compare(x.entries[a].written, x.entries[b].written) }
+	for _, name := range slices.SortedFunc(maps.Keys(x.entries), byAge) {
+		if !yield([]byte(name), x.entries[name].value) {
+			return
+		}
+	}
+}
+
+// document returns the variables as one JSON object, or nil for none.
+func (s *store) document() []byte {
+	if s.empty() {
+		return nil
+	}
+	if len(s.layers) == 1 {
+		return s.layers[0]
+	}
+	doc := make([]byte, 0, s.bound+1)
+	for name, value := range s.all() {
+		doc = variables.Append(doc, name, value)
+	}
+	return doc
+}
+
+func (s *store) size() (size int) {
+	if s.layers == nil {
+		return s.bound
+	}
+	for name, value := range s.all() {
+		size += variables.Size(name, value)
+	}
+	return size
+}
+
+// growth returns what setting doc would add to the size.
+func (s *store) growth(doc []byte) (growth int) {
+	for name, value := range variables.All(doc) {
+		growth += s.growthBy(name, value)
+	}
+	return growth
+}
+
+func (s *store) growthBy(name, value []byte) int {
+	if old := s.get(string(name)); old != nil {
+		return len(value) - len(old)
+	}
+	return variables.Size(name, value)
+}

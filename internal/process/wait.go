@@ -1,0 +1,88 @@
+package process
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+// WaitKind says what ends a wait.
+type WaitKind uint8
+
+// The kinds of wait. Their values are stored.
+const (
+	// A JobWait exists exactly while its job can be activated.
+	JobWait WaitKind = iota
+	// A TimerWait is a timer event, a job's back-off, or the rest of a step that
+	// was cut short.
+	TimerWait
+	MessageWait
+	SignalWait
+)
+
+var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL"}
+
+func (k WaitKind) String() string { return waitKindNames[k] }
+
+// A Wait is something outside that an instance needs. Only Pending ever changes.
+type Wait struct {
+	// ID is the version of the event that opened the wait.
+	ID   uint64
+	Kind WaitKind
+	// Pending marks a signal wait that the journal does not yet show as open.
+	Pending         bool
+	OpenedAt, DueAt int64
+	// Name is a job's type, or a message's or a signal's name.
+	Name           string
+	CorrelationKey string
+	JobKey         uint64
+
+	// token ends the wait by ending. For a boundary event or an event gateway's
+	// target, element is not the token's own.
+	token   *token
+	element *bpmn.Element
+	// next is the token's next older wait.
+	next *Wait
+}
+
+// Wait returns the wait with an ID, or nil if it is over.
+func (inst *Instance) Wait(id uint64) *Wait {
+	if i, ok := inst.waitIndex(id); ok {
+		return inst.waits[i]
+	}
+	return nil
+}
+
+// Waits yields the waits in ID order. No step may run meanwhile.
+func (inst *Instance) Waits() iter.Seq[*Wait] { return slices.Values(inst.waits) }
+
+// JobWait returns a job's wait, or nil if the job cannot be activated.
+func (inst *Instance) JobWait(jobKey uint64) *Wait {
+	for _, w := range inst.waits {
+		if w.Kind == JobWait && w.JobKey == jobKey {
+			return w
+		}
+	}
+	return nil
+}
+
+func (inst *Instance) waitIndex(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(inst.waits, id, func(w *Wait, id uint64) int { return cmp.Compare(w.ID, id) })
+}
+
+func (inst *Instance) addWait(w *Wait) {
+	w.next, w.token.waits = w.token.waits, w
+	inst.waits = append(inst.waits, w)
+}
+
+func (inst *Instance) closeWait(w *Wait) {
+	link := &w.token.waits
+	for *link != w {
+		link = &(*link).next
+	}
+	*link = w.next
+	i, _ := inst.waitIndex(w.ID)
+	inst.waits = slices.Delete(inst.waits, i, i+1)
+}
