@@ -1,0 +1,112 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"sort"
+)
+
+// ownFileBytes is the least data that deserves a file to itself. Pebble never
+// merges files that overlap nothing, so smaller ones would pile up.
+const ownFileBytes = 1 << 20
+
+// A Checkpoint is a frozen overlay on its way to the disk.
+type Checkpoint struct {
+	disk    *disk
+	rows    *layer
+	at      Position
+	written bool
+}
+
+// Freeze sets aside the writes so far, which must be the state at the given
+// position. Reads go on seeing them. The previous checkpoint must be finished.
+func (s *Store) Freeze(at Position) *Checkpoint {
+	if s.checkpoint != nil {
+		panic(fmt.Sprintf("store: freezing at %v before finishing %v", at, s.checkpoint.at))
+	}
+	s.checkpoint = &Checkpoint{disk: s.disk, rows: s.active, at: at}
+	s.frozen, s.active = s.active, new(layer)
+	clear(s.lastSizes)
+	for number, t := range &s.frozen.tables {
+		if t != nil {
+			s.lastSizes[byte(number)] = tableSize{len(t.rows), len(t.keys)}
+		}
+	}
+	clear(s.frozenGaps)
+	return s.checkpoint
+}
+
+// Finish releases the memory of a checkpoint whose Write has succeeded.
+func (s *Store) Finish(c *Checkpoint) {
+	if c != s.checkpoint || !c.written {
+		panic(fmt.Sprintf("store: finishing checkpoint %v, which is unwritten or not the outstanding one", c.at))
+	}
+	s.Idle() // The readers see the disk as it was before.
+	clear(s.diskGaps)
+	s.durable, s.frozen, s.checkpoint, c.rows = c.at, new(layer), nil, nil
+}
+
+// Write makes the checkpoint durable, wholly or not at all. It may run on
+// another goroutine while the store is in use. After an error it may be called
+// again, unless Health reports a failure.
+func (c *Checkpoint) Write() error {
+	if c.written {
+		return nil
+	}
+	err := c.disk.use(func() error {
+		parts := newParts(c.disk.fs, c.disk.dir)
+		defer parts.remove()
+		if err := c.fill(parts); err != nil {
+			return err
+		}
+		return c.disk.ingest(parts, c.at)
+	})
+	if err != nil {
+		return fmt.Errorf("checkpoint of %s at index %d: %w", c.disk.dir, c.at.Index, err)
+	}
+	c.written = true
+	return nil
+}
+
+func (c *Checkpoint) fill(parts *parts) error {
+	for number, t := range &c.rows.tables {
+		if t != nil {
+			if err := c.fillTable(parts, byte(number), t); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// fillTable gives the rows beyond all that the disk has of the table a file of
+// their own, if they are many. It overlaps nothing, so Pebble puts it straight
+// in the bottom level and has no reason to rewrite it.
+func (c *Checkpoint) fillTable(parts *parts, number byte, t *table) error {
+	ids := t.sorted(func(_, _ []byte) bool { return true })
+	if t.bytesOf(ids) < ownFileBytes {
+		parts.addRows(t, ids)
+		return nil
+	}
+	last, err := c.disk.lastKey(number)
+	if err != nil {
+		return err
+	}
+	old := sort.Search(len(ids), func(i int) bool { return bytes.Compare(t.key(ids[i]), last) > 0 })
+	if t.bytesOf(ids[old:]) < ownFileBytes {
+		old = len(ids)
+	}
+	for _, piece := range [][]uint32{ids[:old], ids[old:]} {
+		parts.cut()
+		parts.addRows(t, piece)
+	}
+	parts.cut()
+	return nil
+}
+
+func (t *table) bytesOf(ids []uint32) (n int) {
+	for _, id := range ids {
+		n += int(t.rows[id].keyLen) + len(t.rows[id].value)
+	}
+	return n
+}

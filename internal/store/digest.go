@@ -1,0 +1,77 @@
+package store
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Digest captures the rows of all tables but the Local ones. The function that
+// it returns hashes them, on any goroutine; until it is called it keeps the
+// files of that moment on the disk. Equal rows give equal digests, wherever the
+// checkpoints fell.
+func (s *Store) Digest() func() (uint64, error) {
+	layers := []*layer{new(layer), s.frozen}
+	for number, t := range s.active.tables[:Local] {
+		if t != nil {
+			layers[0].tables[number] = t.snapshot()
+		}
+	}
+	v, err := s.disk.view()
+	return sync.OnceValues(func() (uint64, error) {
+		if err != nil {
+			return 0, err
+		}
+		defer v.close()
+		var sum rowSum
+		if err := v.disk.use(func() error { return sum.addDisk(v, layers) }); err != nil {
+			return 0, err
+		}
+		for i, l := range layers {
+			sum.addLayer(l, layers[:i])
+		}
+		return sum.total, nil
+	})
+}
+
+// A rowSum adds up the hashes of rows, so that they may come in any order.
+type rowSum struct {
+	total uint64
+	hash  xxhash.Digest
+}
+
+func (s *rowSum) add(key, value []byte) {
+	var keyLen [4]byte
+	binary.BigEndian.PutUint32(keyLen[:], uint32(len(key)))
+	s.hash.Reset()
+	for _, field := range [...][]byte{keyLen[:], key, value} {
+		_, _ = s.hash.Write(field) // It cannot fail.
+	}
+	s.total += s.hash.Sum64()
+}
+
+func (s *rowSum) addDisk(v *view, above []*layer) error {
+	for v.it.First(); ; v.it.Next() {
+		key, value, err := v.row(Local - 1)
+		if key == nil || err != nil {
+			return err
+		}
+		if !hides(above, key) {
+			s.add(key, value)
+		}
+	}
+}
+
+func (s *rowSum) addLayer(l *layer, above []*layer) {
+	for _, t := range l.tables[:Local] {
+		if t == nil {
+			continue
+		}
+		for id, r := range t.rows {
+			if key := t.key(uint32(id)); r.value != nil && !hides(above, key) {
+				s.add(key, r.value)
+			}
+		}
+	}
+}

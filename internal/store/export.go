@@ -1,0 +1,71 @@
+package store
+
+import "errors"
+
+// An Export streams the durable rows of all tables to an Import. It may be used
+// from one other goroutine, and keeps its files on the disk until it is closed.
+type Export struct {
+	view   *view
+	at     Position
+	chunks uint32
+	ended  bool
+}
+
+// Export captures what is durable. That is ahead of Durable if a checkpoint has
+// been written and not yet finished.
+func (s *Store) Export() (*Export, error) {
+	s.disk.ingesting.Lock()
+	v, err := s.disk.view()
+	s.disk.ingesting.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	at, err := v.position()
+	if err != nil {
+		v.close()
+		return nil, err
+	}
+	v.it.First()
+	return &Export{view: v, at: at}, nil
+}
+
+// Position returns the position whose state the export holds.
+func (e *Export) Position() Position { return e.at }
+
+// Next returns the next chunk, which exceeds maxBytes only to fit a single row.
+func (e *Export) Next(maxBytes int) (chunk []byte, last bool, err error) {
+	if e.ended {
+		return nil, false, errors.New("the export has ended; begin another")
+	}
+	err = e.view.disk.use(func() error {
+		chunk, last, err = e.gather(maxBytes)
+		return err
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	chunkHeader{last: last, number: e.chunks, at: e.at}.seal(chunk)
+	e.chunks++
+	e.ended = last
+	return chunk, last, nil
+}
+
+func (e *Export) gather(maxBytes int) (chunk []byte, last bool, err error) {
+	for chunk = make([]byte, chunkHeaderBytes); ; e.view.it.Next() {
+		key, value, err := e.view.row(lastTable)
+		if key == nil || err != nil {
+			return chunk, true, err
+		}
+		longer := appendField(appendField(chunk, key), value)
+		if len(longer) > maxBytes && len(chunk) > chunkHeaderBytes {
+			return chunk, false, nil
+		}
+		chunk = longer
+	}
+}
+
+// Close releases the export's files.
+func (e *Export) Close() {
+	e.ended = true
+	e.view.close()
+}

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func corrupt(cause error) error {
+	if errors.Is(cause, ErrCorrupt) {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, cause)
+}
+
+// environmental reports whether err is the machine's doing, like a full disk or
+// a lack of file handles, and so no reason to throw data away.
+func environmental(err error) bool {
+	errno, ok := errors.AsType[syscall.Errno](err)
+	return ok && errno != syscall.ENOENT && errno != syscall.EIO
+}
+
+func damaged(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
+
+// fail takes the store out of service, unless err is nil, and returns err
+// marked as ErrCorrupt if it is that.
+func (d *disk) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	if damaged(err) {
+		err = corrupt(err)
+	}
+	d.stop(err)
+	return err
+}
+
+func (d *disk) stop(err error) {
+	d.failed.CompareAndSwap(nil, &err)
+	d.compactions.pause()
+}
+
+func (d *disk) failure() error {
+	if err := d.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// watch turns every way in which Pebble would end the process into a failure
+// of this one store.
+func (d *disk) watch(o *pebble.Options) {
+	o.FS = fencedFS{d.fs, d}
+	o.Logger = pebbleLogger{d}
+	o.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			d.stop(corrupt(fmt.Errorf("%s: %w", info.Path, info.Details)))
+		},
+		BackgroundError: func(err error) {
+			d.logger.Warn("store: background work failed", "dir", d.dir, "error", err)
+			d.compactions.pause()
+			if damaged(err) {
+				d.stop(corrupt(err))
+			}
+		},
+	}
+}
+
+type pebbleLogger struct{ disk *disk }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.disk.logger.Debug("store: "+fmt.Sprintf(format, args...), "dir", l.disk.dir)
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.disk.logger.Error("store: "+fmt.Sprintf(format, args...), "dir", l.disk.dir)
+}
+
+// Fatalf returns, which Pebble does not expect; the fence makes that safe.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.disk.fenced.Store(true)
+	l.disk.stop(fmt.Errorf("store %s must be reopened: %s", l.disk.dir, fmt.Sprintf(format, args...)))
+}
+
+var errFenced = errors.New("the store's files are left alone after a fatal error")
+
+// fencedFS leaves the files as a crash at Fatalf would have. When a write to
+// the manifest fails, nobody knows whether the edit is on the disk. Pebble
+// would go on as if it were not, deleting the files that it names and appending
+// edits that contradict it.
+type fencedFS struct {
+	vfs.FS
+	disk *disk
+}
+
+func (f fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.disk.fenced.Load() {
+		return nil, errFenced
+	}
+	file, err := f.FS.Create(name, category)
+	if err == nil && strings.HasPrefix(f.PathBase(name), "MANIFEST") {
+		file = fencedFile{file, f.disk}
+	}
+	return file, err
+}
+
+func (f fencedFS) Remove(name string) error {
+	if f.disk.fenced.Load() {
+		return errFenced
+	}
+	return f.FS.Remove(name)
+}
+
+type fencedFile struct {
+	vfs.File
+	disk *disk
+}
+
+func (f fencedFile) Write(p []byte) (int, error) {
+	if f.disk.fenced.Load() {
+		return 0, errFenced
+	}
+	return f.File.Write(p)
+}

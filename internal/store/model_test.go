@@ -1,0 +1,282 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	testDir = "data/shard"
+
+	plain = 1
+	queue = 2 | Ordered
+)
+
+var testTables = []byte{plain, queue, 3 | Local, lastTable}
+
+// rows is the model: what a store should hold.
+type rows map[string]string
+
+func (m rows) between(from, to []byte) (pairs []string) {
+	for _, key := range slices.Sorted(maps.Keys(m)) {
+		if key[0] == from[0] && key >= string(from) && (to == nil || key < string(to)) {
+			pairs = append(pairs, key, m[key])
+		}
+	}
+	return pairs
+}
+
+func (m rows) putInto(s *Store) {
+	for key, value := range m {
+		s.Put([]byte(key), []byte(value))
+	}
+}
+
+func contents(s *Store) rows {
+	m := rows{}
+	for _, table := range testTables {
+		s.Scan([]byte{table}, nil, func(key, value []byte) bool {
+			m[string(key)] = string(value)
+			return true
+		})
+	}
+	return m
+}
+
+func open(t testing.TB, fs vfs.FS) *Store {
+	t.Helper()
+	s, err := Open(testDir, Options{FS: fs})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, s.Close()) })
+	return s
+}
+
+func checkpoint(t testing.TB, s *Store) {
+	t.Helper()
+	c := s.Freeze(Position{s.Durable().Index + 1, 1})
+	require.NoError(t, c.Write())
+	s.Finish(c)
+}
+
+func crash(fs *vfs.MemFS, rng *rand.Rand) *vfs.MemFS {
+	return fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(3), RNG: rng})
+}
+
+func digestOf(t *testing.T, m rows) uint64 {
+	s := open(t, vfs.NewMem())
+	for key, value := range m {
+		if key[0]&Local == 0 {
+			s.Put([]byte(key), []byte(value))
+		}
+	}
+	sum, err := s.Digest()()
+	require.NoError(t, err)
+	return sum
+}
+
+// A walk does random things to a store and to the model.
+type walk struct {
+	*testing.T
+	rng   *rand.Rand
+	keys  int
+	fs    *vfs.MemFS
+	store *Store
+	model rows
+
+	history    map[Position]rows
+	checkpoint *Checkpoint
+	written    chan error
+	deferred   []func() // checks of views captured earlier
+}
+
+func TestStoreAgreesWithAMap(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w := &walk{T: t, rng: rand.New(rand.NewPCG(seed, 0)), keys: 8 << (seed % 8), fs: vfs.NewCrashableMem()}
+			w.store, w.model, w.history = open(t, w.fs), rows{}, map[Position]rows{{}: {}}
+			for range 12_000 {
+				w.step()
+			}
+			w.runDeferred()
+			require.Equal(t, w.model, contents(w.store))
+		})
+	}
+}
+
+func (w *walk) step() {
+	switch n := w.rng.IntN(2000); {
+	case n < 1000:
+		w.write()
+	case n < 1300:
+		w.delete(w.key())
+	case n < 1850:
+		w.get(w.key())
+	case n < 1970:
+		w.scan()
+	case n < 1990:
+		w.advanceCheckpoint()
+	case n < 1993:
+		w.store.Idle()
+	case n < 1995:
+		w.digest()
+	case n < 1997:
+		w.export()
+	case n < 1999:
+		w.runDeferred()
+	default:
+		w.crash()
+	}
+}
+
+// key makes keys of many lengths, some of which are prefixes of others.
+func (w *walk) key() []byte {
+	n := w.rng.IntN(w.keys)
+	key := []byte{testTables[w.rng.IntN(len(testTables))]}
+	if n == 0 {
+		return key
+	}
+	key = append(key, bytes.Repeat([]byte{0}, n%3*5)...)
+	return append(fmt.Append(key, n/2), make([]byte, n%2)...)
+}
+
+func (w *walk) write() {
+	key := w.key()
+	value := bytes.Repeat([]byte{byte(w.rng.Uint32())}, w.rng.IntN(4))
+	old, exists := w.model[string(key)]
+	switch {
+	case !exists && w.rng.IntN(4) > 0:
+		w.store.Insert(key, value)
+	case exists && w.rng.IntN(2) > 0:
+		w.store.Put(key, append(w.store.Get(key), value...))
+		value = append([]byte(old), value...)
+	default:
+		w.store.Put(key, value)
+	}
+	w.model[string(key)] = string(value)
+	clear(key)
+}
+
+func (w *walk) delete(key []byte) {
+	w.store.Delete(key)
+	delete(w.model, string(key))
+}
+
+func (w *walk) get(key []byte) {
+	want, exists := w.model[string(key)]
+	got := w.store.Get(key)
+	require.Equal(w, exists, got != nil, "key %q", key)
+	require.Equal(w, want, string(got), "key %q", key)
+}
+
+// scan sometimes deletes what it saw, as the consumer of a queue does.
+func (w *walk) scan() {
+	from, to := w.key(), w.key()
+	if to[0] = from[0]; w.rng.IntN(3) == 0 {
+		from, to = from[:1], nil
+	}
+	limit := 2 << w.rng.IntN(8)
+	var got []string
+	w.store.Scan(from, to, func(key, value []byte) bool {
+		w.get(w.key())
+		got = append(got, string(key), string(value))
+		return len(got) < limit
+	})
+	want := w.model.between(from, to)
+	require.Equal(w, want[:min(limit, len(want))], got, "[%q, %q)", from, to)
+	if w.rng.IntN(8) == 0 {
+		for pair := range slices.Chunk(got, 2) {
+			w.delete([]byte(pair[0]))
+		}
+	}
+}
+
+func (w *walk) advanceCheckpoint() {
+	if w.checkpoint != nil {
+		require.NoError(w, <-w.written)
+		w.store.Finish(w.checkpoint)
+		require.Equal(w, w.checkpoint.at, w.store.Durable())
+		w.checkpoint = nil
+		return
+	}
+	at := Position{uint64(len(w.history)), 7}
+	w.history[at] = maps.Clone(w.model)
+	c, written := w.store.Freeze(at), make(chan error, 1)
+	w.checkpoint, w.written = c, written
+	go func() { written <- c.Write() }()
+}
+
+func (w *walk) digest() {
+	want, digest := digestOf(w.T, w.model), w.store.Digest()
+	w.deferred = append(w.deferred, func() {
+		got, err := digest()
+		require.NoError(w, err)
+		require.Equal(w, want, got)
+	})
+}
+
+func (w *walk) export() {
+	e, err := w.store.Export()
+	require.NoError(w, err)
+	require.GreaterOrEqual(w, e.Position().Index, w.store.Durable().Index)
+	w.deferred = append(w.deferred, func() {
+		fs := vfs.NewMem()
+		require.NoError(w, install(fs, chunksOf(w.T, e, w.rng.IntN(500)), e.Position()))
+		copied := open(w, fs)
+		require.Equal(w, e.Position(), copied.Durable())
+		require.Equal(w, w.history[e.Position()], contents(copied))
+	})
+}
+
+func (w *walk) runDeferred() {
+	for _, check := range w.deferred {
+		check()
+	}
+	w.deferred = nil
+}
+
+func (w *walk) crash() {
+	w.fs = crash(w.fs, w.rng)
+	w.runDeferred()
+	promised := w.store.Durable()
+	require.NoError(w, w.store.Close())
+	w.store, w.checkpoint = open(w, w.fs), nil
+	require.GreaterOrEqual(w, w.store.Durable().Index, promised.Index)
+	w.model = maps.Clone(w.history[w.store.Durable()])
+	require.Equal(w, w.model, contents(w.store))
+}
+
+func chunksOf(t testing.TB, e *Export, maxBytes int) (chunks [][]byte) {
+	defer e.Close()
+	for {
+		chunk, last, err := e.Next(maxBytes)
+		require.NoError(t, err)
+		if chunks = append(chunks, chunk); last {
+			return chunks
+		}
+	}
+}
+
+func install(fs vfs.FS, chunks [][]byte, at Position) error {
+	i, err := NewImport(testDir, Options{FS: fs})
+	if err != nil {
+		return err
+	}
+	defer i.Abort()
+	for _, chunk := range chunks {
+		if err := i.Add(chunk); err != nil {
+			return err
+		}
+	}
+	if err := i.Seal(at); err != nil {
+		return err
+	}
+	return i.Install()
+}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	partSuffix = ".part"
+	// maxPartBytes bounds what a compaction rewrites for one changed row.
+	maxPartBytes = 16 << 20
+)
+
+// parts writes rows, given in order, to the sorted files of one ingestion.
+// After its first error it does nothing more.
+type parts struct {
+	fs     vfs.FS
+	dir    string
+	paths  []string
+	writer *sstable.Writer // nil between files
+	bytes  int             // given to writer
+	err    error
+}
+
+func newParts(fs vfs.FS, dir string) *parts { return &parts{fs: fs, dir: dir} }
+
+// add writes a row, or a tombstone if value is nil.
+func (p *parts) add(key, value []byte) {
+	if p.bytes >= maxPartBytes {
+		p.cut()
+	}
+	if p.err == nil && p.writer == nil {
+		p.err = p.begin()
+	}
+	switch {
+	case p.err != nil:
+	case value == nil:
+		p.err = p.writer.Delete(key)
+	default:
+		p.err = p.writer.Set(key, value)
+	}
+	p.bytes += len(key) + len(value)
+}
+
+func (p *parts) addRows(t *table, ids []uint32) {
+	for _, id := range ids {
+		p.add(t.key(id), t.rows[id].value)
+	}
+}
+
+func (p *parts) begin() error {
+	path := p.fs.PathJoin(p.dir, fmt.Sprint(len(p.paths), partSuffix))
+	p.paths = append(p.paths, path)
+	file, err := p.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Writing back as we go keeps the final sync from holding up the Raft log's.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	p.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), partOptions())
+	return nil
+}
+
+// cut ends and syncs the current file, if there is one.
+func (p *parts) cut() {
+	if p.writer == nil {
+		return
+	}
+	if err := p.writer.Close(); p.err == nil {
+		p.err = err
+	}
+	p.writer, p.bytes = nil, 0
+}
+
+// remove deletes whatever Pebble has not taken. If even that fails, the next
+// attempt overwrites the files or the next Open removes them.
+func (p *parts) remove() {
+	p.cut()
+	for _, path := range p.paths {
+		_ = p.fs.Remove(path)
+	}
+	p.paths = nil
+}
+
+// removeParts clears up after a checkpoint that a crash interrupted.
+func removeParts(fs vfs.FS, dir string) error {
+	names, err := fs.List(dir)
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, partSuffix) {
+			err = fs.Remove(fs.PathJoin(dir, name))
+		}
+	}
+	return err
+}

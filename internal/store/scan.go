@@ -1,0 +1,145 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Scan visits the rows in [from, to) of from's table in order, until visit
+// returns false. A nil to is the end of the table. Key and value are valid only
+// during visit, which may read but must not write.
+//
+// On a table that is not Ordered, Scan first sorts the table's overlay.
+func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	s.check(nil)
+	table := from[0]
+	if to == nil || to[0] > table {
+		to = []byte{table + 1}
+	}
+	if bytes.Compare(from, to) >= 0 {
+		return
+	}
+	onDisk := &diskCursor{store: s, table: table}
+	defer onDisk.close()
+	upper := []*layer{s.active, s.frozen}
+	runs := [...]run{
+		{source: &orderCursor{order: orderOf(s.active.tables[table], from, to)}},
+		{source: &orderCursor{order: orderOf(s.frozen.tables[table], from, to)}, above: upper[:1]},
+		{source: onDisk, above: upper, gaps: gapsOf(s.diskGaps, table)},
+	}
+	if table&Ordered != 0 {
+		runs[1].gaps = gapsOf(s.frozenGaps, table)
+	}
+	for i := range runs {
+		runs[i].advance(from, to)
+	}
+	for r := lowest(runs[:]); r != nil && visit(r.key, r.value()); r = lowest(runs[:]) {
+		r.advance(nil, to)
+	}
+}
+
+// A source walks the rows that one layer, or the disk, holds for a table. The
+// moves return the key they arrive at, or nil at the end.
+type source interface {
+	seek(key []byte) []byte
+	next() []byte
+	value() []byte
+	// tombstones counts the dead entries crossed since it was last called.
+	tombstones() int
+}
+
+// A run is the rows of a source that no layer above it hides. No key is in two
+// runs, so merging them needs no rule for ties.
+type run struct {
+	source
+	above []*layer
+	gaps  *gaps  // nil if nothing is to be remembered
+	key   []byte // nil at the end
+	after []byte // scratch for the least key above key
+}
+
+// gapWorthKeeping is how many dead entries cost more to cross than a seek.
+const gapWorthKeeping = 8
+
+// advance moves to the first row at or after from, or to the next row if from
+// is nil. It looks beyond to, since a timer scan comes back with a later bound.
+func (r *run) advance(from, to []byte) {
+	start := from
+	if from == nil {
+		r.after = append(append(r.after[:0], r.key...), 0)
+		start = r.after
+	}
+	switch end := r.gaps.endOf(start); {
+	case end != nil && bytes.Compare(end, to) >= 0:
+		r.key = nil
+		return
+	case end != nil:
+		r.key = r.seek(end)
+	case from != nil:
+		r.key = r.seek(from)
+	default:
+		r.key = r.next()
+	}
+	hidden := 0
+	for ; r.key != nil && len(r.above) > 0 && hides(r.above, r.key); hidden++ {
+		r.key = r.next()
+	}
+	if r.gaps != nil && (hidden+r.tombstones() >= gapWorthKeeping || from != nil) {
+		r.gaps.add(start, r.key)
+	}
+	if bytes.Compare(r.key, to) >= 0 {
+		r.key = nil
+	}
+}
+
+func lowest(runs []run) (low *run) {
+	for i := range runs {
+		if r := &runs[i]; r.key != nil && (low == nil || bytes.Compare(r.key, low.key) < 0) {
+			low = r
+		}
+	}
+	return low
+}
+
+// A diskCursor is the source for the disk. It opens no iterator until it moves.
+type diskCursor struct {
+	store *Store
+	table byte
+	it    *pebble.Iterator
+}
+
+func (c *diskCursor) seek(key []byte) []byte {
+	if c.it == nil {
+		c.it = c.store.openTable(c.table)
+	}
+	return c.arrive(c.it.SeekGE(key))
+}
+
+func (c *diskCursor) next() []byte { return c.arrive(c.it.Next()) }
+
+func (c *diskCursor) arrive(valid bool) []byte {
+	if !valid {
+		c.store.check(c.it.Error())
+		return nil
+	}
+	return c.it.Key()
+}
+
+func (c *diskCursor) value() []byte {
+	value, err := c.it.ValueAndErr()
+	c.store.check(err)
+	return present(value)
+}
+
+func (c *diskCursor) tombstones() int {
+	steps := c.it.Stats().ForwardStepCount
+	c.it.ResetStats()
+	return steps[pebble.InternalIterCall] - steps[pebble.InterfaceCall]
+}
+
+func (c *diskCursor) close() {
+	if c.it != nil {
+		_ = c.it.Close() // It only repeats an error that a move has raised.
+	}
+}

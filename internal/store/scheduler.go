@@ -1,0 +1,92 @@
+package store
+
+import (
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A scheduler lets Pebble run one compaction at a time, and none from an error
+// until resume. Pebble's own retries a failed compaction at once, which on a
+// full disk takes a core and every byte that is freed.
+//
+// It is also the grant that it hands to the compaction.
+type scheduler struct {
+	mu      sync.Mutex
+	db      pebble.DBForCompaction // nil once closed
+	running bool
+	paused  bool
+	// refused means that Pebble will not ask again but waits to be called.
+	refused bool
+	offers  sync.WaitGroup
+}
+
+func (s *scheduler) pause() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.paused = true
+}
+
+func (s *scheduler) resume() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.paused = false
+	s.offer()
+}
+
+// offer hands the grant to Pebble if it is waiting for it. The caller holds mu.
+func (s *scheduler) offer() {
+	for s.refused && s.db != nil && !s.running && !s.paused {
+		db := s.db
+		s.running, s.refused = true, false
+		s.offers.Add(1)
+		s.mu.Unlock() // Pebble holds its own lock when it calls TrySchedule.
+		accepted := db.Schedule(s)
+		s.offers.Done()
+		s.mu.Lock()
+		if accepted {
+			// Pebble counts as waiting until it has turned down an offer.
+			s.refused = true
+		} else {
+			s.running = false
+		}
+	}
+}
+
+func (s *scheduler) Register(_ int, db pebble.DBForCompaction) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.db = db
+}
+
+// Unregister waits because an offer would start a compaction even on a closed
+// database.
+func (s *scheduler) Unregister() {
+	s.Register(0, nil)
+	s.offers.Wait()
+}
+
+func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.running || s.paused || s.db == nil {
+		s.refused = true
+		return false, nil
+	}
+	s.running = true
+	return true, s
+}
+
+func (s *scheduler) Done() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.running = false
+	s.offer()
+}
+
+// The rest of Pebble's interfaces serves schedulers that ration CPU and I/O.
+
+func (*scheduler) UpdateGetAllowedWithoutPermission()                {}
+func (*scheduler) Started()                                          {}
+func (*scheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*scheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}

@@ -1,0 +1,240 @@
+// Package store holds the rows of one shard replica: a write-back overlay in
+// memory over a Pebble database of its own.
+//
+// Writes go only to the overlay, because the Raft log already makes them
+// durable. A checkpoint freezes the overlay, sorts it into files and ingests
+// them in one step together with the log position they reflect, so the disk
+// always holds the exact state at some position. A row that is inserted and
+// deleted between two checkpoints never reaches the disk.
+//
+// A key's first byte, from 1 to 0xFE, is its table.
+package store
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Bits of a table's number.
+const (
+	// Ordered tables keep their overlay sorted, which makes Scan cheap and
+	// inserts a little dearer.
+	Ordered = 0x40
+	// Local tables may differ between replicas, so Digest leaves them out.
+	Local = 0x80
+)
+
+const (
+	firstTable = 1
+	lastTable  = 0xFE
+	tableCount = 256
+)
+
+var (
+	// ErrCorrupt marks damaged or missing files. Discard the store and refill
+	// it from another replica.
+	ErrCorrupt = errors.New("the store is damaged")
+	// ErrFormat marks a store that this release cannot read.
+	ErrFormat = errors.New("the store was written by a newer release; upgrade this node")
+	// ErrClosed is the answer to work that outlived its store.
+	ErrClosed = errors.New("the store is closed")
+)
+
+// A Failure is the value with which Get and Scan panic once the disk cannot be
+// trusted. The store must be closed. If Err is ErrCorrupt it must be discarded
+// too, since Open does not read every block; otherwise it may be opened again.
+type Failure struct{ Err error }
+
+func (f Failure) Error() string { return f.Err.Error() }
+
+// A Position is a place in the Raft log.
+type Position struct{ Index, Term uint64 }
+
+// Options say where a store lives and what it shares with others.
+type Options struct {
+	FS     vfs.FS       // default: the operating system's
+	Cache  *Cache       // default: a small one of its own
+	Logger *slog.Logger // default: none
+}
+
+func (o Options) withDefaults() Options {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	return o
+}
+
+// A Store is used from one goroutine. It starts none and reads no clock.
+type Store struct {
+	disk    *disk
+	durable Position
+
+	// A read takes the first of active, frozen and disk that mentions the key.
+	active     *layer
+	frozen     *layer // empty unless a checkpoint is outstanding
+	checkpoint *Checkpoint
+	lastSizes  map[byte]tableSize
+
+	// readers serve Get. Each table has its own because an iterator is only
+	// cheap to reuse while it stays in the same files.
+	readers    [tableCount]*pebble.Iterator
+	diskGaps   map[byte]*gaps
+	frozenGaps map[byte]*gaps
+}
+
+// Open opens the store in dir, or creates it. It drops any unfinished Import.
+func Open(dir string, opts Options) (*Store, error) {
+	opts = opts.withDefaults()
+	if err := settle(opts.FS, dir); err != nil {
+		return nil, err
+	}
+	d, err := openDisk(dir, opts)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		disk:       d,
+		active:     new(layer),
+		frozen:     new(layer),
+		lastSizes:  map[byte]tableSize{},
+		diskGaps:   map[byte]*gaps{},
+		frozenGaps: map[byte]*gaps{},
+	}
+	if s.durable, err = d.position(); err == nil {
+		err = removeParts(opts.FS, dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	return s, nil
+}
+
+// Get returns the row's value, or nil if there is no such row. The result
+// stays valid and must not be modified, though it may be appended to and Put.
+func (s *Store) Get(key []byte) []byte {
+	s.check(nil)
+	hash := hashKey(key)
+	if r := s.active.find(key, hash); r != nil {
+		return r.value
+	}
+	if r := s.frozen.find(key, hash); r != nil {
+		return r.value
+	}
+	return s.read(key)
+}
+
+// read goes through an iterator because Pebble's Get skips the bloom filters
+// of the bottom level, and most reads that come this far find nothing.
+func (s *Store) read(key []byte) []byte {
+	it := s.readers[key[0]]
+	if it == nil {
+		it = s.openTable(key[0])
+		s.readers[key[0]] = it
+	}
+	if !it.SeekPrefixGE(key) {
+		s.check(it.Error())
+		return nil
+	}
+	stored, err := it.ValueAndErr()
+	s.check(err)
+	value := make([]byte, len(stored))
+	copy(value, stored)
+	return value
+}
+
+func (s *Store) openTable(table byte) *pebble.Iterator {
+	it, err := s.disk.db.NewIter(tableBounds(table))
+	s.check(err)
+	return it
+}
+
+// check panics if this read or any earlier work found the disk at fault.
+func (s *Store) check(readErr error) {
+	if readErr != nil {
+		s.disk.fail(readErr)
+	}
+	if err := s.disk.failure(); err != nil {
+		panic(Failure{err})
+	}
+}
+
+// Put sets a row. It copies key but keeps value, whose bytes must not change;
+// the caller may still append to it and Put the longer slice.
+func (s *Store) Put(key, value []byte) { s.write(key, present(value), false) }
+
+// Insert is Put for a row that the caller knows not to exist, which lets a
+// Delete before the next checkpoint cancel it without a tombstone.
+func (s *Store) Insert(key, value []byte) { s.write(key, present(value), true) }
+
+// Delete removes a row, if there is one.
+func (s *Store) Delete(key []byte) { s.write(key, nil, false) }
+
+func (s *Store) write(key, value []byte, fresh bool) {
+	t := s.active.tables[key[0]]
+	if t == nil {
+		t = newTable(key[0], s.lastSizes[key[0]])
+		s.active.tables[key[0]] = t
+	}
+	s.active.bytes += t.set(key, value, fresh)
+}
+
+// present keeps an empty value apart from nil, which stands for no row.
+func present(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return value
+}
+
+// Durable returns the position of the last finished checkpoint.
+func (s *Store) Durable() Position { return s.durable }
+
+// DirtyBytes estimates the memory held by rows that await a checkpoint.
+func (s *Store) DirtyBytes() int { return s.active.bytes + s.frozen.bytes }
+
+// Idle lets go of the files that Get holds open, so that those which a
+// compaction has replaced can be deleted. Call it about once a second.
+func (s *Store) Idle() {
+	for table, it := range &s.readers {
+		if it != nil {
+			_ = it.Close() // It only repeats an error that Get has raised.
+			s.readers[table] = nil
+		}
+	}
+}
+
+// Health says how far compaction lags and whether the store has failed.
+type Health struct {
+	L0Sublevels               int
+	CompactionDebt, DiskBytes uint64
+	Err                       error // what Get and Scan would panic with
+}
+
+// Health also retries compaction after an error such as a full disk, so call
+// it about once a second.
+func (s *Store) Health() Health {
+	if err := s.disk.failure(); err != nil {
+		return Health{Err: err}
+	}
+	s.disk.compactions.resume()
+	m := s.disk.db.Metrics()
+	return Health{
+		L0Sublevels:    int(m.Levels[0].Sublevels),
+		CompactionDebt: m.Compact.EstimatedDebt,
+		DiskBytes:      m.DiskSpaceUsage(),
+	}
+}
+
+// Close drops every row that no checkpoint has written. It waits for calls of
+// Checkpoint.Write, Export.Next and digests that are running; later ones fail.
+func (s *Store) Close() error {
+	s.Idle()
+	s.active, s.frozen = new(layer), new(layer)
+	return s.disk.close()
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// Raising pebbleFormat locks older releases out, so raise formatVersion too.
+	pebbleFormat = pebble.FormatTableFormatV6
+
+	bytesPerSync    = 1 << 20
+	bloomBitsPerKey = 10
+	openFiles       = 8192
+	openFileShards  = 2
+)
+
+// A Cache holds the blocks and open files of all of a node's stores.
+type Cache struct {
+	blocks *pebble.Cache
+	files  *pebble.FileCache
+}
+
+// NewCache returns a cache for that many bytes of blocks.
+func NewCache(bytes int64) *Cache {
+	return &Cache{pebble.NewCache(bytes), pebble.NewFileCache(openFileShards, openFiles)}
+}
+
+// Close frees the cache as soon as the stores that use it are closed as well.
+func (c *Cache) Close() {
+	c.files.Unref()
+	c.blocks.Unref()
+}
+
+// tuning returns the options that all stores have in common.
+func tuning() *pebble.Options {
+	o := &pebble.Options{
+		FormatMajorVersion: pebbleFormat,
+		BytesPerSync:       bytesPerSync,
+		// Rows arrive only by ingestion, which bypasses the log and the memtable
+		// and is never stalled.
+		DisableWAL:   true,
+		MemTableSize: 16 << 10,
+		// Pebble compacts at half this many sublevels: every fourth checkpoint.
+		L0CompactionThreshold: 8,
+		// That compaction rewrites most of the level below, so keep it small.
+		LBaseMaxBytes:       16 << 20,
+		MaxManifestFileSize: 4 << 20,
+	}
+	o.TargetFileSizes = [...]int64{4 << 20, 4 << 20, 8 << 20, maxPartBytes, maxPartBytes, maxPartBytes, maxPartBytes}
+	for i := range o.Levels {
+		o.Levels[i].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+		o.Levels[i].IndexBlockSize = 32 << 10
+		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	}
+	// Without a log, an ingestion that is queued like a memtable returns before
+	// it is durable.
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	o.Experimental.ReadSamplingMultiplier = -1 // Reads trigger no compactions.
+	o.Experimental.FileCacheShards = openFileShards
+	return o
+}
+
+var partOptions = sync.OnceValue(func() sstable.WriterOptions {
+	o := tuning()
+	o.EnsureDefaults()
+	return o.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+})
+
+func tableBounds(table byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: []byte{table}, UpperBound: []byte{table + 1}, UseL6Filters: true}
+}
