@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,8 +29,10 @@ type mark struct {
 	path   string
 	logger *slog.Logger
 
-	file      vfs.File
-	buffer    []byte
+	file   vfs.File
+	buffer []byte
+	// exists is set once a valid mark has been read or written.
+	exists    bool
 	abandoned bool
 }
 
@@ -44,7 +47,9 @@ func (m *mark) read() (chain uint64, proven []uint64) {
 	if err != nil {
 		return 0, nil
 	}
-	return decodeMark(data)
+	chain, proven = decodeMark(data)
+	m.exists = chain != 0
+	return chain, proven
 }
 
 func decodeMark(data []byte) (chain uint64, proven []uint64) {
@@ -77,6 +82,7 @@ func (m *mark) write(chain uint64, proven []uint64) error {
 	if err := m.overwrite(m.buffer); err != nil {
 		return m.abandon(err)
 	}
+	m.exists = true
 	return nil
 }
 
@@ -97,11 +103,9 @@ func (m *mark) overwrite(data []byte) error {
 
 func (m *mark) abandon(cause error) error {
 	cause = errors.Join(cause, m.close())
-	if err := m.fs.Remove(m.path); err != nil {
-		if _, absent := m.fs.Stat(m.path); absent == nil {
-			return fmt.Errorf("the high-water mark %s can be neither written nor removed; delete it: %w",
-				m.path, errors.Join(cause, err))
-		}
+	if err := m.fs.Remove(m.path); err != nil && m.exists && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the high-water mark %s can be neither written nor removed; delete it: %w",
+			m.path, errors.Join(cause, err))
 	}
 	m.abandoned = true
 	m.logger.Warn("cannot write the high-water mark; after a restart this node must ask its peers before it votes",

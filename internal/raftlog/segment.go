@@ -56,19 +56,27 @@ func (o Options) segmentNumbers() ([]uint64, error) {
 
 // create makes the segment's file appear with its first bytes already durable.
 func (s *segment) create(o Options, data []byte) error {
+	o.reserveSpare()
 	if err := s.open(o.FS, o.sparePath()); err != nil {
 		return err
 	}
-	// Reserved space lets the log outlast a disk that fills. Where none can be
-	// reserved, the writes may still fit, and will say so if they do not.
-	_ = s.file.Preallocate(0, o.SegmentBytes)
 	if err := s.writeSynced(data, 0); err != nil {
 		return err
 	}
 	if err := o.FS.Rename(o.sparePath(), o.segmentPath(s.number)); err != nil {
 		return err
 	}
+	o.reserveSpare()
 	return syncDir(o.FS, o.Dir)
+}
+
+// reserveSpare claims the next segment's space early, so that the log outlasts a
+// disk that fills. If it cannot, the writes may still fit, and will say so if not.
+func (o Options) reserveSpare() {
+	if file, err := o.FS.OpenReadWrite(o.sparePath(), vfs.WriteCategoryUnspecified); err == nil {
+		_ = file.Preallocate(0, o.SegmentBytes)
+		_ = file.Close()
+	}
 }
 
 func (s *segment) open(fs vfs.FS, path string) error {
