@@ -92,8 +92,8 @@ func insertBefore(m *machine, list List, position Number, item Value) Value {
 }
 
 func remove(m *machine, list List, position Number) Value {
-	if i, ok := indexAt(position, len(list)); ok && i < len(list) {
-		return m.splice(list[:i], list[i+1:])
+	if i, ok := indexAt(position, len(list)); ok {
+		return m.splice(list[:i], list[min(i+1, len(list)):])
 	}
 	return nil
 }

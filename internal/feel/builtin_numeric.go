@@ -39,7 +39,8 @@ func rounding(mode apd.Rounder) implementation {
 		if !ok || !digitsOK || !fits || max(scale, -scale) >= maxExponent {
 			return nil
 		}
-		return orNull(n.round(scale, mode))
+		n, ok = n.round(scale, mode)
+		return orNull(n.padded(scale), ok)
 	}
 }
 

@@ -130,12 +130,12 @@ func itemAt(list List, position Number) Value {
 	return nil
 }
 
-// indexAt converts a position that counts from 1 at the start or from -1 at the end. The index
-// may be length itself, the place after the last item.
+// indexAt converts a position that counts from 1 at the start or from -1 at the end. Any position
+// beyond the last item gives length.
 func indexAt(position Number, length int) (int, bool) {
 	p, ok := position.truncated()
 	if p < 0 {
 		p += length + 1
 	}
-	return p - 1, ok && 1 <= p && p <= length+1
+	return min(p-1, length), ok && p >= 1
 }

@@ -110,9 +110,9 @@ func zoneSuffix(t time.Time, kind zoneKind) string {
 	return sign + time.Unix(int64(seconds), 0).UTC().Format(layout)
 }
 
-// isoString is the form for JSON. Unlike String it adds the offset to a named zone, and so
-// tells apart the two readings of an hour that occurs twice.
-func (d DateTime) isoString() string {
+// jsonString adds the offset to a named zone, and so tells apart the two readings of an hour
+// that occurs twice.
+func (d DateTime) jsonString() string {
 	if d.zone != namedZone {
 		return d.String()
 	}

@@ -52,8 +52,6 @@ func elapsed(from, to time.Time) DayTimeDuration {
 	return d
 }
 
-func (d DayTimeDuration) negative() bool { return d.seconds < 0 || d.nanos < 0 }
-
 // inSeconds is exact: a duration has at most 25 digits.
 func (d DayTimeDuration) inSeconds() Number {
 	fraction := integer(d.nanos)
@@ -73,19 +71,24 @@ func splitSeconds(n Number) (DayTimeDuration, bool) {
 	return d, ok && inRange
 }
 
-func (d DayTimeDuration) String() string {
-	if d.negative() {
-		return "-" + DayTimeDuration{-d.seconds, -d.nanos}.String()
+func (d DayTimeDuration) String() string { return d.format(d.seconds/secondsPerDay, "P0D") }
+
+// jsonString counts in hours, as workers written for Camunda are used to.
+func (d DayTimeDuration) jsonString() string { return d.format(0, "PT0S") }
+
+func (d DayTimeDuration) format(wholeDays int64, zero string) string {
+	if d.seconds < 0 || d.nanos < 0 {
+		return "-" + DayTimeDuration{-d.seconds, -d.nanos}.format(-wholeDays, zero)
 	}
-	days := component(d.seconds/secondsPerDay, "D")
-	clock := component(d.seconds/3600%24, "H") + component(d.seconds/60%60, "M")
+	days := component(wholeDays, "D")
+	clock := component(d.seconds/3600-24*wholeDays, "H") + component(d.seconds/60%60, "M")
 	if d.nanos == 0 {
 		clock += component(d.seconds%60, "S")
 	} else {
 		clock += DayTimeDuration{d.seconds % 60, d.nanos}.inSeconds().String() + "S"
 	}
 	if days == "" && clock == "" {
-		return "P0D"
+		return zero
 	}
 	return strings.TrimSuffix("P"+days+"T"+clock, "T")
 }

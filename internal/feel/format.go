@@ -45,7 +45,7 @@ func (w *writer) value(v Value) {
 	case string:
 		w.string(v)
 	case Number:
-		w.out = v.append(w.out)
+		w.number(v)
 	case List:
 		w.members("[", "]", len(v), func(i int) { w.value(v[i]) })
 	case *Context:
@@ -56,6 +56,14 @@ func (w *writer) value(v Value) {
 		w.temporal(v)
 	default:
 		w.unwritable = TypeName(v)
+	}
+}
+
+func (w *writer) number(n Number) {
+	if w.json {
+		w.out = n.append(w.out)
+	} else {
+		w.out = n.d.Append(w.out, 'f')
 	}
 }
 
@@ -96,11 +104,11 @@ func (w *writer) interval(r Range) {
 
 func (w *writer) temporal(v fmt.Stringer) {
 	w.m.spend(formatSteps)
-	switch d, isDateTime := v.(DateTime); {
+	switch special, hasForm := v.(interface{ jsonString() string }); {
 	case !w.json:
 		w.write(v.String())
-	case isDateTime:
-		w.string(d.isoString())
+	case hasForm:
+		w.string(special.jsonString())
 	default:
 		w.string(v.String())
 	}

@@ -7,7 +7,8 @@ import (
 )
 
 // Number is a decimal with the precision and range of IEEE 754 decimal128. A result outside
-// that range is null.
+// that range is null. It remembers trailing zeros, for the sake of string(decimal(price, 2)),
+// but nothing other than FEEL's string() shows them.
 type Number struct{ d apd.Decimal }
 
 const (
@@ -33,10 +34,13 @@ func integer[T int | int32 | int64](i T) Number {
 	return n
 }
 
-// checked finishes an operation that wrote to n. Zero has one form, without sign or exponent.
+// checked finishes an operation that wrote to n. Zero loses its sign and any large exponent.
 func (n *Number) checked(_ apd.Condition, err error) (Number, bool) {
-	if err != nil || n.d.IsZero() {
-		return Number{}, err == nil
+	if err != nil {
+		return Number{}, false
+	}
+	if n.d.IsZero() {
+		n.d.Negative, n.d.Exponent = false, min(max(n.d.Exponent, -precision), 0)
 	}
 	return *n, true
 }
@@ -47,7 +51,7 @@ func (n Number) mul(o Number) (r Number, ok bool) { return r.checked(decimal128.
 
 func (n Number) quo(o Number) (r Number, ok bool) {
 	r, ok = r.checked(decimal128.Quo(&r.d, &n.d, &o.d))
-	return r.reduced(), ok
+	return r.reduced().padded(int(o.d.Exponent - n.d.Exponent)), ok
 }
 
 func (n Number) neg() (r Number) {
@@ -62,6 +66,17 @@ func (n Number) reduced() (r Number) {
 	return r
 }
 
+// padded writes n with at least scale digits after the point, as far as its precision allows.
+func (n Number) padded(scale int) Number {
+	if scale <= 0 || int(n.d.Exponent) <= -scale {
+		return n
+	}
+	var zero Number
+	zero.d.Exponent = -int32(min(scale, precision))
+	r, _ := n.add(zero)
+	return r
+}
+
 // padding is about how many zeros beyond its digits n needs when it is printed or aligned with
 // another number, which is what those operations cost.
 func (n Number) padding() int {
@@ -71,7 +86,7 @@ func (n Number) padding() int {
 // round keeps scale digits after the point.
 func (n Number) round(scale int, mode apd.Rounder) (r Number, ok bool) {
 	dropped := int64(-scale) - int64(n.d.Exponent)
-	if dropped <= 0 || n.d.IsZero() {
+	if dropped <= 0 {
 		return n, true
 	}
 	// Dropping more than every digit and one zero rounds the same way.
@@ -160,7 +175,7 @@ func parseNumber(s string) (n Number, ok bool) {
 	whole, fraction, _ := strings.Cut(mantissa, ".")
 	digits := strings.TrimLeft(whole+fraction, "0")
 	if digits == "" {
-		return Number{}, true
+		return Number{}.padded(len(fraction)), true
 	}
 	exponent -= int64(len(fraction))
 	if keep := precision + 1; len(digits) > keep+1 {

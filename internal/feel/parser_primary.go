@@ -10,7 +10,7 @@ func (p *parser) primary() node {
 		return literalNode{n}
 	case t.kind == stringToken:
 		return literalNode{p.take().text}
-	case t.kind == quotedToken || t.kind == wordToken && !isKeyword(t):
+	case t.kind == quotedToken || t.kind == wordToken && (!isKeyword(t) || p.peek(1).is("(")):
 		return p.word()
 	case p.accept("@"):
 		return p.temporalLiteral()

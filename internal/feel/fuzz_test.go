@@ -1,0 +1,88 @@
+package feel
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+)
+
+// FuzzEval looks for a panic, a hang, a result that varies, or JSON that cannot be read back.
+func FuzzEval(f *testing.F) {
+	for _, e := range loadExamples(f) {
+		// Exhausting a budget is slow, and mutations of those examples would mostly do the same.
+		if !strings.Contains(e.place, "budgets") {
+			f.Add(e.source)
+		}
+	}
+	f.Fuzz(func(t *testing.T, source string) {
+		e, err := Compile(source)
+		if err != nil {
+			return
+		}
+		v, err := e.Eval(testScope, testNow)
+		require.Equal(t, show(v, err), outcome(source, testScope))
+		if raw, err := AppendJSON(nil, v); err == nil {
+			require.True(t, json.Valid(raw) && utf8.Valid(raw), "%q", raw)
+		}
+	})
+}
+
+func FuzzJSON(f *testing.F) {
+	for _, raw := range testScope {
+		f.Add(raw)
+	}
+	for _, raw := range []string{`[01]`, `[1,]`, `-`, `1.`, `tru`, `{"a" 1}`, `"\x"`, `"\u12"`, `1 2`, `[-1.5e+3,"\\\ud83d"]`} {
+		f.Add([]byte(raw))
+	}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		v, err := FromJSON(raw)
+		if err == errDepth {
+			return
+		}
+		require.Equal(t, json.Valid(raw), err == nil)
+		written, err := AppendJSON(nil, v)
+		require.NoError(t, err)
+		again, err := FromJSON(written)
+		require.NoError(t, err)
+		m := unmetered()
+		require.True(t, m.equal(v, again), "%s", written)
+	})
+}
+
+// awkwardValues sit at the edges of their types, where mutating text rarely arrives.
+var awkwardValues = []string{
+	`null`, `true`, `0`, `-1`, `2.5`, `2147483647`, `-9223372036854775808`, `9e6144`, `1e-6143`, `""`, `"é$"`,
+	`[]`, `[1, "a", [null]]`, `[9e6144, 9e6144]`, `{a: {}}`, `[1..2)`, `(function(a, b) a)`, `@"9999-12-31"`,
+	`@"0000-01-01T00:00:00@Asia/Tokyo"`, `@"23:59:59-18:00"`, `@"-PT1000000000000000S"`, `@"P33333333Y"`,
+}
+
+func TestAwkwardOperandsGiveAValue(t *testing.T) {
+	all := "[" + strings.Join(awkwardValues, ",") + "]"
+	var forms []string
+	for operator := range operators {
+		forms = append(forms, "a "+operator+" b")
+	}
+	for name, overloads := range builtins {
+		for _, b := range overloads {
+			for count := b.required; count <= len(b.parameters) && name != "assert"; count++ {
+				arguments := strings.Join([]string{"a", "b", "c", "c", "c"}[:count], ",")
+				forms = append(forms, "for c in "+choose(count > 2, "all", "[0]")+" return "+name+"("+arguments+")")
+			}
+		}
+	}
+	for _, form := range forms {
+		e, err := Compile("{all: " + all + ", a: all[i], b: all[j], r: " + form + "}.r")
+		require.NoError(t, err)
+		for i, a := range awkwardValues {
+			for j, b := range awkwardValues {
+				if _, err := e.Eval(jsonScope{"i": fmt.Append(nil, i+1), "j": fmt.Append(nil, j+1)}, testNow); err != nil {
+					t.Errorf("%s with a = %s and b = %s: %v", form, a, b, err)
+				}
+			}
+		}
+	}
+}
