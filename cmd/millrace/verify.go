@@ -1,0 +1,125 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/millrace-io/millrace/internal/verify"
+	"github.com/millrace-io/millrace/internal/verify/faults"
+	"github.com/millrace-io/millrace/internal/verify/record"
+)
+
+func init() { root.AddCommand(verifyCommand()) }
+
+type verifyOptions struct {
+	verify.Config
+	faultKinds        []string
+	recheck, faultLog string
+	json, recordOnly  bool
+}
+
+func verifyCommand() *cobra.Command {
+	var o verifyOptions
+	cmd := &cobra.Command{
+		Use:   "verify",
+		Short: "Run load under faults, record it, and check the record against the promises",
+		Long: `Verify starts a cluster on this machine, or uses the one at --address, and plays
+many clients against it while nodes crash, links break, disks go bad and clocks
+jump. It then checks what the clients saw against each promise of the contract.
+docs/verify.md lists the checks.`,
+		Example: `  millrace verify --duration 5m --seed 7
+  millrace verify --address a:8080,b:8080,c:8080 --data run --record-only
+  millrace verify --check run/record.jsonl --fault-log faults.jsonl`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+	}
+	for _, kind := range faults.Kinds() {
+		o.faultKinds = append(o.faultKinds, string(kind))
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&o.Nodes, "nodes", 5, "how many nodes to start")
+	flags.StringSliceVar(&o.Addresses, "address", nil, "HTTP addresses of a running cluster to use instead, whose faults come from outside")
+	flags.DurationVar(&o.Duration, "duration", 2*time.Minute, "how long to apply load and faults")
+	flags.Float64Var(&o.Rate, "rate", 30, "stories begun each second; a story is about two instances and eight writes")
+	flags.Uint64Var(&o.Seed, "seed", 0, "fixes the faults and the clients' choices (default: a random one)")
+	flags.StringSliceVar(&o.faultKinds, "faults", o.faultKinds, "the kinds of fault to inject into the nodes started")
+	flags.StringVar(&o.Dir, "data", "", "a new folder for the record and the nodes' logs and data (default: a temporary one, kept only after a failure)")
+	flags.DurationVar(&o.Skew, "clock-skew", 0, "how far the clocks of the nodes at --address may be from this machine's")
+	flags.BoolVar(&o.recordOnly, "record-only", false, "leave the record in --data, to be checked once the fault log is at hand")
+	flags.StringVar(&o.recheck, "check", "", "check this record instead of making one")
+	flags.StringVar(&o.faultLog, "fault-log", "", "JSON lines that describe the faults from outside; read after the run")
+	flags.BoolVar(&o.json, "json", false, "write the report as JSON")
+	return cmd
+}
+
+func (o *verifyOptions) run(cmd *cobra.Command) (err error) {
+	if o.recheck != "" {
+		return o.check(cmd, o.recheck)
+	}
+	if err := o.complete(cmd); err != nil {
+		return err
+	}
+	temporary := o.Dir == ""
+	if temporary {
+		o.Dir, err = os.MkdirTemp("", "millrace-verify-")
+	} else {
+		err = os.MkdirAll(o.Dir, 0o755)
+	}
+	if err != nil {
+		return err
+	}
+	if err = verify.Record(cmd.Context(), o.Config); err == nil && !o.recordOnly {
+		err = o.check(cmd, filepath.Join(o.Dir, verify.RecordFile))
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nthe seed was %d; the record and any logs are in %s", err, o.Seed, o.Dir)
+	}
+	if temporary {
+		return os.RemoveAll(o.Dir)
+	}
+	return nil
+}
+
+// complete validates the flags of a run and fills in what follows from them.
+func (o *verifyOptions) complete(cmd *cobra.Command) error {
+	switch {
+	case o.Nodes < 3:
+		return errors.New("no fault can be survived with fewer than 3 nodes: raise --nodes")
+	case o.Rate <= 0:
+		return errors.New("--rate must be above zero")
+	case o.recordOnly && o.Dir == "":
+		return errors.New("--record-only needs a place for the record: add --data")
+	}
+	for _, kind := range o.faultKinds {
+		if !slices.Contains(faults.Kinds(), record.Kind(kind)) {
+			return fmt.Errorf("--faults: %q is not one of %v", kind, faults.Kinds())
+		}
+		o.Faults = append(o.Faults, record.Kind(kind))
+	}
+	if !cmd.Flags().Changed("seed") {
+		o.Seed = uint64(rand.Uint32())
+	}
+	o.Progress = cmd.ErrOrStderr()
+	return nil
+}
+
+func (o *verifyOptions) check(cmd *cobra.Command, recordFile string) error {
+	report, err := verify.Check(recordFile, o.faultLog)
+	if err != nil {
+		return err
+	}
+	if o.json {
+		err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+	} else {
+		_, err = fmt.Fprint(cmd.OutOrStdout(), report)
+	}
+	return errors.Join(err, report.Err())
+}

@@ -1,0 +1,77 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/verify/record"
+)
+
+// jobsAreHandedOut relies on the end of a run, where workers complete every job
+// that they get until none has come for longer than a lease.
+func jobsAreHandedOut(h *history, t *tally) {
+	for _, w := range h.waitsOpenedBy(record.JobCreated) {
+		in := w.opened.in
+		t.expect(w.closed != nil, w.opened.Time, "job %d of %s, of type %s, was left undone after %d leases; the journal ends with %s",
+			w.opened.Key, w.opened, in.started().Name, len(in.leases), in.steps[len(in.steps)-1])
+	}
+}
+
+func leasedJobsAreCommitted(h *history, t *tally) {
+	for _, lease := range h.Leases {
+		var created *step
+		if in := h.byKey[lease.Instance]; in != nil {
+			created = in.jobCreated(lease.Job)
+		}
+		t.expect(created != nil && created.after <= lease.Done, lease.Done, "job %d of instance %d was handed out by %s, but its creation is %v", lease.Job, lease.Instance, &lease.Exchange, created)
+	}
+}
+
+// leasesAreExclusive knows only that a lease began while its poll was under way,
+// so two certainly overlap if each poll ended before the other's lease can have.
+func leasesAreExclusive(h *history, t *tally) {
+	failed := map[record.Key]record.Time{}
+	for _, r := range slices.Backward(h.requestsOf(record.Fail)) {
+		failed[r.Target] = r.sent
+	}
+	for _, leases := range groupBy(h.Leases, func(l *record.Lease) record.Key { return l.Job }) {
+		for i, a := range leases {
+			for _, b := range leases[i+1:] {
+				from, until := min(a.Sent, b.Sent), max(a.Done, b.Done)
+				if at, ok := failed[a.Job]; ok && at < until || h.mayHaveChangedLeader(a.Instance, from, until) {
+					continue
+				}
+				t.expect(until >= from.Add(a.Timeout-h.slack), until, "job %d of instance %d, leased for %s, was handed out by %s and by %s",
+					a.Job, a.Instance, a.Timeout, &a.Exchange, &b.Exchange)
+			}
+		}
+	}
+}
+
+// mayHaveChangedLeader counts any fault on one of the shard's replicas, since an
+// election can end with the same leader, and any change that a node reported,
+// since leaders also move to balance load.
+func (h *history) mayHaveChangedLeader(key record.Key, from, until record.Time) bool {
+	const reportingLag = 2 * time.Second
+	for _, f := range h.faultsBetween(from.Add(-deadline), until) {
+		if h.live.holds(f.Nodes, key) || h.live.holds(f.Peers, key) {
+			return true
+		}
+	}
+	return h.leaderMoved(from.Add(-reportingLag), until.Add(reportingLag), func(s record.Shard) bool { return s.FirstKey <= key && key <= s.LastKey })
+}
+
+// leaderMoved reports whether, in the given time, a matching shard was seen with a new leader or none.
+func (h *history) leaderMoved(from, until record.Time, match func(record.Shard) bool) bool {
+	for i, layout := range h.Layouts[1:] {
+		if layout.At < from || layout.At > until {
+			continue
+		}
+		for _, s := range where(layout.Shards, match) {
+			if !slices.ContainsFunc(h.Layouts[i].Shards, func(old record.Shard) bool { return old.ID == s.ID && old.Leader == s.Leader }) {
+				return true
+			}
+		}
+	}
+	return false
+}

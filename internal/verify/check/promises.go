@@ -1,0 +1,103 @@
+package check
+
+import "github.com/millrace-io/millrace/internal/verify/record"
+
+// A rule is one clause of a promise. docs/verify.md explains each under its name.
+type rule struct {
+	name  string
+	apply func(*history, *tally)
+}
+
+// disks is the one promise that a run without certain faults cannot examine.
+const disks = "P8"
+
+var promises = []struct {
+	id, title string
+	rules     []rule
+}{
+	{"Outcomes", "Three outcomes", []rule{
+		{"outcome-well-formed", wellFormedOutcomes},
+		{"refused-stores-nothing", refusalsStoreNothing},
+		{"nothing-made-up", nothingIsMadeUp},
+		{"active-instance-answers", activeInstancesAnswer},
+		{"failover-ridden-out", leaderChangesAreRiddenOut},
+	}},
+	{"P1", "Exactly once", []rule{
+		{"acknowledged-durable", acknowledgedIsDurable},
+		{"never-twice", nothingHappensTwice},
+		{"repeat-same-answer", repeatsGetTheFirstAnswer},
+		{"reused-id-refused", reusedIDsAreRefused},
+		{"event-carries-id", eventsCarryTheirRequest},
+		{"listing-exact", listingsAreExact},
+		{"first-result-wins", firstResultWins},
+		{"business-id-exclusive", businessIDsAreExclusive},
+	}},
+	{"P2", "Messages", []rule{
+		{"message-meets-wait", prompted(record.MessageReceived)},
+		{"one-taker-a-process", oneTakerPerProcess},
+		{"taker-gets-message", takersGetTheirMessages},
+		{"expired-reaches-nobody", expiredMessagesReachNoLaterWait},
+		{"message-order", messagesKeepTheirOrder},
+		{"message-starts", messagesStartInstances},
+		{"message-start-exclusive", messageStartsAreExclusive},
+		{"direct-waits-for-catch", directMessagesWaitForTheirCatch},
+		{"ended-refuses-message", endedInstancesRefuseMessages},
+		{"message-status", messageStatusesAreTrue},
+	}},
+	{"P3", "Signals", []rule{
+		{"signal-meets-wait", prompted(record.SignalReceived)},
+		{"wait-open-when-acknowledged", waitsOpenBeforeTheirAcknowledgement},
+		{"signal-reaches-owed", signalsReachThoseOwed},
+		{"signal-not-overtaken", nothingOvertakesSignals},
+		{"signal-spares-latecomers", signalsReachNoLaterWait},
+		{"signal-within-5s", signalsArePrompt},
+		{"dead-shard-means-unknown", deadShardsLeaveSignalsUnknown},
+		{"signal-status", signalStatusesAreTrue},
+	}},
+	{"P4", "Journals", []rule{
+		{"versions-contiguous", versionsAreContiguous},
+		{"entries-never-change", entriesNeverChange},
+		{"reads-linearizable", readsAreLinearizable},
+		{"fold-gives-state", foldingGivesTheState},
+	}},
+	{"P5", "Timers", []rule{
+		{"timer-once-unless-cancelled", prompted(record.TimerFired)},
+		{"timer-due-as-asked", timersAreDueWhenAsked},
+		{"timer-never-early", timersAreNeverEarly},
+		{"time-not-dragged", shardTimeIsNotDragged},
+		{"timer-within-5s", timersArePunctual},
+		{"timer-fires-in-the-end", timersFireInTheEnd},
+	}},
+	{"P6", "Views", []rule{
+		{"view-matches-version", viewsMatchTheirVersion},
+		{"view-never-goes-back", viewsNeverGoBack},
+		{"view-waits-for-version", viewsWaitWhenAsked},
+		{"view-catches-up", viewsCatchUp},
+	}},
+	{"P7", "Overload", []rule{
+		{"accepted-start-kept", acceptedStartsAreKept},
+		{"shed-start-costs-nothing", shedStartsCostNothing},
+		{"live-work-goes-on", liveWorkGoesOn},
+	}},
+	{disks, "Disks", []rule{
+		{"recovers-unaided", nodesRecoverUnaided},
+		{"node-keeps-running", nodesKeepRunning},
+		{"writes-outlive-disks", writesOutliveDisks},
+		{"returned-node-answers-truly", returnedNodesAnswerTruly},
+	}},
+	{"P9", "Placement", []rule{
+		{"replicas-apart", replicasAreApart},
+		{"ids-spread", sequentialIDsSpread},
+	}},
+	{"Jobs", "Handing out", []rule{
+		{"job-handed-out", jobsAreHandedOut},
+		{"job-committed-first", leasedJobsAreCommitted},
+		{"lease-exclusive", leasesAreExclusive},
+		{"result-meets-job", prompted(record.JobCompleted)},
+	}},
+	{"Deployments", "New versions", []rule{
+		{"start-gets-latest", startsGetTheLatestVersion},
+		{"deployed-never-404", deployedProcessesAreFound},
+		{"instance-keeps-version", instancesKeepTheirVersion},
+	}},
+}

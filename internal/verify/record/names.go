@@ -1,0 +1,35 @@
+package record
+
+// The journal's event types that the workload or the checks act on.
+const (
+	InstanceStarted    = "INSTANCE_STARTED"
+	InstanceCompleted  = "INSTANCE_COMPLETED"
+	InstanceTerminated = "INSTANCE_TERMINATED"
+	JobCreated         = "JOB_CREATED"
+	JobCompleted       = "JOB_COMPLETED"
+	JobFailed          = "JOB_FAILED"
+	IncidentRaised     = "INCIDENT_RAISED"
+	MessageWaitOpened  = "MESSAGE_WAIT_OPENED"
+	MessageReceived    = "MESSAGE_RECEIVED"
+	SignalWaitOpened   = "SIGNAL_WAIT_OPENED"
+	SignalReceived     = "SIGNAL_RECEIVED"
+	TimerScheduled     = "TIMER_SCHEDULED"
+	TimerFired         = "TIMER_FIRED"
+)
+
+// What the checks need to know about the workload's models. In each, a single
+// token moves from wait to wait: whatever triggers one of an instance's waits
+// closes them all. The one exception is an element named Aside.
+const (
+	// Aside is the id of every non-interrupting boundary event.
+	Aside = "aside"
+	// RevisionElement, followed by a revision, is an element that only that
+	// revision of a process has.
+	RevisionElement = "revision-"
+	// StartMessage ends the name of the message that starts instances.
+	StartMessage = "summons"
+	// TokenVariable carries Request.Token.
+	TokenVariable = "token"
+	// IDVariable is the contract's name for a request id among the variables.
+	IDVariable = "millraceRequestId"
+)

@@ -1,0 +1,98 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/verify/record"
+)
+
+const (
+	layoutInterval = 200 * time.Millisecond
+	// recoveryLimit is twice the longest grace period of the contract.
+	recoveryLimit = 2 * time.Minute
+)
+
+// describe asks one node for the cluster's layout, and for its own id.
+func (w *Workload) describe(ctx context.Context, to node) (*record.Layout, int, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var answer struct {
+		record.Layout
+		Self int
+	}
+	if reply := w.exchange(ctx, to, get("/api/v1/cluster"), &answer); !reply.OK() {
+		return nil, 0, fmt.Errorf("%s does not describe its cluster: %s", to.dial, reply.Exchange)
+	}
+	return &answer.Layout, answer.Self, nil
+}
+
+// meet learns under which address the cluster lists each node.
+func (w *Workload) meet(ctx context.Context) error {
+	for i, n := range w.nodes {
+		layout, self, err := w.describe(ctx, n)
+		if err != nil {
+			return err
+		}
+		w.nodes[i].name = layout.Address(self)
+		w.noteLayout(layout)
+	}
+	return nil
+}
+
+// watchLayout records each change of layout or leader, until ctx ends.
+func (a *actor) watchLayout(ctx context.Context) {
+	for sleep(ctx, layoutInterval) {
+		if layout, _, err := a.describe(ctx, a.anyNode()); err == nil && len(layout.Shards) > 0 {
+			a.noteLayout(layout)
+		}
+	}
+}
+
+func (w *Workload) noteLayout(layout *record.Layout) {
+	if old := w.layout.Load(); old != nil {
+		if layout.At = old.At; reflect.DeepEqual(old, layout) {
+			return
+		}
+	}
+	layout.At = record.Now()
+	w.layout.Store(layout)
+	w.log.Write(record.Entry{Layout: layout})
+}
+
+// Layout returns the latest layout seen.
+func (w *Workload) Layout() *record.Layout { return w.layout.Load() }
+
+func (w *Workload) shardOf(key record.Key) int {
+	for _, s := range w.Layout().Shards {
+		if s.FirstKey <= key && key <= s.LastKey {
+			return s.ID
+		}
+	}
+	return 0
+}
+
+// AwaitReady waits for every node's /readyz and records how that went. It must
+// be called with no fault in force, because running out of time is a violation.
+func (w *Workload) AwaitReady(ctx context.Context) bool {
+	since := record.Now()
+	ready := make([]bool, len(w.nodes))
+	var group sync.WaitGroup
+	for i, n := range w.nodes {
+		group.Go(func() {
+			reply := w.exchange(ctx, n, get("/readyz"), nil)
+			for !reply.OK() && reply.Done.Sub(since) < recoveryLimit && sleep(ctx, 100*time.Millisecond) {
+				reply = w.exchange(ctx, n, get("/readyz"), nil)
+			}
+			if ready[i] = reply.OK(); ctx.Err() == nil {
+				w.log.Write(record.Entry{Recovery: &record.Recovery{Exchange: reply.Exchange, Since: since}})
+			}
+		})
+	}
+	group.Wait()
+	return !slices.Contains(ready, false)
+}

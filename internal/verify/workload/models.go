@@ -1,0 +1,110 @@
+package workload
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/verify/record"
+)
+
+// The processes, each of which is deployed under the run's prefix.
+const (
+	errand    = "errand"
+	blip      = "blip"
+	sentry    = "sentry"
+	fork      = "fork"
+	inbox     = "inbox"
+	copyInbox = "copy-inbox"
+	lateInbox = "late-inbox"
+	summoned  = "summoned"
+	echo      = "echo"
+	detour    = "detour"
+	bystander = "bystander"
+	revised   = "revised"
+)
+
+// The two message names: one for every catch, one for the message start.
+const (
+	mail    = "mail"
+	summons = record.StartMessage
+)
+
+const (
+	start = `<startEvent id="start"/>`
+	end   = `<endEvent id="end"/>`
+	again = `<exclusiveGateway id="again"/>`
+	work  = `<serviceTask id="work"><extensionElements><zeebe:taskDefinition type="=name" retries="3"/></extensionElements></serviceTask>`
+	// receive is the task that boundary events are attached to.
+	receive = `<receiveTask id="receive" messageRef="mail"/>`
+
+	afterDelay = `<timerEventDefinition><timeDuration xsi:type="tFormalExpression">=duration(delay)</timeDuration></timerEventDefinition>`
+	atDue      = `<timerEventDefinition><timeDate xsi:type="tFormalExpression">=date and time(due)</timeDate></timerEventDefinition>`
+	onMail     = `<messageEventDefinition messageRef="mail"/>`
+	onSignal   = `<signalEventDefinition signalRef="signal"/>`
+
+	// mailLoop takes messages until one says that it is the last.
+	mailLoop = again + receive + end + `<exclusiveGateway id="done" default="done-again"/>` +
+		`<sequenceFlow id="done-end" sourceRef="done" targetRef="end">` +
+		`<conditionExpression xsi:type="tFormalExpression">=last</conditionExpression></sequenceFlow>`
+)
+
+func catch(id, definition string) string {
+	return fmt.Sprintf(`<intermediateCatchEvent id=%q>%s</intermediateCatchEvent>`, id, definition)
+}
+
+func boundary(id, definition string) string {
+	return fmt.Sprintf(`<boundaryEvent id=%q attachedToRef="receive" cancelActivity="%t">%s</boundaryEvent>`,
+		id, id != record.Aside, definition)
+}
+
+// path joins the given elements by sequence flows.
+func path(ids ...string) string {
+	var flows strings.Builder
+	for i := 1; i < len(ids); i++ {
+		fmt.Fprintf(&flows, `<sequenceFlow id="%s-%s" sourceRef=%[1]q targetRef=%[2]q/>`, ids[i-1], ids[i])
+	}
+	return flows.String()
+}
+
+// bodies holds the elements of each process that is deployed once.
+var bodies = map[string]string{
+	errand: start + work + catch("delay", afterDelay) + end + path("start", "work", "delay", "end"),
+	blip:   start + end + path("start", "end"),
+	sentry: start + receive + boundary("delay", afterDelay) + end + path("start", "receive", "end") + path("delay", "end"),
+	fork: start + `<eventBasedGateway id="fork"/>` + catch("due", atDue) + catch("receive", onMail) + end +
+		path("start", "fork", "due", "end") + path("fork", "receive", "end"),
+	inbox:     start + mailLoop + path("start", "again", "receive", "done", "again"),
+	copyInbox: start + mailLoop + path("start", "again", "receive", "done", "again"),
+	lateInbox: start + catch("delay", afterDelay) + mailLoop + path("start", "delay", "again", "receive", "done", "again"),
+	summoned: `<startEvent id="start"><messageEventDefinition messageRef="summons"/></startEvent>` + work + end +
+		path("start", "work", "end"),
+	echo:   start + again + catch("listen", onSignal) + path("start", "again", "listen", "again"),
+	detour: start + again + catch("listen", onSignal) + strings.Replace(work, "=name", "=chore", 1) + path("start", "again", "listen", "work", "again"),
+	bystander: start + receive + boundary(record.Aside, onSignal) + end + `<endEvent id="noted"/>` +
+		path("start", "receive", "end") + path(record.Aside, "noted"),
+}
+
+// revisedBody waits before it shows its revision, which gives a later
+// deployment the chance to take the instance over.
+func revisedBody(revision int) string {
+	id := fmt.Sprint(record.RevisionElement, revision)
+	script := fmt.Sprintf(`<scriptTask id=%q><extensionElements><zeebe:script expression="=%d" resultVariable="revision"/></extensionElements></scriptTask>`,
+		id, revision)
+	return start + catch("delay", afterDelay) + script + end + path("start", "delay", id, "end")
+}
+
+// model returns the BPMN file that a deployment request stands for.
+func model(prefix string, request record.Request) string {
+	body, fixed := bodies[strings.TrimPrefix(request.Process, prefix)]
+	if !fixed {
+		body = revisedBody(request.Revision)
+	}
+	return fmt.Sprintf(`<?xml version="1.0" encoding="UTF-8"?>
+<definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+  xmlns:zeebe="http://camunda.org/schema/zeebe/1.0" id="definitions" targetNamespace="urn:millrace:verify">
+<process id=%q isExecutable="true">%s</process>
+<message id="mail" name=%q><extensionElements><zeebe:subscription correlationKey="=box"/></extensionElements></message>
+<message id="summons" name=%q/>
+<signal id="signal" name="=name"/>
+</definitions>`, request.Process, body, prefix+mail, prefix+summons)
+}

@@ -1,0 +1,173 @@
+// Package workload plays the clients of a verification run. It knows a cluster
+// only by its public HTTP API, and writes all that passes to a record.
+package workload
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/verify/record"
+)
+
+const (
+	// backlog bounds the stories under way during an outage, as time at the full rate.
+	backlog = time.Minute
+	// drainLimit is how long a healed cluster has to finish what is under way.
+	drainLimit     = 2 * time.Minute
+	deployInterval = 2 * time.Second
+)
+
+// A Workload is used once: New, Prepare, Run, Finish.
+type Workload struct {
+	nodes []node
+	log   *record.Writer
+	http  *http.Client
+	// prefix begins every name, which keeps runs on one cluster apart.
+	prefix string
+	// director forks every other actor.
+	director *actor
+	// abort ends everything, when an answer cannot even be recorded.
+	abort context.CancelCauseFunc
+	// dismiss ends the workers and the watching of the layout.
+	dismiss context.CancelFunc
+	// running holds the stories, and working whatever dismiss ends.
+	running, working sync.WaitGroup
+
+	layout atomic.Pointer[record.Layout]
+	// foreign holds the instances that were there before the run.
+	foreign map[record.Key][]int
+
+	names, parcels, broadcasts      atomic.Int64
+	jobsInHand, lastStirred         atomic.Int64
+	lostReplies, lateReplies        atomic.Bool
+	draining, auditing, exasperated atomic.Bool
+
+	mu           sync.Mutex
+	toRepeat     []record.Request
+	acknowledged map[subject]struct{}
+}
+
+// New returns a workload for the nodes at addresses, which lives no longer than ctx.
+func New(ctx context.Context, addresses []string, seed uint64, log *record.Writer) *Workload {
+	w := &Workload{
+		log: log, http: newHTTPClient(), acknowledged: map[subject]struct{}{},
+		prefix: "v" + strconv.FormatInt(time.Now().UnixMilli(), 36) + "-",
+	}
+	for _, address := range addresses {
+		w.nodes = append(w.nodes, node{dial: address, name: address})
+	}
+	ctx, w.abort = context.WithCancelCause(ctx)
+	w.director = &actor{w, ctx, rand.New(rand.NewPCG(seed, 1))}
+	return w
+}
+
+// Close stops whatever still runs.
+func (w *Workload) Close() {
+	w.abort(nil)
+	w.running.Wait()
+	w.working.Wait()
+	w.http.CloseIdleConnections()
+}
+
+func (w *Workload) fresh(kind string) string { return fmt.Sprint(w.prefix, kind, "-", w.names.Add(1)) }
+
+// Prepare deploys the models and starts the workers. The cluster must be healthy.
+func (w *Workload) Prepare() (err error) {
+	a := w.director.fork()
+	ctx, cancel := context.WithTimeout(a.ctx, recoveryLimit)
+	defer cancel()
+	a.ctx = ctx
+	if err := w.meet(ctx); err != nil {
+		return err
+	}
+	if w.foreign, err = a.list(); err != nil {
+		return err
+	}
+	for _, process := range slices.Sorted(maps.Keys(bodies)) {
+		call := a.insist(record.Request{Op: record.Deploy, Token: w.fresh("t"), Process: w.prefix + process})
+		if !call.OK() {
+			return fmt.Errorf("deploy %s: %s", process, call.Exchange)
+		}
+	}
+	w.employ()
+	return context.Cause(ctx)
+}
+
+func (w *Workload) employ() {
+	var ctx context.Context
+	ctx, w.dismiss = context.WithCancel(w.director.ctx)
+	watcher, soloist := w.director.fork(), w.director.fork()
+	home := soloist.anyNode()
+	w.working.Go(func() { watcher.watchLayout(ctx) })
+	w.working.Go(func() { soloist.poll(ctx, soloChore, func() node { return home }) })
+	for range choreWorkers {
+		worker := w.director.fork()
+		w.working.Go(func() { worker.poll(ctx, chore, worker.anyNode) })
+	}
+}
+
+// Run begins rate stories a second, however the earlier ones fare, until ctx ends.
+func (w *Workload) Run(ctx context.Context, rate float64) {
+	deployer, gremlin := w.director.fork(), w.director.fork()
+	w.running.Go(func() { gremlin.makeMischief(ctx) })
+	w.running.Go(func() {
+		for revision := 1; sleep(ctx, deployInterval); revision++ {
+			deployer.redeploy(revision)
+		}
+	})
+	slots := make(chan struct{}, int(rate*backlog.Seconds())+1)
+	for next := time.Now(); sleep(ctx, time.Until(next)) && w.director.ctx.Err() == nil; {
+		next = next.Add(time.Duration(w.director.random.ExpFloat64() / rate * float64(time.Second)))
+		a := w.director.fork()
+		select {
+		case slots <- struct{}{}:
+			w.running.Go(func() {
+				oneOf(a, stories...)(a)
+				<-slots
+			})
+		default:
+		}
+	}
+}
+
+// Finish lets the cluster come to rest and audits it. Every fault must be over.
+func (w *Workload) Finish() error {
+	a := w.director.fork()
+	w.draining.Store(true)
+	w.AwaitReady(a.ctx)
+	// Stories and workers share the director's context, so one that never gets an
+	// answer can only be stopped together with the run.
+	stuck := time.AfterFunc(drainLimit, func() {
+		w.abort(fmt.Errorf("requests were still unanswered %s after the last fault was healed: see the end of the record", drainLimit))
+	})
+	w.running.Wait()
+	inParallel(a, a.oldRequests, func(a *actor, r record.Request) { a.insist(r) })
+	w.awaitQuiet(a.ctx)
+	w.dismiss()
+	w.working.Wait()
+	stuck.Stop()
+	if a.ctx.Err() == nil {
+		if err := a.audit(); a.ctx.Err() == nil {
+			return err
+		}
+	}
+	return context.Cause(a.ctx)
+}
+
+// finalRepeats bounds the requests repeated once all faults are over.
+const finalRepeats = 5000
+
+func (w *Workload) oldRequests(yield func(record.Request) bool) {
+	w.mu.Lock()
+	requests := slices.Clone(w.toRepeat[:min(len(w.toRepeat), finalRepeats)])
+	w.mu.Unlock()
+	slices.Values(requests)(yield)
+}
