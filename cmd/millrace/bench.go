@@ -1,0 +1,113 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/millrace-io/millrace/internal/bench"
+	"github.com/millrace-io/millrace/internal/localcluster"
+)
+
+// generatorGCPercent trades memory for fewer collections, which would show as latency.
+const generatorGCPercent = 400
+
+func init() {
+	cmd := &cobra.Command{Use: "bench", Short: "Measure a cluster with a checked workload"}
+	cmd.PersistentFlags().Bool("json", false, "write the report as JSON")
+	for _, s := range bench.Scenarios {
+		cmd.AddCommand(scenarioCommand(s))
+	}
+	cmd.AddCommand(&cobra.Command{
+		Use:   "merge REPORT.json...",
+		Short: "Make one report of those of several generators",
+		Args:  cobra.MinimumNArgs(1),
+		RunE:  mergeReports,
+	})
+	root.AddCommand(cmd)
+}
+
+func scenarioCommand(s bench.Scenario) *cobra.Command {
+	var cfg bench.Config
+	cmd := &cobra.Command{Use: s.Name, Short: s.Summary, Args: cobra.NoArgs}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if len(cfg.Addresses) > 0 && cmd.Flags().Changed("nodes") {
+			return errors.New("give --address (or MILLRACE_ADDRESS) for a running cluster, or --nodes to start one, not both")
+		}
+		debug.SetGCPercent(generatorGCPercent)
+		cfg.Progress = cmd.ErrOrStderr()
+		report, err := bench.Run(cmd.Context(), s, cfg)
+		if err != nil {
+			return err
+		}
+		return writeBenchReport(cmd, report)
+	}
+
+	f := cmd.Flags()
+	f.StringSliceVar(&cfg.Addresses, "address", nil, "HTTP addresses of a few nodes of a running cluster")
+	f.IntVar(&cfg.ServerCores, "server-cores", 0, "how many cores run that cluster's nodes, for the score")
+	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start, without --address")
+	f.StringVar(&cfg.Dir, "data", "", "an empty folder in which to keep their data and logs (default: a temporary one)")
+	f.BoolVar(&cfg.Unpinned, "unpinned", false, "let them share the cores, instead of giving each its own")
+	f.Func("cpus", "a `list` of the cores that they and the generator may use, such as 0-7,12 (default: all)", func(list string) (err error) {
+		cfg.CPUs, err = localcluster.ParseCPUs(list)
+		return err
+	})
+	f.StringVar(&cfg.Protocol, "protocol", bench.Stream, "stream (gRPC, with the Go client) or rest")
+	f.Float64Var(&cfg.Rate, "rate", 0, "arrivals a second, from all generators together (default: search for the score)")
+	f.DurationVar(&cfg.Duration, "duration", s.Duration, "how long the rate is held")
+	f.IntVar(&cfg.Residents, "residents", 200_000, "instances for each node to load beforehand")
+	f.Uint64Var(&cfg.Seed, "seed", 1, "decides the arrivals, ports and variables")
+	cfg.Generators = 1
+	f.Func("generator", "run as generator `i/n`, such as 2/4, for bench merge", func(text string) error {
+		_, err := fmt.Sscanf(text, "%d/%d", &cfg.Generator, &cfg.Generators)
+		cfg.Generator--
+		return err
+	})
+	f.TimeVar(&cfg.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "when the clock starts, in RFC 3339 (default: after loading)")
+	if s.Timers > 0 {
+		f.IntVar(&cfg.Timers, "timers", s.Timers, "how many timers are due at once")
+	}
+	if s.Subscribers > 0 {
+		f.IntVar(&cfg.Subscribers, "subscribers", s.Subscribers, "how many shipments wait for a signal")
+	}
+	return cmd
+}
+
+func mergeReports(cmd *cobra.Command, files []string) error {
+	parts := make([]*bench.Report, len(files))
+	for i, file := range files {
+		content, err := os.ReadFile(file)
+		if err != nil {
+			return err
+		}
+		parts[i] = &bench.Report{}
+		if err := json.Unmarshal(content, parts[i]); err != nil {
+			return fmt.Errorf("%s is not what bench --json writes: %w", file, err)
+		}
+	}
+	merged, err := bench.Merge(parts)
+	if err != nil {
+		return err
+	}
+	return writeBenchReport(cmd, merged)
+}
+
+func writeBenchReport(cmd *cobra.Command, report *bench.Report) (err error) {
+	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
+		encoder := json.NewEncoder(cmd.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		err = encoder.Encode(report)
+	} else {
+		err = report.Print(cmd.OutOrStdout())
+	}
+	if err == nil && report.Wrong > 0 {
+		err = fmt.Errorf("%d answers were wrong, so the run does not count", report.Wrong)
+	}
+	return err
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/millrace-io/millrace/internal/localcluster"
+)
+
+func init() {
+	cfg := localcluster.Config{Persistent: true, WellKnownPorts: true}
+	cmd := &cobra.Command{
+		Use:   "up [-- FLAGS FOR EVERY NODE]",
+		Short: "Run a cluster of node processes on this machine, until Ctrl-C",
+		Long: "Run a cluster of node processes on this machine, until Ctrl-C.\n" +
+			"They serve HTTP on 127.0.0.1:8080, 8081, … and gRPC on 26500, 26501, ….\n" +
+			"On a folder that was used before, the same cluster comes back.",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			cfg.Flags = args
+			return runUp(cmd, cfg)
+		},
+	}
+	cmd.Flags().IntVar(&cfg.Nodes, "nodes", 3, "how many nodes a new cluster has")
+	cmd.Flags().StringVar(&cfg.Dir, "data", "millrace-data", "the folder for the nodes' data and logs")
+	root.AddCommand(cmd)
+}
+
+func runUp(cmd *cobra.Command, cfg localcluster.Config) (err error) {
+	if existing := localcluster.NodesIn(cfg.Dir); existing > 0 {
+		if cmd.Flags().Changed("nodes") && cfg.Nodes != existing {
+			return fmt.Errorf("%s holds a cluster of %d nodes: leave --nodes out, or name another --data", cfg.Dir, existing)
+		}
+		cfg.Nodes = existing
+	}
+	cluster, err := localcluster.Start(cfg)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	fmt.Fprintf(cmd.OutOrStdout(), "Starting %d nodes in %s.\n", cfg.Nodes, cluster.Dir)
+	if err := cluster.WaitReady(cmd.Context()); err != nil {
+		return err
+	}
+	return keepCluster(cmd.Context(), cluster, cmd.OutOrStdout())
+}
+
+// keepCluster shows where the nodes are, and stops them when ctx ends. It goes on
+// without a node that dies, since killing one is a fair thing to try.
+func keepCluster(ctx context.Context, cluster *localcluster.Cluster, out io.Writer) error {
+	ended := make(chan *localcluster.Node, len(cluster.Nodes))
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nNODE\tHTTP\tGRPC\tPID\tLOG")
+	for _, n := range cluster.Nodes {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\n", n.Name, n.HTTP, n.GRPC, n.PID(), n.LogFile)
+		go func() {
+			<-n.Exited()
+			ended <- n
+		}()
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "\nReady. The console is at http://%s/. Ctrl-C stops the cluster.\n", cluster.Nodes[0].HTTP)
+	for range cluster.Nodes {
+		select {
+		case n := <-ended:
+			fmt.Fprintln(out, n.ExitError())
+		case <-ctx.Done():
+			return cluster.Stop()
+		}
+	}
+	return errors.New("every node has ended")
+}

@@ -1,0 +1,87 @@
+package bench
+
+import (
+	"context"
+	"slices"
+
+	"github.com/millrace-io/millrace/client"
+)
+
+// listInstances returns the sorted key of every instance that the shards hold.
+func (r *run) listInstances() (keys []int64) {
+	cluster, err := ask(r, r.reader.Cluster)
+	if err != nil {
+		r.abort(err)
+	}
+	pages := make([][]int64, len(cluster.Shards))
+	r.each("listing shards", len(pages), func(i int) {
+		for after := int64(0); ; {
+			page, err := ask(r, func(ctx context.Context) ([]int64, error) {
+				return r.reader.ShardInstances(ctx, cluster.Shards[i].ID, after)
+			})
+			if err != nil {
+				r.abort(err)
+			}
+			if len(page) == 0 {
+				return
+			}
+			pages[i], after = append(pages[i], page...), page[len(page)-1]
+		}
+	})
+	keys = slices.Concat(pages...)
+	slices.Sort(keys)
+	return keys
+}
+
+// earlierInstances spares the census from reading those that were there before.
+func (r *run) earlierInstances() []int64 {
+	if r.cfg.Generators > 1 {
+		return nil
+	}
+	return r.listInstances()
+}
+
+// census compares the shards' own lists with the starts that were acknowledged.
+// Journals can show that nothing is lost; only this shows that nothing was made
+// twice or in spite of a refusal. Each of several generators would have to read
+// the instances of all the others, so they take it only where refusals are the point.
+func (r *run) census(m *meter, earlier []int64) {
+	if r.cfg.Generators > 1 && !r.everyCensus {
+		return
+	}
+	listed := r.listInstances()
+	strangers := r.crossOff(listed, earlier)
+	r.each("reading unknown instances", len(strangers), func(i int) {
+		instance, _ := ask(r, func(ctx context.Context) (client.Instance, error) { return r.reader.Instance(ctx, strangers[i]) })
+		if it, ours := r.recognise(instance.BusinessID); ours && it.number%r.cfg.Generators == r.cfg.Generator {
+			r.wrong(it, "instance %d exists, though its start was refused or acknowledged with another key", strangers[i])
+		}
+	})
+	m.add(countCensuses, 1)
+}
+
+// crossOff returns the listed keys that are neither earlier nor acknowledged.
+func (r *run) crossOff(listed, earlier []int64) (strangers []int64) {
+	claimed := make([]bool, len(listed))
+	for _, c := range r.cohorts {
+		for i, key := range c.keys {
+			if key <= 0 || c.role == narrow {
+				continue
+			}
+			switch at, found := slices.BinarySearch(listed, key); {
+			case !found:
+				r.wrong(c.item(i), "instance %d was acknowledged, but no shard lists it", key)
+			case claimed[at]:
+				r.wrong(c.item(i), "key %d was given to another start as well", key)
+			default:
+				claimed[at] = true
+			}
+		}
+	}
+	for at, key := range listed {
+		if _, old := slices.BinarySearch(earlier, key); !claimed[at] && !old {
+			strangers = append(strangers, key)
+		}
+	}
+	return strangers
+}

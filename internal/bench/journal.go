@@ -1,0 +1,193 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/client"
+)
+
+const (
+	instanceStarted    = "INSTANCE_STARTED"
+	instanceCompleted  = "INSTANCE_COMPLETED"
+	instanceTerminated = "INSTANCE_TERMINATED"
+	incidentRaised     = "INCIDENT_RAISED"
+	jobCreated         = "JOB_CREATED"
+	jobCompleted       = "JOB_COMPLETED"
+	messageReceived    = "MESSAGE_RECEIVED"
+	signalWaitOpened   = "SIGNAL_WAIT_OPENED"
+	signalReceived     = "SIGNAL_RECEIVED"
+	timerScheduled     = "TIMER_SCHEDULED"
+	timerFired         = "TIMER_FIRED"
+)
+
+// toldEvents may appear only where a story has them. Other types are passed over.
+var toldEvents = []string{
+	instanceStarted, instanceCompleted, instanceTerminated, incidentRaised, jobCreated, jobCompleted,
+	messageReceived, signalWaitOpened, signalReceived, timerScheduled, timerFired,
+}
+
+// dueSlack is how much later than its duration a timer may be set. Without a
+// bound, a late timer could be passed off as one that was due late.
+const dueSlack = time.Second
+
+// A milestone is an event that a journal must hold. Empty fields are not compared.
+type milestone struct {
+	event, element string
+	requestID      string
+	variables      any
+	// A timer is set either for a duration or for a date.
+	after time.Duration
+	at    time.Time
+}
+
+// A story is every told event of a journal, in order.
+type story []milestone
+
+// A stage says how far along its story an instance should be.
+type stage int
+
+const (
+	// loaded is as far as it goes without a message, a signal or a timer of its own.
+	loaded stage = iota
+	// finished is as far as the run takes it.
+	finished
+)
+
+func (w *workload) story(it item, s stage) story {
+	start := w.start(it)
+	told := story{{event: instanceStarted, requestID: start.RequestID, variables: start.Variables}}
+	if it.role == stored {
+		told = append(told, milestone{event: timerScheduled, element: "midnight", at: w.midnight})
+		if s == loaded {
+			return told
+		}
+		told = append(told, milestone{event: timerFired, element: "midnight"})
+		return append(w.withJob(told, it, release), milestone{event: instanceCompleted})
+	}
+
+	wait := milestone{event: signalWaitOpened, element: "port-closed"}
+	told = append(w.withJob(told, it, bookCarrier), wait)
+	if s == loaded && it.role != parked {
+		return told
+	}
+	if it.role == stranded || it.role == listening {
+		signal := w.broadcast(w.signalFor(it))
+		told = append(told, milestone{event: signalReceived, element: "port-closed", requestID: signal.RequestID, variables: signal.Variables})
+		return append(w.withJob(told, it, reroute), wait)
+	}
+
+	message := w.clearance(it)
+	hold, _ := holdOf(it)
+	told = append(told,
+		milestone{event: messageReceived, requestID: message.RequestID, variables: message.Variables},
+		milestone{event: timerScheduled, element: "hold", after: hold})
+	if it.role == parked {
+		return told
+	}
+	return append(told,
+		milestone{event: timerFired, element: "hold"},
+		milestone{event: timerScheduled, element: "return-window", after: shortTimer},
+		milestone{event: timerFired, element: "return-window"},
+		milestone{event: instanceCompleted})
+}
+
+func (w *workload) withJob(told story, it item, jobType string) story {
+	result := w.result(it, jobType)
+	return append(told,
+		milestone{event: jobCreated, element: jobType},
+		milestone{event: jobCompleted, element: jobType, requestID: result.RequestID, variables: result.Variables})
+}
+
+// A reading is what a journal says, as far as it agrees with its story.
+type reading struct {
+	// awaited is the first milestone not reached, or empty if the story is complete.
+	awaited string
+	version int64
+	// ended is zero while the instance is active.
+	started, ended, signalled time.Time
+	// lateness has an entry for each timer fired; it is negative for an early one.
+	lateness []time.Duration
+	jobWaits []time.Duration
+}
+
+// read compares a whole journal with the story. One that only stops short of the
+// story's end is no error, since the instance may still be on its way.
+func (s story) read(events []client.Event) (r reading, err error) {
+	var due, jobSince time.Time
+	for i, e := range events {
+		if r.version = e.Version; e.Version != int64(i+1) {
+			return r, fmt.Errorf("version %d stands where %d should", e.Version, i+1)
+		}
+		if !r.ended.IsZero() {
+			return r, fmt.Errorf("version %d is %s, after the instance has ended", e.Version, e.Type)
+		}
+		if !slices.Contains(toldEvents, e.Type) {
+			continue
+		}
+		if len(s) == 0 {
+			return r, fmt.Errorf("version %d is %s, where nothing more should happen", e.Version, e.Type)
+		}
+		if err := s[0].compare(e); err != nil {
+			return r, fmt.Errorf("version %d: %w", e.Version, err)
+		}
+		s = s[1:]
+		switch e.Type {
+		case instanceStarted:
+			r.started = e.Time
+		case instanceCompleted:
+			r.ended = e.Time
+		case signalReceived:
+			r.signalled = e.Time
+		case timerScheduled:
+			due = e.DueAt
+		case timerFired:
+			r.lateness = append(r.lateness, e.Time.Sub(due))
+		case jobCreated:
+			jobSince = e.Time
+		case jobCompleted:
+			r.jobWaits = append(r.jobWaits, e.Time.Sub(jobSince))
+		}
+	}
+	if len(s) > 0 {
+		r.awaited = s[0].String()
+	}
+	return r, nil
+}
+
+func (m milestone) String() string {
+	if m.element == "" {
+		return m.event
+	}
+	return m.event + " at " + m.element
+}
+
+func (m milestone) compare(e client.Event) error {
+	sent, _ := m.variables.([]byte)
+	switch delay := e.DueAt.Sub(e.Time); {
+	case e.Type != m.event || m.element != "" && e.ElementID != m.element:
+		return fmt.Errorf("found %s instead of %s", milestone{event: e.Type, element: e.ElementID}, m)
+	case m.requestID != "" && e.RequestID != m.requestID:
+		return fmt.Errorf("%s has request id %q, but %q was sent", m, e.RequestID, m.requestID)
+	case sent != nil && !sameJSON(e.Variables, sent):
+		return fmt.Errorf("%s has variables %s, but %s were sent", m, e.Variables, sent)
+	case m.after != 0 && (delay < m.after || delay > m.after+dueSlack):
+		return fmt.Errorf("%s is due after %s instead of %s", m, delay, m.after)
+	case !m.at.IsZero() && !e.DueAt.Equal(m.at):
+		return fmt.Errorf("%s is due at %s instead of %s", m, e.DueAt, m.at)
+	}
+	return nil
+}
+
+// sameJSON allows for another order of members and other spacing.
+func sameJSON(a, b []byte) bool {
+	if bytes.Equal(a, b) {
+		return true
+	}
+	var first, second any
+	return json.Unmarshal(a, &first) == nil && json.Unmarshal(b, &second) == nil && reflect.DeepEqual(first, second)
+}

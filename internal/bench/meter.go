@@ -1,0 +1,219 @@
+package bench
+
+import (
+	"encoding/json"
+	"sync"
+	"time"
+
+	hdr "github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// A kind is a class of requests whose latency and refusals are judged together.
+type kind string
+
+const (
+	kindStart     kind = "start"
+	kindActivate  kind = "activateJobs"
+	kindComplete  kind = "completeJob"
+	kindPublish   kind = "publish"
+	kindView      kind = "view"
+	kindBroadcast kind = "broadcast"
+	kindDuplicate kind = "duplicate"
+)
+
+// A counter names something that is counted.
+type counter string
+
+const (
+	countOffered        counter = "offered"
+	countAccepted       counter = "accepted"
+	countRefused        counter = "refused"
+	countCompleted      counter = "completed"
+	countJournals       counter = "journalsRead"
+	countViewsMissing   counter = "viewsNotFound"
+	countForeignJobs    counter = "foreignJobs"
+	countEarlyTimers    counter = "earlyTimers"
+	countMissed         counter = "signalsMissed"
+	countDoubled        counter = "signalsDoubled"
+	countResidents      counter = "residents"
+	countResidentsEnded counter = "residentsFinished"
+	countSubjects       counter = "subjects" // A storm's timers, or a fan-out's subscribers.
+	countCensuses       counter = "censuses"
+	countUnrecovered    counter = "unrecovered"
+	countWrong          counter = "wrong"
+)
+
+// A series names a quantity that is sampled. Durations are in milliseconds.
+type series string
+
+const (
+	sendingDelay   series = "sendingDelay"
+	generatorLoad  series = "generatorLoad"
+	endTime        series = "endTime"
+	jobWait        series = "jobWait"
+	timerLate      series = "timerLate"
+	timerSeen      series = "timerSeen"
+	stormLate      series = "stormLate"
+	stormSeen      series = "stormSeen"
+	signalAck      series = "signalAck"
+	signalDelivery series = "signalDelivery"
+	signalSeen     series = "signalSeen"
+	signalShards   series = "signalShards"
+	recoveryTime   series = "recoveryTime"
+	transit        series = "transit"
+	viewLag        series = "viewLag"
+)
+
+// A trend is also kept for the first and last thirds of the run.
+func (s series) early() series { return s + "Early" }
+func (s series) late() series  { return s + "Late" }
+
+// A meter collects the raw measurements of one trial, in a form in which those
+// of several generators add up exactly. Its exported fields are its JSON.
+type meter struct {
+	mu sync.Mutex
+
+	Start    time.Time          `json:"start"`
+	Duration time.Duration      `json:"duration"`
+	Requests map[kind]*tally    `json:"requests"`
+	Counts   map[counter]int64  `json:"counts"`
+	Samples  map[series]summary `json:"samples"`
+	// Only the first generator looks at the servers. ServerCPU runs on until the
+	// last shipment has ended, while Nodes covers the time of offering.
+	Nodes     []NodeLoad    `json:"nodes,omitempty"`
+	ServerCPU time.Duration `json:"serverCpu"`
+}
+
+func newMeter() *meter {
+	return &meter{Requests: map[kind]*tally{}, Counts: map[counter]int64{}, Samples: map[series]summary{}}
+}
+
+// A tally counts requests by the outcome of their first attempt.
+type tally struct {
+	Sent     int64 `json:"sent"`
+	Refused  int64 `json:"refused"`
+	TimedOut int64 `json:"timedOut"`
+	// Both run from the planned time: Latency to the answer, over any retries.
+	Latency        histogram `json:"latency"`
+	RefusalLatency histogram `json:"refusalLatency"`
+}
+
+func (m *meter) tally(k kind, update func(*tally)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.Requests[k] == nil {
+		m.Requests[k] = &tally{Latency: newHistogram(), RefusalLatency: newHistogram()}
+	}
+	update(m.Requests[k])
+}
+
+func (m *meter) add(c counter, n int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.Counts[c] += int64(n)
+}
+
+func (m *meter) sample(s series, value float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.Samples[s] = m.Samples[s].plus(summary{Count: 1, Min: value, Max: value, Sum: value})
+}
+
+func (m *meter) time(s series, d time.Duration) { m.sample(s, millis(d)) }
+
+// trend samples a quantity that grows if a backlog does, for a shipment that began at started.
+func (m *meter) trend(s series, started time.Time, d time.Duration) {
+	m.time(s, d)
+	switch offset := started.Sub(m.Start); {
+	case offset < m.Duration/3:
+		m.time(s.early(), d)
+	case offset >= m.Duration*2/3:
+		m.time(s.late(), d)
+	}
+}
+
+func (m *meter) growth(s series) float64 {
+	early, late := m.Samples[s.early()], m.Samples[s.late()]
+	if early.Count == 0 || late.Count == 0 {
+		return 0
+	}
+	return late.mean() - early.mean()
+}
+
+// absorb adds the measurements of another generator, which has finished.
+func (m *meter) absorb(other *meter) {
+	for k, theirs := range other.Requests {
+		m.tally(k, func(t *tally) {
+			t.Sent += theirs.Sent
+			t.Refused += theirs.Refused
+			t.TimedOut += theirs.TimedOut
+			t.Latency.Merge(theirs.Latency.Histogram)
+			t.RefusalLatency.Merge(theirs.RefusalLatency.Histogram)
+		})
+	}
+	for c, n := range other.Counts {
+		m.Counts[c] += n
+	}
+	for s, theirs := range other.Samples {
+		m.Samples[s] = m.Samples[s].plus(theirs)
+	}
+	m.Nodes = append(m.Nodes, other.Nodes...)
+	m.ServerCPU += other.ServerCPU
+}
+
+type summary struct {
+	Count int64   `json:"count"`
+	Min   float64 `json:"min"`
+	Max   float64 `json:"max"`
+	Sum   float64 `json:"sum"`
+}
+
+func (s summary) plus(t summary) summary {
+	switch {
+	case s.Count == 0:
+		return t
+	case t.Count == 0:
+		return s
+	}
+	return summary{s.Count + t.Count, min(s.Min, t.Min), max(s.Max, t.Max), s.Sum + t.Sum}
+}
+
+func (s summary) mean() float64 { return ratio(s.Sum, float64(s.Count)) }
+
+// ratio is zero where there is nothing to divide by, since JSON has no NaN.
+func ratio(a, b float64) float64 {
+	if b == 0 {
+		return 0
+	}
+	return a / b
+}
+
+func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+// A histogram holds microseconds, to three digits.
+type histogram struct{ *hdr.Histogram }
+
+func newHistogram() histogram { return histogram{hdr.New(1, time.Hour.Microseconds(), 3)} }
+
+func (h histogram) record(d time.Duration) {
+	_ = h.RecordValue(min(max(d, 0), time.Hour).Microseconds()) // It fails only out of range.
+}
+
+func (h histogram) percentile(p float64) float64 { return float64(h.ValueAtPercentile(p)) / 1000 }
+
+func (h histogram) MarshalJSON() ([]byte, error) {
+	text, err := h.Encode(hdr.V2CompressedEncodingCookieBase)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(string(text))
+}
+
+func (h *histogram) UnmarshalJSON(data []byte) (err error) {
+	var text string
+	if err := json.Unmarshal(data, &text); err != nil {
+		return err
+	}
+	h.Histogram, err = hdr.Decode([]byte(text))
+	return err
+}

@@ -1,0 +1,55 @@
+package bench
+
+import "time"
+
+const (
+	overloadFactor = 3
+	// After the overload, half the score is offered until calmSeconds in a row
+	// have kept the limits for starts.
+	recoveryShare = 0.5 / overloadFactor
+	calmSeconds   = 3
+)
+
+func (r *run) overload() *meter {
+	r.everyCensus = true
+	r.chooseRate(overloadFactor)
+	t := r.shipmentTrial(r.rate, r.cfg.Duration)
+	var aftermath []*cohort
+	t.drive = append(t.drive, func(m *meter) { aftermath = r.timeRecovery(m) })
+	t.audits = append(t.audits, func(m *meter) {
+		for _, c := range aftermath {
+			r.audit(m, c, finished, func(int, reading) {})
+		}
+	})
+	return r.conduct(t)
+}
+
+// timeRecovery returns the shipments that it started.
+func (r *run) timeRecovery(m *meter) (started []*cohort) {
+	overloadEnd := m.Start.Add(m.Duration)
+	calmSince := overloadEnd
+	for calm, at := 0, overloadEnd; calm < calmSeconds && r.sleepUntil(at); {
+		if at.Sub(overloadEnd) > patience {
+			m.add(countUnrecovered, 1)
+			break
+		}
+		second, s := newMeter(), r.newSchedule(r.rate*recoveryShare, time.Second)
+		c := r.newCohort(travelling, s.count())
+		second.Start, started = at, append(started, c)
+		r.offerShipments(second, s, c)
+		// A second whose answers came late is not made up for with a burst.
+		if at = at.Add(time.Second); time.Since(at) > latencyLimit {
+			at = time.Now()
+		}
+		if calm++; !second.keptLimits(kindStart) {
+			calm, calmSince = 0, at
+		}
+	}
+	m.time(recoveryTime, calmSince.Sub(overloadEnd))
+	return started
+}
+
+func (m *meter) keptLimits(k kind) (kept bool) {
+	m.tally(k, func(t *tally) { kept = len(t.figures().missed(k)) == 0 })
+	return kept
+}

@@ -1,0 +1,97 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// Print writes the report for a reader.
+func (r *Report) Print(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "%s: %.0f a second for %gs on %d nodes, over %s\n\n", r.Scenario, r.Rate, r.Seconds, r.Nodes, r.Protocol)
+	r.printTotals(w)
+	r.printScenario(w)
+	r.printRequests(w)
+	r.printNodes(w)
+	fmt.Fprintf(w, "\nlimits\t%s\n", cmp.Or(strings.Join(r.Missed, "; "), "all kept"))
+	fmt.Fprintf(w, "wrong\t%d\n", r.Wrong)
+	for _, example := range r.WrongExamples {
+		fmt.Fprintf(w, "\t%s\n", example)
+	}
+	return w.Flush()
+}
+
+func (r *Report) printTotals(w io.Writer) {
+	fmt.Fprintf(w, "offered\t%d, of which %d accepted and %d refused\n", r.Offered, r.Accepted, r.Refused)
+	fmt.Fprintf(w, "completed\t%d: %.1f a second, %.1f for each node\n", r.Completed, r.CompletedPerSecond, r.CompletedPerSecondPerNode)
+	if r.Score > 0 {
+		fmt.Fprintf(w, "score\t%.1f a second for each of %d cores\n", r.Score, r.ServerCores)
+	}
+	if r.CostMicroseconds > 0 {
+		fmt.Fprintf(w, "cost\t%.0f µs of server CPU each\n", r.CostMicroseconds)
+	}
+	fmt.Fprintf(w, "timers\t%d early; up to %.0f ms late by journals, %.0f ms by %d looks from outside\n",
+		r.TimerEarlyCount, r.TimerLateJournalMaxMs, r.TimerLateSeenMaxMs, r.TimersSeen)
+	fmt.Fprintf(w, "views\tup to %.0f ms behind\n", r.ViewLagMaxMs)
+	fmt.Fprintf(w, "backlog\tgrew by %.0f ms; a job waited %.0f ms on average\n", r.BacklogGrowthMs, r.JobWaitMeanMs)
+	fmt.Fprintf(w, "checked\t%d journals; %d residents in place, of which %d then finished\n", r.JournalsRead, r.ResidentsChecked, r.ResidentsFinished)
+	if r.CensusTaken {
+		fmt.Fprintln(w, "\tthe shards' lists, for instances lost, doubled or made in spite of a refusal")
+	}
+	fmt.Fprintf(w, "generator\t%.0f%% busy; sent %.1f ms behind plan on average, %.0f ms at most\n", 100*r.GeneratorLoad, r.SendingDelayMeanMs, r.SendingDelayMaxMs)
+}
+
+func (r *Report) printScenario(w io.Writer) {
+	if r.StormFigures != nil {
+		fmt.Fprintf(w, "storm\t%d timers fired from %.0f to %.0f ms after their due time; a sample was seen fired from %.0f to %.0f ms\n",
+			r.StormTimers, r.StormEarliestMs, r.StormLatestMs, r.StormEarliestSeenMs, r.StormLatestSeenMs)
+	}
+	if r.SignalFigures != nil {
+		if r.AcknowledgedMs > 0 {
+			fmt.Fprintf(w, "closure\t%d subscribers; acknowledged after %.0f ms\n", r.Subscribers, r.AcknowledgedMs)
+		}
+		fmt.Fprintf(w, "deliveries\tthe last after %.0f ms; %d missed, %d doubled\n", r.LastDeliveryMs, r.DeliveriesMissed, r.DeliveriesDoubled)
+		fmt.Fprintf(w, "shards touched\t%.2f on average, %.0f at most\n", r.ShardsTouchedMean, r.ShardsTouchedMax)
+	}
+	switch {
+	case r.OverloadFigures == nil:
+	case r.Recovered:
+		fmt.Fprintf(w, "recovery\tafter %.0f ms\n", r.RecoveryMs)
+	default:
+		fmt.Fprintf(w, "recovery\tnone within %s\n", patience)
+	}
+}
+
+func (r *Report) printRequests(w io.Writer) {
+	fmt.Fprintln(w, "\nrequest\tsent\trefused\ttimed out\tp50 ms\tp99 ms\tmax ms\trefusal p99 ms")
+	for _, k := range slices.Sorted(maps.Keys(r.Requests)) {
+		f := r.Requests[k]
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", k, f.Sent, f.Refused, f.TimedOut,
+			orDash(f.P50Ms), orDash(f.P99Ms), orDash(f.MaxMs), orDash(f.RefusalP99Ms))
+	}
+}
+
+func (r *Report) printNodes(w io.Writer) {
+	if r.Busiest == nil {
+		return
+	}
+	fmt.Fprintln(w, "\nnode\tcores\tpackets/s\tpeers\tMiB before\tMiB peak")
+	busiest := *r.Busiest
+	busiest.Address = "busiest, " + busiest.Address
+	for _, n := range []NodeLoad{busiest, *r.Mean} {
+		fmt.Fprintf(w, "%s\t%.2f\t%s\t%s\t%d\t%d\n", n.Address, n.CPU, orDash(n.PacketsPerSecond), orDash(n.Peers), n.RSSBeforeBytes>>20, n.PeakRSSBytes>>20)
+	}
+}
+
+// orDash keeps what was not measured from reading as zero.
+func orDash(x float64) string {
+	if x == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f", x)
+}

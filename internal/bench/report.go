@@ -1,0 +1,249 @@
+package bench
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+// The limits within which a rate counts.
+const (
+	latencyLimit = 100 * time.Millisecond
+	failureLimit = 0.001
+	lateLimit    = 5 * time.Second
+	// growthLimit is where a longer wait at the end of a trial than at its
+	// beginning stops being noise and is called a backlog.
+	growthLimit = 250 * time.Millisecond
+)
+
+// Setting says what was measured.
+type Setting struct {
+	Scenario         string  `json:"scenario"`
+	Run              string  `json:"run"`
+	Protocol         string  `json:"protocol"`
+	Seed             uint64  `json:"seed"`
+	Rate             float64 `json:"rate"`
+	Nodes            int     `json:"nodes"`
+	ServerCores      int     `json:"serverCores,omitempty"`
+	ResidentsPerNode int     `json:"residentsPerNode"`
+	// Generator counts from one, and is zero in a merged report.
+	Generator  int `json:"generator,omitempty"`
+	Generators int `json:"generators"`
+}
+
+// A Report is the result of a run. docs/benchmarks.md defines each figure.
+type Report struct {
+	Setting
+	Seconds float64 `json:"seconds"`
+
+	Offered                   int64   `json:"offered"`
+	Accepted                  int64   `json:"accepted"`
+	Refused                   int64   `json:"refused"`
+	Completed                 int64   `json:"completed"`
+	CompletedPerSecond        float64 `json:"completedPerSecond"`
+	CompletedPerSecondPerNode float64 `json:"completedPerSecondPerNode"`
+	CompletedPerSecondPerCore float64 `json:"completedPerSecondPerCore,omitempty"`
+	Score                     float64 `json:"score,omitempty"`
+	CostMicroseconds          float64 `json:"costMicroseconds,omitempty"`
+
+	WithinLimits  bool     `json:"withinLimits"`
+	Missed        []string `json:"missed,omitempty"`
+	Wrong         int64    `json:"wrong"`
+	WrongExamples []string `json:"wrongExamples,omitempty"`
+
+	P99Ms                 float64                 `json:"p99Ms"`
+	Requests              map[kind]RequestFigures `json:"requests"`
+	TimerEarlyCount       int64                   `json:"timerEarlyCount"`
+	TimerLateMaxMs        float64                 `json:"timerLateMaxMs"`
+	TimerLateJournalMaxMs float64                 `json:"timerLateJournalMaxMs"`
+	TimerLateSeenMaxMs    float64                 `json:"timerLateSeenMaxMs"`
+	TimersSeen            int64                   `json:"timersSeen"`
+	ViewLagMaxMs          float64                 `json:"viewLagMaxMs"`
+	ViewsNotFound         int64                   `json:"viewsNotFound"`
+	JobWaitMeanMs         float64                 `json:"jobWaitMeanMs"`
+	BacklogGrowthMs       float64                 `json:"backlogGrowthMs"`
+
+	JournalsRead      int64 `json:"journalsRead"`
+	ResidentsChecked  int64 `json:"residentsChecked"`
+	ResidentsFinished int64 `json:"residentsFinished"`
+	CensusTaken       bool  `json:"censusTaken"`
+	ForeignJobs       int64 `json:"foreignJobs"`
+
+	*StormFigures
+	*SignalFigures
+	*OverloadFigures
+
+	NodeLoads []NodeLoad `json:"nodeLoads,omitempty"`
+	Busiest   *NodeLoad  `json:"busiestNode,omitempty"`
+	Mean      *NodeLoad  `json:"meanNode,omitempty"`
+	// GeneratorLoad is the share of its cores that the busiest generator used.
+	GeneratorLoad      float64 `json:"generatorLoad"`
+	SendingDelayMeanMs float64 `json:"sendingDelayMeanMs"`
+	SendingDelayMaxMs  float64 `json:"sendingDelayMaxMs"`
+
+	Search []Attempt `json:"search,omitempty"`
+	// Raw is what Merge works from.
+	Raw *meter `json:"raw"`
+}
+
+// RequestFigures describe one kind of request.
+type RequestFigures struct {
+	Sent         int64   `json:"sent"`
+	Refused      int64   `json:"refused"`
+	TimedOut     int64   `json:"timedOut"`
+	P50Ms        float64 `json:"p50Ms"`
+	P99Ms        float64 `json:"p99Ms"`
+	MaxMs        float64 `json:"maxMs"`
+	RefusalP99Ms float64 `json:"refusalP99Ms,omitempty"`
+}
+
+// StormFigures cover a storm's own timers, counted from their due time.
+type StormFigures struct {
+	StormTimers         int64   `json:"stormTimers"`
+	StormEarliestMs     float64 `json:"stormEarliestMs"`
+	StormLatestMs       float64 `json:"stormLatestMs"`
+	StormEarliestSeenMs float64 `json:"stormEarliestSeenMs"`
+	StormLatestSeenMs   float64 `json:"stormLatestSeenMs"`
+}
+
+// SignalFigures are counted from a signal's first sending.
+type SignalFigures struct {
+	Subscribers           int64   `json:"subscribers,omitempty"`
+	AcknowledgedMs        float64 `json:"acknowledgedMs,omitempty"`
+	LastDeliveryMs        float64 `json:"lastDeliveryMs"`
+	LastDeliveryJournalMs float64 `json:"lastDeliveryJournalMs"`
+	DeliveriesMissed      int64   `json:"deliveriesMissed"`
+	DeliveriesDoubled     int64   `json:"deliveriesDoubled"`
+	ShardsTouchedMean     float64 `json:"shardsTouchedMean"`
+	ShardsTouchedMax      float64 `json:"shardsTouchedMax"`
+}
+
+// OverloadFigures say how the cluster came out of an overload.
+type OverloadFigures struct {
+	Recovered  bool    `json:"recovered"`
+	RecoveryMs float64 `json:"recoveryMs"`
+}
+
+func round(x float64) float64 { return math.Round(x*1000) / 1000 }
+
+func newReport(s Setting, m *meter) *Report {
+	counts, samples := m.Counts, m.Samples
+	// Completions that came out slower than they went in are given the longer time.
+	seconds := max(m.Duration.Seconds(), (samples[endTime].Max-samples[endTime].Min)/1000)
+	perSecond := ratio(float64(counts[countCompleted]), seconds)
+	r := &Report{
+		Setting: s, Seconds: m.Duration.Seconds(), Raw: m,
+		Offered: counts[countOffered], Accepted: counts[countAccepted], Refused: counts[countRefused],
+		Completed: counts[countCompleted], Wrong: counts[countWrong],
+		CompletedPerSecond:        round(perSecond),
+		CompletedPerSecondPerNode: round(ratio(perSecond, float64(s.Nodes))),
+		CompletedPerSecondPerCore: round(ratio(perSecond, float64(s.ServerCores))),
+
+		P99Ms: m.worstP99(), Requests: map[kind]RequestFigures{},
+		TimerEarlyCount: counts[countEarlyTimers], TimerLateMaxMs: max(samples[timerLate].Max, samples[timerSeen].Max),
+		TimerLateJournalMaxMs: samples[timerLate].Max, TimerLateSeenMaxMs: samples[timerSeen].Max, TimersSeen: samples[timerSeen].Count,
+		ViewLagMaxMs: samples[viewLag].Max, ViewsNotFound: counts[countViewsMissing], JobWaitMeanMs: round(samples[jobWait].mean()),
+		BacklogGrowthMs: round(max(m.growth(transit), m.growth(viewLag), m.growth(signalSeen))),
+
+		JournalsRead: counts[countJournals], ResidentsChecked: counts[countResidents], ResidentsFinished: counts[countResidentsEnded],
+		CensusTaken: counts[countCensuses] > 0, ForeignJobs: counts[countForeignJobs],
+
+		GeneratorLoad:      round(samples[generatorLoad].Max),
+		SendingDelayMeanMs: round(samples[sendingDelay].mean()), SendingDelayMaxMs: samples[sendingDelay].Max,
+	}
+	// The servers' time went into the shipments of every generator.
+	if s.Generators <= 1 || s.Generator == 0 {
+		r.CostMicroseconds = math.Round(ratio(float64(m.ServerCPU.Microseconds()), float64(r.Completed)))
+	}
+	for k, t := range m.Requests {
+		r.Requests[k] = t.figures()
+	}
+	r.addScenarioFigures(m)
+	r.addNodes(m.Nodes)
+	r.Missed = r.missedLimits()
+	r.WithinLimits = len(r.Missed) == 0
+	return r
+}
+
+func (t *tally) figures() RequestFigures {
+	return RequestFigures{
+		Sent: t.Sent, Refused: t.Refused, TimedOut: t.TimedOut, RefusalP99Ms: t.RefusalLatency.percentile(99),
+		P50Ms: t.Latency.percentile(50), P99Ms: t.Latency.percentile(99), MaxMs: t.Latency.percentile(100),
+	}
+}
+
+func (m *meter) worstP99() (worst float64) {
+	for _, t := range m.Requests {
+		worst = max(worst, t.Latency.percentile(99))
+	}
+	return worst
+}
+
+func (r *Report) addScenarioFigures(m *meter) {
+	counts, samples := m.Counts, m.Samples
+	if journals, seen := samples[stormLate], samples[stormSeen]; journals.Count+seen.Count > 0 {
+		r.StormFigures = &StormFigures{counts[countSubjects], journals.Min, max(journals.Max, seen.Max), seen.Min, seen.Max}
+	}
+	if samples[signalSeen].Count > 0 {
+		r.SignalFigures = &SignalFigures{
+			Subscribers: counts[countSubjects], AcknowledgedMs: samples[signalAck].Max,
+			LastDeliveryMs: max(samples[signalDelivery].Max, samples[signalSeen].Max), LastDeliveryJournalMs: samples[signalDelivery].Max,
+			DeliveriesMissed: counts[countMissed], DeliveriesDoubled: counts[countDoubled],
+			ShardsTouchedMean: round(samples[signalShards].mean()), ShardsTouchedMax: samples[signalShards].Max,
+		}
+	}
+	if samples[recoveryTime].Count > 0 {
+		r.OverloadFigures = &OverloadFigures{counts[countUnrecovered] == 0, samples[recoveryTime].Max}
+	}
+}
+
+func (r *Report) addNodes(nodes []NodeLoad) {
+	if len(nodes) == 0 {
+		return
+	}
+	r.NodeLoads, r.Busiest = nodes, &nodes[0]
+	var sum NodeLoad
+	for i, n := range nodes {
+		if n.CPU > r.Busiest.CPU {
+			r.Busiest = &nodes[i]
+		}
+		sum = NodeLoad{"", sum.CPU + n.CPU, sum.PacketsPerSecond + n.PacketsPerSecond, sum.Peers + n.Peers,
+			sum.RSSBeforeBytes + n.RSSBeforeBytes, sum.PeakRSSBytes + n.PeakRSSBytes}
+	}
+	count := float64(len(nodes))
+	r.Mean = &NodeLoad{"mean", round(sum.CPU / count), round(sum.PacketsPerSecond / count), round(sum.Peers / count),
+		sum.RSSBeforeBytes / int64(count), sum.PeakRSSBytes / int64(count)}
+}
+
+func (f RequestFigures) missed(k kind) (missed []string) {
+	if f.P99Ms > millis(latencyLimit) {
+		missed = append(missed, fmt.Sprintf("p99 of %s is %.0f ms", k, f.P99Ms))
+	}
+	if failed := f.Refused + f.TimedOut; float64(failed) > failureLimit*float64(f.Sent) {
+		missed = append(missed, fmt.Sprintf("%d of %d %s requests were refused or timed out", failed, f.Sent, k))
+	}
+	return missed
+}
+
+func (r *Report) missedLimits() (missed []string) {
+	for _, k := range slices.Sorted(maps.Keys(r.Requests)) {
+		missed = append(missed, r.Requests[k].missed(k)...)
+	}
+	over := func(value float64, limit time.Duration, format string) {
+		if value > millis(limit) {
+			missed = append(missed, fmt.Sprintf(format, value))
+		}
+	}
+	over(r.TimerLateMaxMs, lateLimit, "a timer was %.0f ms late")
+	over(r.ViewLagMaxMs, lateLimit, "a view lagged by %.0f ms")
+	over(r.BacklogGrowthMs, growthLimit, "a backlog grew by %.0f ms")
+	if r.SignalFigures != nil {
+		over(r.LastDeliveryMs, lateLimit, "a signal took %.0f ms to deliver")
+	}
+	if r.Wrong > 0 {
+		missed = append(missed, fmt.Sprintf("%d answers were wrong", r.Wrong))
+	}
+	return missed
+}

@@ -1,0 +1,222 @@
+// Package bench runs the workloads of docs/workloads.md against a cluster,
+// through its public API only, and checks every answer. docs/benchmarks.md says
+// how each figure is measured.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/examples/models"
+)
+
+const (
+	// examplesKept is how many wrong answers are described; the rest are counted.
+	examplesKept     = 20
+	progressInterval = 5 * time.Second
+)
+
+// A Scenario is one of the workloads.
+type Scenario struct {
+	Name, Summary string
+	// These are defaults. A size that the scenario does not have is zero.
+	Duration            time.Duration
+	Timers, Subscribers int
+
+	measure func(*run) *meter
+}
+
+// Scenarios lists them all, the main job first.
+var Scenarios = []Scenario{
+	{"shipments", "Carry shipments from start to end: the main job", holdDuration, 0, 0, (*run).shipments},
+	{"overload", "Offer three times the score, and watch the recovery", time.Minute, 0, 0, (*run).overload},
+	{"storm", "Fire many cold timers at one instant, while shipments go on", time.Minute, 100_000, 0, (*run).storm},
+	{"fanout", "Close a port on many cold shipments, while others go on", time.Minute, 0, 100_000, (*run).fanout},
+	{"signals", "Send many signals with a few subscribers each", holdDuration, 0, 3, (*run).signals},
+}
+
+// A run is one scenario on one cluster, from one generator. What keeps it from
+// going on cancels ctx, on which every step of it returns early; a wrong answer
+// is only recorded.
+type run struct {
+	workload
+	cfg   Config
+	ctx   context.Context
+	abort context.CancelCauseFunc
+	began time.Time
+
+	servers *servers
+	// doors carry the measured requests. reader does the bookkeeping, with retries.
+	doors  []door
+	reader *client.Client
+
+	// pending holds what workers and duplicates still have to do.
+	pending sync.WaitGroup
+	watched watchList
+	// nextWatch is the Unix time, in nanoseconds, from which another shipment may be followed.
+	nextWatch atomic.Int64
+
+	// cohorts lists every instance that this generator tried to start.
+	cohorts []*cohort
+	// loadRate is the residents loaded a second, or zero if they were too few to tell.
+	loadRate float64
+	// rate is that of the latest trial. scored says that a search found it.
+	rate     float64
+	scored   bool
+	attempts []Attempt
+	// everyCensus takes the census even as one of several generators.
+	everyCensus bool
+
+	mu         sync.Mutex
+	wrongCount int
+	examples   []string
+}
+
+// Run measures a scenario. Wrong answers are in the report, not in the error.
+func Run(ctx context.Context, s Scenario, cfg Config) (_ *Report, err error) {
+	if err := cfg.validate(); err != nil {
+		return nil, err
+	}
+	r := &run{workload: newWorkload(cfg), cfg: cfg, began: time.Now()}
+	r.ctx, r.abort = context.WithCancelCause(ctx)
+	defer func() { err = errors.Join(err, r.close()) }()
+	if err := r.connect(); err != nil {
+		return nil, err
+	}
+
+	earlier := r.earlierInstances()
+	waiting, parked := r.loadResidents()
+	m := s.measure(r)
+	r.finishResidents(m, waiting, parked)
+	r.census(m, earlier)
+	if err := context.Cause(r.ctx); err != nil {
+		return nil, err
+	}
+	m.add(countWrong, r.wrongCount)
+	return r.report(s, m), nil
+}
+
+func (r *run) report(s Scenario, m *meter) *Report {
+	report := newReport(Setting{
+		Scenario: s.Name, Run: r.run, Protocol: r.cfg.Protocol, Seed: r.cfg.Seed, Rate: round(r.rate),
+		Nodes: len(r.servers.all), ServerCores: r.servers.cores, ResidentsPerNode: r.cfg.Residents,
+		Generator: r.cfg.Generator + 1, Generators: r.cfg.Generators,
+	}, m)
+	report.WrongExamples, report.Search = r.examples, r.attempts
+	if r.scored && report.WithinLimits && m.Duration >= holdDuration {
+		report.Score = report.CompletedPerSecondPerCore
+	}
+	return report
+}
+
+func (r *run) connect() (err error) {
+	if r.servers, err = r.openServers(); err != nil {
+		return err
+	}
+	if r.reader, err = client.Dial(r.servers.grpc); err != nil {
+		return err
+	}
+	for i, address := range r.servers.grpc {
+		var d door = newRESTDoor(r.servers.http[i])
+		if r.cfg.Protocol == Stream {
+			if d, err = client.Dial([]string{address}, client.WithoutRetries(), client.WithAttemptTimeout(attemptTimeout)); err != nil {
+				return err
+			}
+		}
+		r.doors = append(r.doors, d)
+	}
+	_, err = ask(r, func(ctx context.Context) (client.Deployment, error) {
+		return r.reader.Deploy(ctx, client.DeployRequest{Resources: []client.Resource{
+			{Name: "shipment.bpmn", Content: models.Shipment},
+			{Name: "midnight-release.bpmn", Content: models.MidnightRelease},
+		}})
+	})
+	r.say("run %s on %d nodes, through %v", r.run, len(r.servers.all), r.servers.http)
+	return err
+}
+
+func (r *run) close() (err error) {
+	r.abort(nil)
+	for _, d := range r.doors {
+		err = errors.Join(err, d.Close())
+	}
+	if r.reader != nil {
+		err = errors.Join(err, r.reader.Close())
+	}
+	if r.servers != nil && r.servers.own != nil {
+		err = errors.Join(err, r.servers.own.Close())
+	}
+	return err
+}
+
+// ask makes a call that is not measured, and ends the run if it gets no answer.
+func ask[T any](r *run, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	answer, err := call(ctx)
+	if transient(err) {
+		r.abort(fmt.Errorf("the cluster gave no answer for %s: %w", patience, err))
+	}
+	return answer, err
+}
+
+func (r *run) wrong(about item, format string, args ...any) {
+	if r.ctx.Err() != nil {
+		return // Calls that were cut short prove nothing.
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.wrongCount++; r.wrongCount <= examplesKept {
+		example := r.trackingNumber(about) + ": " + fmt.Sprintf(format, args...)
+		r.examples = append(r.examples, example)
+		r.say("WRONG %s", example)
+	}
+}
+
+// sound reports whether the run goes on and has had no wrong answer.
+func (r *run) sound() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.wrongCount == 0 && r.ctx.Err() == nil
+}
+
+// sleepUntil reports false if the run ended first.
+func (r *run) sleepUntil(t time.Time) bool {
+	if wait := time.Until(t); wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-r.ctx.Done():
+		}
+	}
+	return r.ctx.Err() == nil
+}
+
+func (r *run) say(format string, args ...any) {
+	if r.ctx.Err() == nil {
+		fmt.Fprintf(r.cfg.Progress, "%6.1fs  %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// every calls tick at intervals until stop is called, which waits for it.
+func every(interval time.Duration, tick func()) (stop func()) {
+	ticker, done := time.NewTicker(interval), make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-ticker.C:
+				tick()
+			case <-done:
+				return
+			}
+		}
+	}()
+	return func() {
+		ticker.Stop()
+		done <- struct{}{}
+	}
+}

@@ -1,0 +1,92 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"strings"
+	"time"
+)
+
+const (
+	probeDuration = 15 * time.Second
+	holdDuration  = 2 * time.Minute
+	// The search begins at firstRatePerNode, and ends when it knows the limit to
+	// within resolution or has come down to lowestRate.
+	firstRatePerNode = 250
+	lowestRate       = 10
+	resolution       = 1.05
+	// A hold that fails is tried again at holdStep times its rate.
+	holdStep = 0.93
+)
+
+// An Attempt is one trial of a search. The report lists all, failed ones too.
+type Attempt struct {
+	Rate    float64  `json:"rate"`
+	Seconds float64  `json:"seconds"`
+	P99Ms   float64  `json:"p99Ms"`
+	Missed  []string `json:"missed,omitempty"`
+}
+
+// findLimit returns the highest rate that it finds to pass a probe and then a
+// hold, or zero if there is none. The last call of passes is that hold.
+func findLimit(first float64, passes func(rate float64, hold bool) bool) float64 {
+	good, bad := 0.0, math.Inf(1)
+	for rate := first; bad > good*resolution && rate >= lowestRate; {
+		if passes(rate, false) {
+			good = rate
+		} else {
+			bad = rate
+		}
+		rate = min(2*rate, (good+bad)/2)
+	}
+	// The steps grow, because a hold is long and one that fails twice is far off.
+	for step := holdStep; good >= lowestRate; good, step = good*step, step*holdStep {
+		if passes(good, true) {
+			return good
+		}
+	}
+	return 0
+}
+
+// search returns the score's rate, and the measurements of its hold or of the
+// first trial with a wrong answer.
+func (r *run) search(plan func(float64, time.Duration) trial, hold time.Duration) (float64, *meter) {
+	last := newMeter()
+	rate := findLimit(float64(firstRatePerNode*len(r.servers.all)), func(rate float64, isHold bool) bool {
+		if !r.sound() {
+			return false
+		}
+		duration := min(probeDuration, hold)
+		if isHold {
+			duration = hold
+		}
+		last, r.rate = r.conduct(plan(rate, duration)), rate
+		missed := newReport(Setting{}, last).Missed
+		r.attempts = append(r.attempts, Attempt{round(rate), duration.Seconds(), last.worstP99(), missed})
+		r.say("%.0f a second: %s", rate, cmp.Or(strings.Join(missed, "; "), "within the limits"))
+		return len(missed) == 0
+	})
+	if rate == 0 && r.sound() {
+		r.abort(errors.New("no rate stayed within the limits, so there is no score: give --rate to see the figures"))
+	}
+	return rate, last
+}
+
+// atRateOrScore measures at the given rate, or else at the highest that holds.
+func (r *run) atRateOrScore(plan func(float64, time.Duration) trial) *meter {
+	if r.rate = r.cfg.Rate; r.rate > 0 {
+		return r.conduct(plan(r.rate, r.cfg.Duration))
+	}
+	_, m := r.search(plan, r.cfg.Duration)
+	r.scored = true
+	return m
+}
+
+// chooseRate settles on the given rate, or else a multiple of the score's.
+func (r *run) chooseRate(timesScore float64) {
+	if r.rate = r.cfg.Rate; r.rate == 0 {
+		rate, _ := r.search(r.shipmentTrial, holdDuration)
+		r.rate = timesScore * max(rate, lowestRate)
+	}
+}

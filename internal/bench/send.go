@@ -1,0 +1,136 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/millrace-io/millrace/client"
+)
+
+const (
+	// attemptTimeout is when a request counts as timed out.
+	attemptTimeout = 10 * time.Second
+	// patience is how long the cluster may put off a request, or leave every
+	// awaited instance where it is, before the run gives up.
+	patience       = 2 * time.Minute
+	duplicateEvery = 100
+	firstPause     = 25 * time.Millisecond
+	longestPause   = time.Second
+)
+
+// A door is one node, by one protocol. Each call is a single attempt, so that
+// no refusal is hidden from the meter.
+type door interface {
+	Start(context.Context, client.StartRequest) (client.Started, error)
+	ActivateJobs(context.Context, client.ActivateJobsRequest) ([]client.Job, error)
+	CompleteJob(context.Context, client.CompleteJobRequest) error
+	Publish(context.Context, client.PublishRequest) (int64, error)
+	Broadcast(context.Context, client.BroadcastRequest) (int64, error)
+	View(ctx context.Context, instanceKey, minVersion int64) (client.View, error)
+	Close() error
+}
+
+// A request is one measured call about one item.
+type request struct {
+	kind    kind
+	about   item
+	planned time.Time
+	// insist repeats the request after a refusal. An unknown outcome is always
+	// repeated, until it is known.
+	insist bool
+	// attempt returns the key in the answer, which a duplicate must get as well.
+	attempt func(door) (int64, error)
+}
+
+func transient(err error) bool {
+	code := client.CodeOf(err)
+	return code == client.CodeUnknown || code == client.CodeUnavailable || code == client.CodeResourceExhausted
+}
+
+// send takes a request to a random node, and on to the next ones as needed. It
+// returns the last attempt's answer.
+func (r *run) send(m *meter, req request) (int64, error) {
+	at := rand.N(len(r.doors))
+	key, err := req.attempt(r.doors[at])
+	m.firstAttempt(req.kind, req.planned, err)
+	insist := req.insist || client.OutcomeOf(err) == client.Unknown
+	for pause := firstPause; insist && transient(err) && r.backOff(&pause); {
+		if time.Since(req.planned) > patience {
+			r.abort(fmt.Errorf("%s for %s was put off for %s: %w", req.kind, r.trackingNumber(req.about), patience, err))
+		}
+		at = (at + 1) % len(r.doors)
+		key, err = req.attempt(r.doors[at])
+	}
+	switch {
+	case err == nil:
+		m.answered(req.kind, req.planned)
+		if rand.N(duplicateEvery) == 0 {
+			r.pending.Go(func() { r.duplicate(m, req, r.doors[(at+1)%len(r.doors)], key) })
+		}
+	case !transient(err):
+		r.wrong(req.about, "%s failed: %v", req.kind, err)
+	}
+	return key, err
+}
+
+func (r *run) duplicate(m *meter, req request, other door, first int64) {
+	sent := time.Now()
+	second, err := req.attempt(other)
+	m.firstAttempt(kindDuplicate, sent, err)
+	switch {
+	case transient(err):
+	case err != nil:
+		r.wrong(req.about, "%s was acknowledged, but its duplicate failed: %v", req.kind, err)
+	case second != first:
+		r.wrong(req.about, "%s gave key %d, but its duplicate gave %d", req.kind, first, second)
+	default:
+		m.answered(kindDuplicate, sent)
+	}
+}
+
+func (m *meter) firstAttempt(k kind, planned time.Time, err error) {
+	outcome, latency := client.OutcomeOf(err), time.Since(planned)
+	m.tally(k, func(t *tally) {
+		t.Sent++
+		switch outcome {
+		case client.Refused:
+			t.Refused++
+			t.RefusalLatency.record(latency)
+		case client.Unknown:
+			t.TimedOut++
+		}
+	})
+}
+
+func (m *meter) answered(k kind, planned time.Time) {
+	latency := time.Since(planned)
+	m.tally(k, func(t *tally) { t.Latency.record(latency) })
+}
+
+// backOff sleeps for about *pause and doubles it. It reports false once the run has ended.
+func (r *run) backOff(pause *time.Duration) bool {
+	wake := time.Now().Add(*pause/2 + rand.N(*pause))
+	*pause = min(2**pause, longestPause)
+	return r.sleepUntil(wake)
+}
+
+func (r *run) startRequest(it item, planned time.Time, insist bool) request {
+	start := r.start(it)
+	return request{kindStart, it, planned, insist, func(d door) (int64, error) {
+		started, err := d.Start(r.ctx, start)
+		return started.InstanceKey, err
+	}}
+}
+
+func (r *run) clearCustoms(m *meter, it item, planned time.Time) bool {
+	message := r.clearance(it)
+	_, err := r.send(m, request{kindPublish, it, planned, true, func(d door) (int64, error) { return d.Publish(r.ctx, message) }})
+	return err == nil
+}
+
+func (r *run) sendSignal(m *meter, it item, planned time.Time) (int64, error) {
+	signal := r.broadcast(it)
+	return r.send(m, request{kindBroadcast, it, planned, true, func(d door) (int64, error) { return d.Broadcast(r.ctx, signal) }})
+}

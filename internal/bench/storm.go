@@ -1,0 +1,62 @@
+package bench
+
+import (
+	"cmp"
+	"sync"
+	"time"
+)
+
+const (
+	// A storm's due time is part of each start, so it must be chosen before they
+	// are loaded. These are the allowances.
+	assumedStartsPerNode = 1000
+	loadingMargin        = 5 * time.Second
+	restartMargin        = 15 * time.Second
+
+	stormWatchers = 200
+)
+
+// eventOffset is when a storm or a closure comes, counted from the start.
+func (r *run) eventOffset() time.Duration { return r.cfg.Duration / 3 }
+
+func (r *run) storm() *meter {
+	r.chooseRate(1)
+	start := r.cfg.StartAt
+	if start.IsZero() {
+		start = time.Now().Add(r.timeToLoad(r.cfg.Timers))
+	}
+	r.midnight = start.Add(r.eventOffset()).Truncate(time.Millisecond)
+	c := r.newCohort(stored, r.cfg.share(r.cfg.Timers))
+	r.load("the storm's timers", c, (*cohort).tail)
+	r.chill()
+
+	t := r.shipmentTrial(r.rate, r.cfg.Duration)
+	t.start, t.jobTypes = start, append(t.jobTypes, release)
+	t.drive = append(t.drive, func(m *meter) { r.watchStorm(m, c) })
+	t.audits = append(t.audits, func(m *meter) {
+		m.add(countSubjects, len(c.keys))
+		r.audit(m, c, finished, func(int, reading) {})
+	})
+	return r.conduct(t)
+}
+
+// timeToLoad errs on the long side, since a resident takes more steps than a timer.
+func (r *run) timeToLoad(instances int) time.Duration {
+	rate := cmp.Or(r.loadRate, float64(assumedStartsPerNode*len(r.servers.all)))
+	allowed := time.Duration(float64(instances)/rate*float64(time.Second)) + loadingMargin
+	if r.servers.own != nil {
+		allowed += restartMargin
+	}
+	return allowed
+}
+
+func (r *run) watchStorm(m *meter, c *cohort) {
+	r.sleepUntil(r.midnight.Add(-time.Second)) // Reading the sample warms it, so do that late.
+	sample := c.part(0, max(1, len(c.keys)/stormWatchers))
+	var watchers sync.WaitGroup
+	for i, key := range sample.keys {
+		watchers.Go(func() { r.watch(m, sample.item(i), key) })
+	}
+	watchers.Wait()
+	r.await(sample, finished)
+}

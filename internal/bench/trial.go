@@ -1,0 +1,167 @@
+package bench
+
+import (
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/millrace-io/millrace/client"
+)
+
+// mostUnanswered bounds the generator's memory when the cluster stops answering.
+// Arrivals beyond it are not sent, and count as timed out.
+const mostUnanswered = 200_000
+
+// A schedule is one generator's Poisson arrivals.
+type schedule struct {
+	rate         float64
+	duration     time.Duration
+	seed, stream uint64
+}
+
+func (r *run) newSchedule(rate float64, duration time.Duration) schedule {
+	stream := uint64(r.cfg.Generator)<<32 | uint64(len(r.cohorts))
+	return schedule{rate / float64(r.cfg.Generators), duration, r.contentSalt, stream}
+}
+
+// arrivals yields each one's index and its offset from the start, the same every time.
+func (s schedule) arrivals() iter.Seq2[int, time.Duration] {
+	return func(yield func(int, time.Duration) bool) {
+		source, seconds := rand.New(rand.NewPCG(s.seed, s.stream)), 0.0
+		for i := 0; ; i++ {
+			seconds += source.ExpFloat64() / s.rate
+			if seconds >= s.duration.Seconds() || !yield(i, time.Duration(seconds*float64(time.Second))) {
+				return
+			}
+		}
+	}
+}
+
+func (s schedule) count() (n int) {
+	for range s.arrivals() {
+		n++
+	}
+	return n
+}
+
+// offer sends each arrival at its planned time, whatever became of the earlier
+// ones, and returns when all have their answers.
+func (r *run) offer(m *meter, s schedule, k kind, c *cohort, send func(i int, planned time.Time) (int64, error)) {
+	var unanswered sync.WaitGroup
+	defer unanswered.Wait()
+	room := make(chan struct{}, mostUnanswered)
+	for i, offset := range s.arrivals() {
+		planned := m.Start.Add(offset)
+		if !r.sleepUntil(planned) {
+			return
+		}
+		m.add(countOffered, 1)
+		if len(room) == cap(room) {
+			m.firstAttempt(k, planned, &client.Error{Outcome: client.Unknown})
+			continue
+		}
+		room <- struct{}{}
+		unanswered.Go(func() {
+			m.time(sendingDelay, time.Since(planned))
+			key, err := send(i, planned)
+			if err == nil {
+				m.add(countAccepted, 1)
+			} else {
+				key = refused
+				m.add(countRefused, 1)
+			}
+			c.keys[i] = key
+			<-room
+		})
+	}
+}
+
+func (r *run) offerShipments(m *meter, s schedule, c *cohort) {
+	r.offer(m, s, kindStart, c, func(i int, planned time.Time) (int64, error) {
+		return r.send(m, r.startRequest(c.item(i), planned, false))
+	})
+}
+
+// A trial is one stretch of load at one rate.
+type trial struct {
+	rate     float64
+	duration time.Duration
+	// start is zero for as soon as possible.
+	start    time.Time
+	jobTypes []string
+	// drive runs side by side from the start. All that it sets off must be over when it returns.
+	drive []func(*meter)
+	// audits run afterwards, when the servers' CPU time no longer counts.
+	audits []func(*meter)
+}
+
+func (r *run) conduct(t trial) *meter {
+	m := newMeter()
+	r.withWorkers(m, t.jobTypes, func() {
+		if m.Start, m.Duration = t.start, t.duration; !t.start.IsZero() {
+			r.awaitStart(t.start)
+		}
+		before := r.gauges()
+		if t.start.IsZero() {
+			m.Start = time.Now()
+		}
+		r.say("offering %.0f a second for %s", t.rate, t.duration)
+		stop := every(progressInterval, func() { r.say("%s", m.status()) })
+		var drivers sync.WaitGroup
+		drivers.Go(func() { r.measureLoad(m, before) })
+		for _, drive := range t.drive {
+			drivers.Go(func() { drive(m) })
+		}
+		drivers.Wait()
+		stop()
+		m.ServerCPU = r.cpuSince(before)
+		for _, audit := range t.audits {
+			audit(m)
+		}
+	})
+	return m
+}
+
+func (r *run) awaitStart(start time.Time) {
+	wait := time.Until(start).Round(time.Millisecond)
+	if wait < 0 {
+		r.abort(fmt.Errorf("loading ended %s after the clock should have started: give a later --start-at", -wait))
+	}
+	r.say("the clock starts in %s", wait)
+	r.sleepUntil(start)
+}
+
+func (m *meter) status() string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return fmt.Sprintf("offered %d, refused %d, worst p99 %.1f ms, timers seen up to %.0f ms late",
+		m.Counts[countOffered], m.Counts[countRefused], m.worstP99(), m.Samples[timerSeen].Max)
+}
+
+// shipmentTrial is the main job, to which other scenarios add.
+func (r *run) shipmentTrial(rate float64, duration time.Duration) trial {
+	s := r.newSchedule(rate, duration)
+	c := r.newCohort(travelling, s.count())
+	return trial{
+		rate: rate, duration: duration, start: r.cfg.StartAt, jobTypes: []string{bookCarrier},
+		drive: []func(*meter){func(m *meter) {
+			r.offerShipments(m, s, c)
+			r.await(c.tail(), finished)
+		}},
+		audits: []func(*meter){func(m *meter) {
+			r.audit(m, c, finished, func(_ int, got reading) {
+				m.completed(got.ended)
+				m.trend(transit, got.started, got.ended.Sub(got.started))
+			})
+		}},
+	}
+}
+
+func (m *meter) completed(at time.Time) {
+	m.add(countCompleted, 1)
+	m.time(endTime, at.Sub(m.Start))
+}
+
+func (r *run) shipments() *meter { return r.atRateOrScore(r.shipmentTrial) }

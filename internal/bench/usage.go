@@ -1,0 +1,129 @@
+package bench
+
+import (
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// scrapeInterval is how often memory is looked at where no kernel keeps the peak for us.
+const scrapeInterval = 2 * time.Second
+
+// NodeLoad is what one node used while load was offered.
+type NodeLoad struct {
+	Address string `json:"address"`
+	// CPU is in cores.
+	CPU              float64 `json:"cpu"`
+	PacketsPerSecond float64 `json:"packetsPerSecond"`
+	Peers            float64 `json:"peers"`
+	RSSBeforeBytes   int64   `json:"rssBeforeBytes"`
+	PeakRSSBytes     int64   `json:"peakRssBytes"`
+}
+
+// A gauge is one look at a node.
+type gauge struct {
+	cpu            time.Duration
+	rss, peakRSS   int64
+	packets, peers float64
+}
+
+// gauges looks at every node at once. It is empty for all generators but the
+// first, and if a node's CPU time cannot be read, since a part would mislead.
+func (r *run) gauges() []gauge {
+	if r.cfg.Generator > 0 {
+		return nil
+	}
+	all := make([]gauge, len(r.servers.all))
+	var looks sync.WaitGroup
+	for i := range all {
+		looks.Go(func() { all[i] = r.gauge(i) })
+	}
+	looks.Wait()
+	for _, g := range all {
+		if g.cpu == 0 {
+			return nil
+		}
+	}
+	return all
+}
+
+func (r *run) gauge(node int) gauge {
+	d := newRESTDoor(r.servers.all[node])
+	defer d.Close()
+	_, page, _ := d.exchange(r.ctx, "/metrics", "", nil) // A failure leaves every figure zero.
+	metrics := sumMetrics(string(page))
+	g := gauge{packets: metrics["millrace_mesh_packets_sent_total"], peers: metrics["millrace_mesh_peers"]}
+	if own := r.servers.own; own != nil {
+		usage := own.Nodes[node].Usage()
+		g.cpu, g.rss, g.peakRSS = usage.CPU, usage.RSS, usage.PeakRSS
+		return g
+	}
+	g.cpu = time.Duration(metrics["process_cpu_seconds_total"] * float64(time.Second))
+	g.rss = int64(metrics["process_resident_memory_bytes"])
+	g.peakRSS = g.rss
+	return g
+}
+
+// sumMetrics adds up each metric of a Prometheus page over its labels.
+func sumMetrics(page string) map[string]float64 {
+	sums := map[string]float64{}
+	for line := range strings.Lines(page) {
+		if fields := strings.Fields(line); len(fields) >= 2 && fields[0] != "#" {
+			name, _, _ := strings.Cut(fields[0], "{")
+			value, _ := strconv.ParseFloat(fields[len(fields)-1], 64)
+			sums[name] += value
+		}
+	}
+	return sums
+}
+
+// measureLoad records what the nodes and the generator use from now, when the
+// nodes read as before, until offering ends.
+func (r *run) measureLoad(m *meter, before []gauge) {
+	began, generatorBefore := time.Now(), generatorCPU()
+	peaks := make([]int64, len(r.servers.all))
+	look := func() []gauge {
+		all := r.gauges()
+		for i, g := range all {
+			peaks[i] = max(peaks[i], g.peakRSS)
+		}
+		return all
+	}
+	stop := func() {}
+	if r.servers.own == nil {
+		stop = every(scrapeInterval, func() { look() })
+	}
+	r.sleepUntil(m.Start.Add(m.Duration))
+	stop()
+	seconds := time.Since(began).Seconds()
+	m.sample(generatorLoad, (generatorCPU()-generatorBefore).Seconds()/seconds/float64(runtime.GOMAXPROCS(0)))
+	after := look()
+	for i := range min(len(before), len(after)) {
+		m.Nodes = append(m.Nodes, NodeLoad{
+			Address: r.servers.all[i], CPU: round((after[i].cpu - before[i].cpu).Seconds() / seconds),
+			PacketsPerSecond: round((after[i].packets - before[i].packets) / seconds), Peers: after[i].peers,
+			RSSBeforeBytes: before[i].rss, PeakRSSBytes: peaks[i],
+		})
+	}
+}
+
+// cpuSince is zero if it cannot be told, as when a node was restarted by someone else.
+func (r *run) cpuSince(before []gauge) (total time.Duration) {
+	after := r.gauges()
+	for i := range min(len(before), len(after)) {
+		if after[i].cpu < before[i].cpu {
+			return 0
+		}
+		total += after[i].cpu - before[i].cpu
+	}
+	return total
+}
+
+func generatorCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

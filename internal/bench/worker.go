@@ -1,0 +1,164 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/millrace-io/millrace/client"
+)
+
+const (
+	// Each node has one worker for each job type, with these bounds.
+	pollsPerWorker = 3
+	jobsPerPoll    = 256
+	jobsPerWorker  = 2048
+	pollWait       = time.Second
+	// lease is also how long a job that is not of this run is kept from its own workers.
+	lease = 20 * time.Second
+
+	// A shipment's view is read once in each of its waits: for customs and for a timer.
+	firstViewAfter  = customsDelay / 2
+	secondViewAfter = shortTimer
+	muchWatched     = 100
+	muchWatchedOdds = 10
+)
+
+// withWorkers keeps workers on every door while during runs. Then it sees
+// through the jobs that they hold, which may be another generator's.
+func (r *run) withWorkers(m *meter, jobTypes []string, during func()) {
+	polling, stop := context.WithCancel(r.ctx)
+	for _, d := range r.doors {
+		for _, jobType := range jobTypes {
+			room := semaphore.NewWeighted(jobsPerWorker)
+			for range pollsPerWorker {
+				r.pending.Go(func() { r.poll(polling, m, d, jobType, room) })
+			}
+		}
+	}
+	during()
+	stop()
+	r.pending.Wait()
+}
+
+func (r *run) poll(polling context.Context, m *meter, d door, jobType string, room *semaphore.Weighted) {
+	activation := client.ActivateJobsRequest{Type: jobType, Worker: "bench-" + r.run, Timeout: lease, MaxJobs: jobsPerPoll, RequestTimeout: pollWait}
+	for pause := firstPause; room.Acquire(polling, jobsPerPoll) == nil; {
+		sent := time.Now()
+		// A poll is never cut short, or its jobs would wait out their leases.
+		jobs, err := d.ActivateJobs(r.ctx, activation)
+		received := time.Now()
+		m.firstAttempt(kindActivate, sent, err)
+		if len(jobs) > jobsPerPoll {
+			r.abort(fmt.Errorf("a poll for %d %s jobs got %d", jobsPerPoll, jobType, len(jobs)))
+			return
+		}
+		room.Release(int64(jobsPerPoll - len(jobs)))
+		for _, job := range jobs {
+			r.pending.Go(func() {
+				r.work(m, job, received)
+				room.Release(1)
+			})
+		}
+		switch {
+		case err == nil:
+			pause = firstPause
+		case transient(err):
+			r.backOff(&pause)
+		default:
+			r.abort(fmt.Errorf("poll for %s jobs: %w", jobType, err))
+		}
+	}
+}
+
+func (r *run) work(m *meter, job client.Job, received time.Time) {
+	it, ours := r.recognise(job.BusinessID)
+	if !ours {
+		m.add(countForeignJobs, 1)
+		return
+	}
+	if job.Type != reroute && !sameJSON(job.Variables, r.startVariables(it)) {
+		r.wrong(it, "job %d came with variables %s, but %s were sent", job.Key, job.Variables, r.startVariables(it))
+	}
+	result := r.result(it, job.Type)
+	result.JobKey = job.Key
+	complete := func(d door) (int64, error) { return 0, d.CompleteJob(r.ctx, result) }
+	if _, err := r.send(m, request{kindComplete, it, received, true, complete}); err != nil {
+		return
+	}
+	switch it.role {
+	case parked:
+		r.clearCustoms(m, it, time.Now())
+	case travelling:
+		r.carryOn(m, it, job.InstanceKey)
+	}
+}
+
+// carryOn plans the rest of a shipment that has just been booked. Each step has
+// a timer of its own, so that a slow answer to one does not hold back the next.
+func (r *run) carryOn(m *meter, it item, key int64) {
+	r.watched.offer(it, key)
+	view := func(planned time.Time) { r.lookUp(m, it, key, planned) }
+	r.later(firstViewAfter, view)
+	r.later(customsDelay, func(planned time.Time) {
+		if !r.clearCustoms(m, it, planned) {
+			return
+		}
+		r.later(secondViewAfter, view)
+		if r.mayWatch() {
+			r.watch(m, it, key)
+		}
+	})
+}
+
+func (r *run) later(wait time.Duration, do func(planned time.Time)) {
+	planned := time.Now().Add(wait)
+	r.pending.Add(1)
+	time.AfterFunc(wait, func() {
+		defer r.pending.Done()
+		do(planned)
+	})
+}
+
+func (r *run) lookUp(m *meter, it item, key int64, planned time.Time) {
+	if rand.N(muchWatchedOdds) == 0 {
+		it, key = r.watched.pick()
+	}
+	_, _ = r.send(m, request{kindView, it, planned, false, func(d door) (int64, error) {
+		view, err := d.View(r.ctx, key, 0)
+		if client.CodeOf(err) == client.CodeNotFound {
+			m.add(countViewsMissing, 1) // A right answer, from a view that lags.
+			return 0, nil
+		}
+		if err == nil {
+			r.checkView(it, key, view)
+		}
+		return 0, err
+	}})
+}
+
+// A watchList holds the much-watched shipments: the first ones offered.
+type watchList struct {
+	mu    sync.Mutex
+	items []item
+	keys  []int64
+}
+
+func (w *watchList) offer(it item, key int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.items) < muchWatched {
+		w.items, w.keys = append(w.items, it), append(w.keys, key)
+	}
+}
+
+func (w *watchList) pick() (item, int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	i := rand.N(len(w.items))
+	return w.items[i], w.keys[i]
+}

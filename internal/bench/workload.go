@@ -1,0 +1,233 @@
+package bench
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/client"
+)
+
+const (
+	ports        = 200
+	portSkew     = 1.1
+	shortTimer   = 2 * time.Second
+	farTimer     = 30 * 24 * time.Hour
+	customsDelay = time.Second
+	messageLife  = time.Hour
+	// One narrow signal in unheardEvery has no subscribers.
+	unheardEvery = 10
+)
+
+// The job types of the two models, which are also their tasks' ids.
+const (
+	bookCarrier = "book-carrier"
+	reroute     = "reroute"
+	release     = "release"
+)
+
+// A role is what an instance or a signal is for. Its letter is part of the
+// tracking number.
+type role byte
+
+const (
+	travelling role = 'T' // A measured shipment.
+	waiting    role = 'W' // A resident that waits for customs.
+	parked     role = 'P' // A resident on a far-off timer.
+	stored     role = 'S' // A parcel in the storm.
+	stranded   role = 'F' // A subscriber of the closure.
+	listening  role = 'L' // A subscriber of a narrow signal.
+	closure    role = 'C' // The signal of the fan-out.
+	narrow     role = 'N' // One of many small signals.
+)
+
+// An item is one instance or signal of a run. Generator i of n makes those whose
+// number is i modulo n.
+type item struct {
+	role   role
+	number int
+}
+
+// A workload derives everything that is ever sent from an item's role and
+// number. So nothing sent has to be kept for the audit, and a job may go to any
+// generator's worker: each would send the same bytes under the same request id,
+// which also makes a job that is handed out twice harmless.
+type workload struct {
+	// run begins every name, which sets this run apart from all else in the cluster.
+	run string
+	// Content depends on the seed alone; ids must differ between runs as well.
+	contentSalt, idSalt     uint64
+	generators, subscribers int
+	// midnight is when a storm is due.
+	midnight time.Time
+}
+
+func newWorkload(cfg Config) workload {
+	name := rand.Uint64()
+	if cfg.Generators > 1 {
+		name = xxhash.Sum64(fmt.Append(nil, cfg.StartAt.UnixNano(), "/", cfg.Seed))
+	}
+	return workload{
+		run:         fmt.Sprintf("%010X", name>>24),
+		contentSalt: xxhash.Sum64(fmt.Append(nil, cfg.Seed)), idSalt: name,
+		generators: cfg.Generators, subscribers: cfg.Subscribers,
+	}
+}
+
+// The steps of an item's life, each of which has random bytes of its own.
+const (
+	stepStart = iota
+	stepBooking
+	stepReference
+	stepCustoms
+	stepLastJob
+	stepPort
+)
+
+func (it item) random(salt, step uint64) *rand.PCG {
+	const golden = 0x9e3779b97f4a7c15 // Spreads neighbouring seeds apart.
+	return rand.NewPCG(salt^(uint64(it.role)<<8|step)*golden, uint64(it.number+1)*golden)
+}
+
+// id is as long and as random as a UUID.
+func (w *workload) id(it item, step uint64) string {
+	return string(appendNoise(make([]byte, 0, 36), it.random(w.idSalt, step), 36, "0123456789abcdef"))
+}
+
+// noiseAlphabet has every character that JSON encoders leave as it is.
+const noiseAlphabet = "!#$%()*+,-.0123456789:;=?@ABCDEFGHIJKLMNOPQRSTUVWXYZ[]^_`abcdefghijklmnopqrstuvwxyz{|}~"
+
+func appendNoise(dst []byte, source *rand.PCG, length int, alphabet string) []byte {
+	var bits uint64
+	for i := range length {
+		if i%4 == 0 {
+			bits = source.Uint64()
+		}
+		dst = append(dst, alphabet[int(uint16(bits))*len(alphabet)>>16])
+		bits >>= 16
+	}
+	return dst
+}
+
+// fill returns template with each # replaced by random characters, as many as
+// the next length says.
+func (w *workload) fill(it item, step uint64, template string, lengths ...int) []byte {
+	source := it.random(w.contentSalt, step)
+	filled := make([]byte, 0, 448)
+	for _, length := range lengths {
+		var before string
+		before, template, _ = strings.Cut(template, "#")
+		filled = appendNoise(append(filled, before...), source, length, noiseAlphabet)
+	}
+	return append(filled, template...)
+}
+
+func (w *workload) trackingNumber(it item) string {
+	return fmt.Sprintf("%s-%c%010d", w.run, it.role, it.number)
+}
+
+// recognise reports false for a business id that is not of this run.
+func (w *workload) recognise(businessID string) (item, bool) {
+	rest, ours := strings.CutPrefix(businessID, w.run+"-")
+	if !ours || rest == "" {
+		return item{}, false
+	}
+	number, err := strconv.Atoi(rest[1:])
+	return item{role(rest[0]), number}, err == nil
+}
+
+// portWeights is the running sum of Zipf's weights.
+var portWeights = func() (sums [ports]float64) {
+	total := 0.0
+	for rank := range sums {
+		total += math.Pow(float64(rank+1), -portSkew)
+		sums[rank] = total
+	}
+	return sums
+}()
+
+func (w *workload) port(it item) string {
+	if it.role == stranded || it.role == listening {
+		return w.trackingNumber(w.signalFor(it))
+	}
+	draw := rand.New(it.random(w.contentSalt, stepPort)).Float64()
+	rank, _ := slices.BinarySearch(portWeights[:], draw*portWeights[ports-1])
+	return w.run + "-" + strconv.Itoa(rank+1)
+}
+
+// signalFor names the signal that a subscriber waits for. A narrow signal and
+// its subscribers belong to one generator.
+func (w *workload) signalFor(subscriber item) item {
+	if subscriber.role == stranded {
+		return item{closure, 0}
+	}
+	position, generator := subscriber.number/w.generators, subscriber.number%w.generators
+	return item{narrow, position/w.subscribers*w.generators + generator}
+}
+
+// audience is how many instances a narrow signal is owed to.
+func (w *workload) audience(signal item) int {
+	if signal.number/w.generators%unheardEvery == unheardEvery-1 {
+		return 0
+	}
+	return w.subscribers
+}
+
+func holdOf(it item) (time.Duration, string) {
+	if it.role == parked {
+		return farTimer, "P30D"
+	}
+	return shortTimer, "PT2S"
+}
+
+func (w *workload) startVariables(it item) []byte {
+	if it.role == stored {
+		return w.fill(it, stepStart, `{"manifest":"#","releaseAt":"`+w.midnight.UTC().Format(time.RFC3339Nano)+`"}`, 350)
+	}
+	_, hold := holdOf(it)
+	template := `{"consignee":"#","hold":"` + hold + `","manifest":"#","port":"` + w.port(it) + `","returnWindow":"PT2S","sender":"#"}`
+	return w.fill(it, stepStart, template, 60, 200, 60)
+}
+
+func (w *workload) start(it item) client.StartRequest {
+	process := "shipment"
+	if it.role == stored {
+		process = "midnight-release"
+	}
+	return client.StartRequest{
+		ProcessID: process, BusinessID: w.trackingNumber(it),
+		RequestID: w.id(it, stepStart), Variables: w.startVariables(it),
+	}
+}
+
+// result is what a worker answers to a job, less the job's key.
+func (w *workload) result(it item, jobType string) client.CompleteJobRequest {
+	switch jobType {
+	case bookCarrier:
+		return client.CompleteJobRequest{RequestID: w.id(it, stepBooking), Variables: []byte(`{"customsRef":"` + w.id(it, stepReference) + `"}`)}
+	case reroute:
+		return client.CompleteJobRequest{RequestID: w.id(it, stepLastJob), Variables: []byte(`{"port":"` + w.run + `-diverted"}`)}
+	default:
+		return client.CompleteJobRequest{RequestID: w.id(it, stepLastJob), Variables: w.fill(it, stepLastJob, `{"releasedBy":"#"}`, 16)}
+	}
+}
+
+func (w *workload) clearance(it item) client.PublishRequest {
+	return client.PublishRequest{
+		Name: "customs-cleared", CorrelationKey: w.id(it, stepReference), TimeToLive: messageLife,
+		RequestID: w.id(it, stepCustoms), Variables: w.fill(it, stepCustoms, `{"declaration":"#"}`, 84),
+	}
+}
+
+func (w *workload) broadcast(signal item) client.BroadcastRequest {
+	return client.BroadcastRequest{
+		Name:      "port-closed-" + w.trackingNumber(signal),
+		RequestID: w.id(signal, stepStart), Variables: w.fill(signal, stepStart, `{"closure":"#"}`, 32),
+	}
+}
