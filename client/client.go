@@ -67,6 +67,7 @@ func WithLinger(d time.Duration) Option { return func(o *options) { o.linger = d
 func WithAttemptTimeout(d time.Duration) Option { return func(o *options) { o.attemptTimeout = d } }
 
 // WithoutRetries makes each call a single attempt and reports its exact outcome.
+// That includes the results that a worker sends.
 func WithoutRetries() Option { return func(o *options) { o.once = true } }
 
 // WithDialOptions passes options to gRPC, such as credentials. The default is plain text.

@@ -53,7 +53,8 @@ func newNode(open context.Context, address string, o options) (*node, error) {
 // one up: UNAVAILABLE if the request never left, or else UNKNOWN.
 func (n *node) attempt(ctx context.Context, body wire.Raw, timeout time.Duration) *api.Response {
 	resp, answered := n.stream().exchange(ctx, body, timeout)
-	if !answered && ctx.Err() == nil && n.down.CompareAndSwap(false, true) {
+	// A deadline counts against the node, or callers with short ones would never leave it.
+	if !answered && ctx.Err() != context.Canceled && n.down.CompareAndSwap(false, true) {
 		go n.probe()
 	}
 	return resp

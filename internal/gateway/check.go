@@ -71,7 +71,7 @@ func (c *check) duration(what string, millis *int64) {
 func (c *check) variables(field *[]byte) {
 	doc, err := variables.Normalize(*field)
 	if err != nil {
-		c.invalid("the variables are not usable: %v", err)
+		c.invalid("%v", err)
 		return
 	}
 	doc, id := variables.Take(doc, RequestIDVariable)

@@ -12,7 +12,7 @@ const (
 	// MaxMessage is the largest gRPC message that a node accepts.
 	MaxMessage = 16 << 20
 	// Window is the flow-control window. It is fixed because gRPC's adaptive one
-	// pings after nearly every batch, which doubles the packets.
+	// measures the link with pings, which are packets too.
 	Window = 8 << 20
 )
 

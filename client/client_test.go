@@ -1,0 +1,263 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/gateway/stream"
+)
+
+// A testCluster has a node for each backend, in memory, so that synctest can run its clock.
+type testCluster struct {
+	*client.Client
+	servers []*grpc.Server
+	batches atomic.Int64
+}
+
+func newCluster(t *testing.T, backends []api.Backend, opts ...client.Option) *testCluster {
+	c := new(testCluster)
+	listeners := map[string]*bufconn.Listener{}
+	var addresses []string
+	for i, backend := range backends {
+		address, listener := string(rune('a'+i)), bufconn.Listen(1<<20)
+		server := grpc.NewServer(append(stream.ServerOptions(), grpc.StreamInterceptor(c.countBatches))...)
+		stream.Register(server, backend)
+		go server.Serve(listener)
+		listeners[address], addresses, c.servers = listener, append(addresses, address), append(c.servers, server)
+	}
+	dialer := grpc.WithContextDialer(func(_ context.Context, address string) (net.Conn, error) { return listeners[address].Dial() })
+	var err error
+	c.Client, err = client.Dial(addresses, append(opts, client.WithDialOptions(dialer))...)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		c.Close()
+		for _, server := range c.servers {
+			server.Stop()
+		}
+		time.Sleep(time.Second) // On synctest's clock: lets lingers and probes run out.
+	})
+	return c
+}
+
+func (c *testCluster) countBatches(srv any, s grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	return handle(srv, countingStream{s, &c.batches})
+}
+
+type countingStream struct {
+	grpc.ServerStream
+	batches *atomic.Int64
+}
+
+func (s countingStream) RecvMsg(m any) error {
+	defer s.batches.Add(1)
+	return s.ServerStream.RecvMsg(m)
+}
+
+func oneNode(t *testing.T, backend api.Backend, opts ...client.Option) *testCluster {
+	return newCluster(t, []api.Backend{backend}, opts...)
+}
+
+func within(t *testing.T, d time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+var (
+	shipment = client.StartRequest{ProcessID: "shipment"}
+	silence  = gatewaytest.Func(func(context.Context, *api.Request, func(*api.Response)) {})
+)
+
+func requireFailure(t *testing.T, err error, code client.Code, outcome client.Outcome) {
+	t.Helper()
+	require.Equal(t, []any{code, outcome}, []any{client.CodeOf(err), client.OutcomeOf(err)}, "%v", err)
+}
+
+func TestOutcomeCoversAllAttempts(t *testing.T) {
+	const (
+		unknown   = api.Code_UNKNOWN
+		exhausted = api.Code_RESOURCE_EXHAUSTED
+	)
+	forEver := func(code api.Code, first ...api.Code) []api.Code {
+		for range 1000 {
+			first = append(first, code)
+		}
+		return first
+	}
+	for name, test := range map[string]struct {
+		answers []api.Code
+		code    client.Code
+		outcome client.Outcome
+	}{
+		"acknowledged at last":     {[]api.Code{exhausted, unknown, api.Code_UNAVAILABLE}, client.CodeOK, client.Acknowledged},
+		"refused for good":         {[]api.Code{exhausted, api.Code_NOT_FOUND}, client.CodeNotFound, client.Refused},
+		"refused until the end":    {forEver(exhausted), client.CodeResourceExhausted, client.Refused},
+		"unknown, then overloaded": {forEver(exhausted, unknown), client.CodeUnknown, client.Unknown},
+		"unknown, then not found":  {[]api.Code{unknown, api.Code_NOT_FOUND}, client.CodeNotFound, client.Unknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				engine := &gatewaytest.Script{Failures: test.answers}
+				_, err := oneNode(t, engine).Start(within(t, time.Minute), shipment)
+				requireFailure(t, err, test.code, test.outcome)
+				seen := engine.Seen()
+				require.Greater(t, len(seen), 1)
+				for _, req := range seen {
+					require.NotEmpty(t, req.RequestId)
+					require.Equal(t, seen[0].RequestId, req.RequestId)
+				}
+			})
+		})
+	}
+}
+
+func TestWithoutRetriesReportsOneAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := &gatewaytest.Script{Failures: []api.Code{api.Code_UNKNOWN, api.Code_UNKNOWN, api.Code_ALREADY_EXISTS}}
+		c := oneNode(t, engine, client.WithoutRetries())
+		_, err := c.Start(t.Context(), shipment)
+		requireFailure(t, err, client.CodeUnknown, client.Unknown)
+		_, err = c.Cluster(t.Context())
+		requireFailure(t, err, client.CodeUnavailable, client.Refused)
+		_, err = c.Start(t.Context(), client.StartRequest{ProcessID: "shipment", RequestID: "mine"})
+		require.Equal(t, &client.Error{
+			Code: client.CodeAlreadyExists, Outcome: client.Refused, Detail: "scripted", Key: gatewaytest.Key, RequestID: "mine",
+		}, err)
+	})
+}
+
+func TestOnlyARequestThatLeftIsUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := oneNode(t, silence, client.WithoutRetries())
+		time.AfterFunc(time.Second, c.servers[0].Stop)
+		_, err := c.Start(t.Context(), shipment)
+		requireFailure(t, err, client.CodeUnknown, client.Unknown)
+		_, err = c.Start(t.Context(), shipment)
+		requireFailure(t, err, client.CodeUnavailable, client.Refused)
+	})
+}
+
+func TestARequestAbandonedInTheQueueIsNeverSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := new(gatewaytest.Script)
+		c := oneNode(t, engine, client.WithLinger(500*time.Millisecond))
+		_, err := c.Start(t.Context(), shipment)
+		require.NoError(t, err)
+		_, err = c.Start(within(t, time.Millisecond), shipment)
+		requireFailure(t, err, client.CodeUnavailable, client.Refused)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		time.Sleep(time.Minute)
+		require.Len(t, engine.Seen(), 1)
+	})
+}
+
+func TestCallsMoveOnFromSilentAndDeadNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		healthy := new(gatewaytest.Script)
+		c := newCluster(t, []api.Backend{silence, silence, healthy})
+		c.servers[0].Stop()
+		for range 6 {
+			_, err := c.Start(t.Context(), shipment)
+			require.NoError(t, err)
+		}
+		require.Len(t, healthy.Seen(), 6)
+	})
+}
+
+func TestAFrozenNodeIsAvoidedUntilItThaws(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		thaw, engine := make(chan struct{}), new(gatewaytest.Script)
+		frozen := gatewaytest.Func(func(ctx context.Context, req *api.Request, done func(*api.Response)) {
+			<-thaw // Holds up the stream's reader, and so the probes too.
+			engine.Submit(ctx, req, done)
+		})
+		c := newCluster(t, []api.Backend{frozen, new(gatewaytest.Script)})
+		failures := func() (n int) {
+			for range 10 {
+				if _, err := c.Start(within(t, time.Second), shipment); err != nil {
+					n++
+				}
+			}
+			return n
+		}
+		require.Equal(t, 1, failures())
+		close(thaw)
+		time.Sleep(time.Second)
+		require.Zero(t, failures())
+		require.Len(t, engine.Seen(), 1+5)
+	})
+}
+
+func TestCloseEndsCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := oneNode(t, silence)
+		time.AfterFunc(time.Second, func() { c.Close() })
+		_, err := c.Start(t.Context(), shipment)
+		require.ErrorIs(t, err, client.ErrClosed)
+		requireFailure(t, err, client.CodeUnknown, client.Unknown)
+	})
+}
+
+func TestConcurrentCallsShareBatchesAndGetTheirOwnAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := oneNode(t, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+			done(&api.Response{Key: req.GetStart().DefinitionKey})
+		}))
+		var calls sync.WaitGroup
+		for key := int64(1); key <= 1000; key++ {
+			calls.Go(func() {
+				started, err := c.Start(t.Context(), client.StartRequest{DefinitionKey: key})
+				assert.NoError(t, err)
+				assert.Equal(t, key, started.InstanceKey)
+			})
+		}
+		calls.Wait()
+		require.LessOrEqual(t, c.batches.Load(), int64(2))
+	})
+}
+
+func TestLargeRequestsDoNotBreakTheStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := oneNode(t, new(gatewaytest.Script), client.WithoutRetries())
+		deploy := func(size int) error {
+			_, err := c.Deploy(t.Context(), client.DeployRequest{Resources: []client.Resource{{Name: "a", Content: make([]byte, size)}}})
+			return err
+		}
+		var calls sync.WaitGroup
+		for range 8 {
+			calls.Go(func() { assert.NoError(t, deploy(api.MaxDeployment)) })
+		}
+		requireFailure(t, deploy(20<<20), client.CodeTooLarge, client.Refused)
+		calls.Wait()
+	})
+}
+
+func TestVariablesAreEncodedOrPassedOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := new(gatewaytest.Script)
+		c := oneNode(t, engine)
+		for _, variables := range []any{json.RawMessage(`{"a":1.50}`), []byte(`{"a":1.50}`), map[string]json.Number{"a": "1.50"}} {
+			require.NoError(t, c.CompleteJob(t.Context(), client.CompleteJobRequest{JobKey: 1, Variables: variables}))
+		}
+		for _, req := range engine.Seen() {
+			require.Equal(t, `{"a":1.50}`, string(req.GetCompleteJob().Variables))
+		}
+		err := c.CompleteJob(t.Context(), client.CompleteJobRequest{JobKey: 1, Variables: errors.New})
+		requireFailure(t, err, client.CodeInvalidArgument, client.Refused)
+	})
+}

@@ -1,0 +1,124 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+)
+
+// A jobQueue hands out the jobs 1 to total once each, and passes their results to a script.
+type jobQueue struct {
+	results gatewaytest.Script
+	total   uint64
+	// delay is how long a poll waits before it gets its jobs.
+	delay time.Duration
+
+	mu    sync.Mutex
+	given uint64
+}
+
+func (q *jobQueue) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	poll := req.GetActivateJobs()
+	if poll == nil {
+		q.results.Submit(ctx, req, done)
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	jobs, wait := new(api.Jobs), time.Duration(poll.RequestTimeout)*time.Millisecond
+	for q.given < q.total && len(jobs.Jobs) < int(poll.MaxJobs) {
+		q.given++
+		jobs.Jobs, wait = append(jobs.Jobs, &api.Job{Key: q.given, Retries: 3}), q.delay
+	}
+	time.AfterFunc(wait, func() { done(&api.Response{Result: &api.Response_Jobs{Jobs: jobs}}) })
+}
+
+func TestWorkerReportsWhatTheHandlerDid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &jobQueue{total: 5}
+		q.results.Failures = []api.Code{api.Code_UNKNOWN}
+		var heard []error
+		err := oneNode(t, q).Work(within(t, time.Minute), "book", func(_ context.Context, job client.Job) (any, error) {
+			switch job.Key {
+			case 1:
+				return map[string]bool{"booked": true}, nil
+			case 2:
+				return nil, &client.BPMNError{Code: "FULL", Message: "no space"}
+			case 3:
+				return nil, errors.New("busy")
+			case 4:
+				return []int{1}, nil
+			}
+			panic("boom")
+		}, client.WorkOptions{Concurrency: 1, RetryBackOff: time.Second, OnError: func(_ client.Job, err error) { heard = append(heard, err) }})
+		require.NoError(t, err)
+
+		results := q.results.Seen()
+		require.Len(t, results, 6)
+		require.Equal(t, results[0].RequestId, results[1].RequestId)
+		for _, req := range results {
+			req.RequestId = ""
+		}
+		requireRequests(t, results[1:4],
+			`complete_job {job_key: 1 variables: '{"booked":true}'}`,
+			`throw_error {job_key: 2 error_code: "FULL" error_message: "no space"}`,
+			`fail_job {job_key: 3 retries: 2 error_message: "busy" retry_back_off: 1000}`)
+		require.Contains(t, results[4].GetFailJob().GetErrorMessage(), "result was refused")
+		require.Contains(t, results[5].GetFailJob().GetErrorMessage(), "boom")
+		require.Len(t, heard, 1)
+	})
+}
+
+func TestWorkerFillsItsConcurrencyAndNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &jobQueue{total: 100}
+		var (
+			mu            sync.Mutex
+			running, most int
+		)
+		count := func(change int) {
+			mu.Lock()
+			defer mu.Unlock()
+			running += change
+			most = max(most, running)
+		}
+		require.NoError(t, oneNode(t, q).Work(within(t, time.Minute), "book", func(context.Context, client.Job) (any, error) {
+			count(+1)
+			defer count(-1)
+			time.Sleep(time.Second)
+			return nil, nil
+		}, client.WorkOptions{Concurrency: 10}))
+		require.Equal(t, 10, most)
+		require.Len(t, q.results.Seen(), 100)
+	})
+}
+
+func TestWorkerFinishesJobsThatArriveAfterItIsStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &jobQueue{total: 1, delay: time.Second}
+		require.NoError(t, oneNode(t, q).Work(within(t, time.Second/2), "book", func(ctx context.Context, _ client.Job) (any, error) {
+			time.Sleep(10 * time.Second)
+			return nil, ctx.Err()
+		}, client.WorkOptions{}))
+		require.NotNil(t, q.results.Seen()[0].GetCompleteJob())
+	})
+}
+
+func TestWorkerStopsWithoutItsCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := oneNode(t, silence)
+		require.NoError(t, c.Work(within(t, time.Minute), "book", nil, client.WorkOptions{}))
+		requireFailure(t, c.Work(t.Context(), "", nil, client.WorkOptions{}), client.CodeInvalidArgument, client.Refused)
+		time.AfterFunc(time.Second, func() { c.Close() })
+		require.ErrorIs(t, c.Work(t.Context(), "book", nil, client.WorkOptions{}), client.ErrClosed)
+	})
+}

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"mime/multipart"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+func init() { root.AddCommand(deployCommand()) }
+
+func deployCommand() *cobra.Command {
+	return remoteWriteCommand(&cobra.Command{
+		Use:     "deploy FILE...",
+		Short:   "Deploy BPMN models",
+		Example: "  millrace deploy examples/models/shipment.bpmn",
+		Args:    cobra.MinimumNArgs(1),
+	}, func(ctx context.Context, r *remote, files []string) error {
+		call, err := deploymentCall(files)
+		if err != nil {
+			return err
+		}
+		var reply rest.Deployment
+		if err := r.do(ctx, call, &reply); err != nil {
+			return err
+		}
+		return r.report(reply, func(w io.Writer) {
+			for _, deployed := range reply.Deployments {
+				p := deployed.ProcessDefinition
+				fmt.Fprintf(w, "Deployed %s version %d from %s\n", p.ProcessDefinitionID, p.ProcessDefinitionVersion, p.ResourceName)
+			}
+			if len(reply.UnreachedNodes) > 0 {
+				fmt.Fprintf(w, "Nodes %v were not reached, and may start an earlier version until they are\n", reply.UnreachedNodes)
+			}
+		})
+	})
+}
+
+func deploymentCall(files []string) (remoteCall, error) {
+	var body bytes.Buffer
+	form := multipart.NewWriter(&body)
+	for _, file := range files {
+		content, err := os.ReadFile(file)
+		if err != nil {
+			return remoteCall{}, err
+		}
+		part, err := form.CreateFormFile("resources", filepath.Base(file))
+		if err != nil {
+			return remoteCall{}, err
+		}
+		if _, err := part.Write(content); err != nil {
+			return remoteCall{}, err
+		}
+	}
+	err := form.Close()
+	return remoteCall{http.MethodPost, "/v2/deployments", form.FormDataContentType(), body.Bytes()}, err
+}

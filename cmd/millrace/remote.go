@@ -1,0 +1,164 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+// remoteAttemptTimeout is how long one node may stay silent before the next is tried.
+const remoteAttemptTimeout = 15 * time.Second
+
+// A remote is a cluster as the client commands reach it: through its REST API,
+// so that whatever they do can be done with curl.
+type remote struct {
+	addresses []string
+	timeout   time.Duration
+	asJSON    bool
+	requestID string
+	out       io.Writer
+}
+
+// remoteCommand gives cmd the flags that all client commands share, and runs it with them.
+func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, args []string) error) *remote {
+	r := new(remote)
+	cmd.Flags().StringSliceVar(&r.addresses, "address", []string{"127.0.0.1:8080"}, "a node's HTTP address, or several to try in turn")
+	cmd.Flags().DurationVar(&r.timeout, "timeout", 30*time.Second, "how long to keep trying a request")
+	cmd.Flags().BoolVar(&r.asJSON, "json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(r.addresses) == 0 {
+			return errors.New("--address is empty: give a node's HOST:PORT")
+		}
+		r.out = cmd.OutOrStdout()
+		return run(cmd.Context(), r, args)
+	}
+	return r
+}
+
+// remoteWriteCommand is remoteCommand for a command that sends one write.
+func remoteWriteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, args []string) error) *cobra.Command {
+	r := remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		if r.requestID == "" {
+			r.requestID = rand.Text()
+		}
+		return run(ctx, r, args)
+	})
+	cmd.Flags().StringVar(&r.requestID, "request-id", "", "makes the command safe to run again (default: a random one)")
+	return cmd
+}
+
+type remoteCall struct {
+	method, path, contentType string
+	body                      []byte
+}
+
+func (r *remote) get(ctx context.Context, reply any, pathFormat string, args ...any) error {
+	return r.do(ctx, remoteCall{method: http.MethodGet, path: fmt.Sprintf(pathFormat, args...)}, reply)
+}
+
+func (r *remote) post(ctx context.Context, path string, body map[string]any, reply any) error {
+	var data bytes.Buffer
+	encoder := json.NewEncoder(&data)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(body); err != nil {
+		return err
+	}
+	return r.do(ctx, remoteCall{http.MethodPost, path, "application/json", data.Bytes()}, reply)
+}
+
+// do repeats a call, under the one request id, until it has a final answer or the time is up.
+func (r *remote) do(ctx context.Context, call remoteCall, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	var (
+		failure          error
+		inDoubt, reached bool
+	)
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		err := r.attempt(ctx, r.addresses[attempt%len(r.addresses)], call, reply)
+		if err == nil {
+			return nil
+		}
+		if failure == nil || ctx.Err() == nil { // The last real answer says more than the timeout does.
+			failure = err
+		}
+		again, unknown := judgeAttempt(err)
+		inDoubt, reached = inDoubt || unknown, reached || !neverConnected(err)
+		// With no node listening at all, a wrong address is likelier than an outage.
+		if !again || !reached && attempt+1 == len(r.addresses) {
+			break
+		}
+		select {
+		case <-time.After(50 * time.Millisecond << min(attempt, 4)):
+		case <-ctx.Done():
+		}
+	}
+	switch {
+	case failure == nil:
+		return ctx.Err()
+	case inDoubt && call.method != http.MethodGet:
+		return fmt.Errorf("%w\nIt may still take effect. To find out safely, run the command again with --request-id %s", failure, r.requestID)
+	case neverConnected(failure):
+		return fmt.Errorf("%w\nIs a node running there? Start one with `millrace up`, or give --address", failure)
+	}
+	return failure
+}
+
+// judgeAttempt says whether a failed attempt is worth repeating, and whether it may take effect.
+func judgeAttempt(err error) (again, unknown bool) {
+	if problem, ok := errors.AsType[*rest.Problem](err); ok {
+		return problem.Status >= 500, problem.Status >= 500 && problem.Status != http.StatusServiceUnavailable
+	}
+	return true, !neverConnected(err)
+}
+
+func neverConnected(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "dial"
+}
+
+func (r *remote) attempt(ctx context.Context, address string, call remoteCall, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, remoteAttemptTimeout)
+	defer cancel()
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
+	}
+	req, err := http.NewRequestWithContext(ctx, call.method, strings.TrimSuffix(address, "/")+call.path, bytes.NewReader(call.body))
+	if err != nil {
+		return &rest.Problem{Title: "--address", Detail: err.Error()}
+	}
+	if call.method != http.MethodGet {
+		req.Header.Set("Content-Type", call.contentType)
+		req.Header.Set(rest.RequestIDHeader, r.requestID)
+		// Otherwise net/http resends by itself, and an attempt that left could end in a dial error.
+		req.GetBody = nil
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	switch resp.StatusCode {
+	case http.StatusOK:
+		return json.NewDecoder(resp.Body).Decode(reply)
+	case http.StatusNoContent:
+		return nil
+	}
+	problem := &rest.Problem{Status: resp.StatusCode, Title: resp.Status}
+	if json.NewDecoder(resp.Body).Decode(problem) != nil {
+		problem.Detail = address + " did not answer as a Millrace node does"
+	}
+	return problem
+}

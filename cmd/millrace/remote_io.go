@@ -1,0 +1,90 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+// variablesFlag adds --variables to cmd and returns where its JSON will be.
+func variablesFlag(cmd *cobra.Command) *json.RawMessage {
+	variables := new(json.RawMessage)
+	cmd.Flags().Func("variables", "a JSON `object`, or @FILE to read one (@- for standard input)", func(text string) (err error) {
+		switch name, isFile := strings.CutPrefix(text, "@"); {
+		case !isFile:
+			*variables = []byte(text)
+		case name == "-":
+			*variables, err = io.ReadAll(cmd.InOrStdin())
+		default:
+			*variables, err = os.ReadFile(name)
+		}
+		if err == nil && !json.Valid(*variables) {
+			err = errors.New(`it is not JSON: write it as in '{"port": "Rotterdam"}'`)
+		}
+		return err
+	})
+	return variables
+}
+
+func instanceKeyArg(text string) (rest.Key, error) {
+	key, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not an instance key: `millrace instances` lists them", text)
+	}
+	return rest.Key(key), nil
+}
+
+// report prints document if --json was given, or else what describe writes, with its tabs aligned.
+func (r *remote) report(document any, describe func(w io.Writer)) error {
+	if r.asJSON {
+		encoder := json.NewEncoder(r.out)
+		encoder.SetEscapeHTML(false)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(document)
+	}
+	table := tabwriter.NewWriter(r.out, 0, 0, 2, ' ', 0)
+	describe(table)
+	return table.Flush()
+}
+
+// tableRow writes cells for report to align. Names come from other clients, so
+// control characters are kept from the terminal.
+func tableRow(w io.Writer, cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = strings.Map(func(r rune) rune {
+			if unicode.IsControl(r) {
+				return ' '
+			}
+			return r
+		}, fmt.Sprint(cell))
+	}
+	fmt.Fprintln(w, strings.Join(texts, "\t"))
+}
+
+// describeSubject lists the members of s that are set.
+func describeSubject(s rest.Subject) string {
+	var parts []string
+	add := func(set bool, format string, value any) {
+		if set {
+			parts = append(parts, fmt.Sprintf(format, value))
+		}
+	}
+	add(s.Name != "", "%s", s.Name)
+	add(s.CorrelationKey != "", "correlationKey=%s", s.CorrelationKey)
+	add(s.Key != 0, "key=%d", s.Key)
+	add(s.DueAt != "", "due=%s", s.DueAt)
+	add(s.Retries != 0, "retries=%d", s.Retries)
+	add(s.ErrorMessage != "", "error=%q", s.ErrorMessage)
+	return strings.Join(parts, " ")
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+// runRemote runs a client command line afresh, with no flags left from another.
+func runRemote(t *testing.T, addresses, line string) (string, error) {
+	cmd := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
+	cmd.AddCommand(deployCommand(), startCommand(), messageCommand(), signalCommand(),
+		cancelCommand(), journalCommand(), instancesCommand(), statusCommand())
+	var out bytes.Buffer
+	cmd.SetOut(&out)
+	cmd.SetIn(strings.NewReader(`{"from": "stdin"}`))
+	cmd.SetArgs(append(strings.Fields(line), "--address", addresses))
+	err := cmd.ExecuteContext(t.Context())
+	return out.String(), err
+}
+
+func serveScript(t *testing.T, failures ...api.Code) (*gatewaytest.Script, *httptest.Server) {
+	engine := &gatewaytest.Script{Failures: failures}
+	server := httptest.NewServer(rest.New(engine))
+	t.Cleanup(server.Close)
+	return engine, server
+}
+
+func TestClientCommands(t *testing.T) {
+	datadriven.RunTest(t, "testdata/client_commands", func(t *testing.T, d *datadriven.TestData) string {
+		engine, server := serveScript(t)
+		out, err := runRemote(t, server.Listener.Addr().String(), d.Input)
+		if err != nil {
+			out += fmt.Sprintln("error:", err)
+		}
+		for _, req := range engine.Seen() {
+			if req.RequestId != "" {
+				out += fmt.Sprintln("engine:", strings.Join(strings.Fields(prototext.MarshalOptions{}.Format(req)), " "))
+			}
+		}
+		return out
+	})
+}
+
+func TestClientCommandsRetryUnderOneID(t *testing.T) {
+	engine, server := serveScript(t, api.Code_UNKNOWN, api.Code_UNAVAILABLE)
+	_, dead := serveScript(t)
+	dead.Close()
+	_, err := runRemote(t, dead.URL+","+server.URL, "start shipment")
+	require.NoError(t, err)
+	seen := engine.Seen()
+	require.Len(t, seen, 3)
+	require.NotEmpty(t, seen[0].RequestId)
+	require.Equal(t, seen[0].RequestId, seen[2].RequestId)
+
+	_, err = runRemote(t, dead.URL, "status")
+	require.ErrorContains(t, err, "Is a node running there?")
+}
+
+func TestClientCommandsOwnUpToDoubt(t *testing.T) {
+	engine, server := serveScript(t, api.Code_UNKNOWN, api.Code_NOT_FOUND, api.Code_NOT_FOUND)
+	_, err := runRemote(t, server.URL, "start shipment")
+	require.ErrorContains(t, err, "--request-id "+engine.Seen()[0].RequestId)
+	_, err = runRemote(t, server.URL, "start shipment")
+	require.EqualError(t, err, "NOT_FOUND: scripted")
+}

@@ -1,0 +1,114 @@
+// Package gatewaytest stands in for the engine in tests of the doors and their clients.
+package gatewaytest
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// Func is a backend that answers as it likes, or never.
+type Func func(ctx context.Context, req *api.Request, done func(*api.Response))
+
+// Submit implements api.Backend.
+func (f Func) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	f(ctx, req, done)
+}
+
+// A Script is a backend that keeps the requests it gets. It answers with its
+// Failures, in order, and then with Sample.
+type Script struct {
+	Failures []api.Code
+
+	mu   sync.Mutex
+	seen []*api.Request
+}
+
+// Submit implements api.Backend.
+func (s *Script) Submit(_ context.Context, req *api.Request, done func(*api.Response)) {
+	s.mu.Lock()
+	turn := len(s.seen)
+	s.seen = append(s.seen, req)
+	s.mu.Unlock()
+	if turn < len(s.Failures) {
+		done(&api.Response{Code: s.Failures[turn], Detail: "scripted", Key: Key})
+	} else {
+		done(Sample(req))
+	}
+}
+
+// Seen returns the requests so far.
+func (s *Script) Seen() []*api.Request {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.seen)
+}
+
+const (
+	// Key is the key in sample responses. A float64 cannot hold it.
+	Key = 1<<63 - 2
+	// Time is the time in sample responses: 2026-03-01T12:00:00.050Z.
+	Time = 1772366400050
+)
+
+// Sample answers req as a small cluster with one instance might.
+func Sample(req *api.Request) *api.Response {
+	definition := &api.Definition{Key: 9, ProcessId: "shipment", Version: 2, ResourceName: "shipment.bpmn"}
+	view := &api.View{InstanceKey: Key, JournalVersion: 2, Definition: definition, BusinessId: "S-1", StartedAt: Time}
+	variables := []byte(`{"port":"Oslo"}`)
+	resp := &api.Response{Key: Key}
+	switch op := req.Op.(type) {
+	case *api.Request_Start:
+		resp.Result = &api.Response_Definition{Definition: definition}
+	case *api.Request_Deploy:
+		resp.Result = &api.Response_Deployment{Deployment: &api.Deployment{Key: 8, Definitions: []*api.Definition{definition}}}
+	case *api.Request_ActivateJobs:
+		resp.Result = &api.Response_Jobs{Jobs: &api.Jobs{Jobs: []*api.Job{{
+			Key: 7, Type: op.ActivateJobs.Type, InstanceKey: Key, Definition: definition, ElementId: "book",
+			ElementInstanceKey: 6, Worker: op.ActivateJobs.Worker, Retries: 3, Deadline: Time, Variables: variables,
+		}}}}
+	case *api.Request_GetView:
+		resp.Result = &api.Response_View{View: view}
+	case *api.Request_GetInstance:
+		waits := []*api.Wait{{Kind: "TIMER", ElementId: "hold", ElementInstanceKey: 6, Since: Time, DueAt: Time + 1000}}
+		resp.Result = &api.Response_Instance{Instance: &api.Instance{Summary: view, Variables: variables, Waits: waits}}
+	case *api.Request_GetJournal:
+		resp.Result = &api.Response_Journal{Journal: journalPage(op.GetJournal.From, variables)}
+	case *api.Request_GetMessage:
+		resp.Result = &api.Response_Message{Message: &api.MessageStatus{
+			Key: Key, Name: "cleared", CorrelationKey: "S-1", State: api.MessageStatus_DELIVERED, PublishedAt: Time,
+			ExpiresAt: Time + 1000, Deliveries: []*api.Delivery{{ProcessId: "shipment", InstanceKey: Key}},
+		}}
+	case *api.Request_GetSignal:
+		resp.Result = &api.Response_Signal{Signal: &api.SignalStatus{Key: Key, Name: "closed", BroadcastAt: Time, Delivered: 5, Shards: 2, ShardsDone: 1}}
+	case *api.Request_ListInstances:
+		if op.ListInstances.Shard == 2 && op.ListInstances.After < Key {
+			resp.Result = &api.Response_Keys{Keys: &api.Keys{Keys: []uint64{Key}}}
+		}
+	case *api.Request_GetCluster:
+		resp.Result = &api.Response_Cluster{Cluster: &api.Cluster{
+			Id: "c1", Self: 1,
+			Nodes: []*api.Node{{Id: 1, Address: "n1:8080", GrpcAddress: "n1:26500", PeerAddress: "n1:7000", State: "READY", Machine: "m1"}},
+			Shards: []*api.Shard{
+				{Id: 1, Leader: 1, Replicas: []uint64{1}, FirstKey: 1, LastKey: 99},
+				{Id: 2, Replicas: []uint64{1}, FirstKey: 100, LastKey: Key + 1},
+			},
+		}}
+	}
+	return resp
+}
+
+// journalPage holds one event at most, so that readers must turn pages.
+func journalPage(from uint64, variables []byte) *api.Journal {
+	events := []*api.Event{
+		{Version: 1, Type: "INSTANCE_STARTED", Time: Time, RequestId: "r1", Variables: variables},
+		{Version: 2, Type: "TIMER_SCHEDULED", Time: Time, ElementId: "hold", DueAt: Time + 1000},
+	}
+	page := &api.Journal{JournalVersion: 2}
+	if from = max(from, 1); from <= page.JournalVersion {
+		page.Events = events[from-1 : from]
+	}
+	return page
+}

@@ -1,0 +1,114 @@
+package rest
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+)
+
+func newRequest(method, target, body string) *http.Request {
+	if strings.HasPrefix(body, "--part") {
+		r := httptest.NewRequest(method, target, strings.NewReader(strings.ReplaceAll(body, "\n", "\r\n")))
+		r.Header.Set("Content-Type", "multipart/form-data; boundary=part")
+		return r
+	}
+	return httptest.NewRequest(method, target, strings.NewReader(body))
+}
+
+func answer(h http.Handler, r *http.Request) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	h.ServeHTTP(w, r)
+	return w
+}
+
+// TestScripts plays the exchanges in testdata. Each shows what the engine got and
+// what the client did, is held against the OpenAPI document, and together they
+// must use every route.
+//
+//	http [id=IDEMPOTENCY-KEY] [engine=CODE]
+//	METHOD TARGET
+//	BODY
+func TestScripts(t *testing.T) {
+	document := servedDocument(t)
+	succeeded := map[string]bool{}
+	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			line, body, _ := strings.Cut(d.Input, "\n")
+			method, target, _ := strings.Cut(line, " ")
+			r, engine := newRequest(method, target, body), new(gatewaytest.Script)
+			var id, code string
+			if d.MaybeScanArgs(t, "id", &id) {
+				r.Header.Set(RequestIDHeader, id)
+			}
+			if d.MaybeScanArgs(t, "engine", &code) {
+				engine.Failures = []api.Code{api.Code(api.Code_value[code])}
+			}
+			w := answer(New(engine), r)
+			if len(engine.Seen()) > 0 {
+				document.requireDescribes(t, r, body, w)
+			}
+			if w.Code < 300 {
+				succeeded[r.Method+" "+r.Pattern] = true
+			}
+			return transcript(engine.Seen(), w)
+		})
+	})
+	for _, route := range routes {
+		require.Contains(t, succeeded, route.method+" "+route.path)
+	}
+}
+
+func transcript(seen []*api.Request, w *httptest.ResponseRecorder) string {
+	var out bytes.Buffer
+	for _, req := range seen {
+		// prototext varies its spacing on purpose.
+		fmt.Fprintln(&out, "engine:", strings.Join(strings.Fields(prototext.MarshalOptions{}.Format(req)), " "))
+	}
+	fmt.Fprint(&out, w.Code)
+	for _, name := range []string{"Content-Type", "Retry-After", "Allow"} {
+		if value := w.Header().Get(name); value != "" {
+			fmt.Fprintf(&out, " %s=%s", name, value)
+		}
+	}
+	return out.String() + "\n" + w.Body.String()
+}
+
+func TestOversizedBodiesAreRefused(t *testing.T) {
+	engine := new(gatewaytest.Script)
+	h := New(engine)
+	for _, excess := range []int{1, 4 << 20} {
+		signal := `{"signalName":"s","variables":{"a":"` + strings.Repeat("x", api.MaxRequestVariables+excess) + `"}}`
+		require.Equal(t, 413, answer(h, newRequest("POST", "/v2/signals/broadcast", signal)).Code)
+		form := "--part\nContent-Disposition: form-data; name=resources; filename=a\n\n" + strings.Repeat("x", api.MaxDeployment+excess) + "\n--part--"
+		require.Equal(t, 413, answer(h, newRequest("POST", "/v2/deployments", form)).Code)
+	}
+	require.Empty(t, engine.Seen())
+}
+
+func TestEveryCodeHasAStatus(t *testing.T) {
+	for code, name := range api.Code_name {
+		_, ok := statuses[api.Code(code)]
+		require.Equal(t, api.Code(code) != api.Code_OK, ok, name)
+	}
+}
+
+func TestKeysSurviveARoundTrip(t *testing.T) {
+	for _, text := range []string{`"9223372036854775806"`, `9223372036854775806`} {
+		var key Key
+		require.NoError(t, json.Unmarshal([]byte(text), &key))
+		sent, err := json.Marshal(key)
+		require.NoError(t, err)
+		require.Equal(t, `"9223372036854775806"`, string(sent))
+	}
+}

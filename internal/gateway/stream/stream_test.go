@@ -1,0 +1,127 @@
+package stream
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/gateway/wire"
+)
+
+// connect serves backend in memory to a client that has none of our options.
+func connect(t *testing.T, backend api.Backend) *grpc.ClientConn {
+	listener := bufconn.Listen(1 << 20)
+	server := grpc.NewServer(ServerOptions()...)
+	Register(server, backend)
+	go server.Serve(listener)
+	conn, err := grpc.NewClient("passthrough:///node", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return listener.Dial() }))
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		conn.Close()
+		server.Stop()
+		time.Sleep(wire.Linger)
+	})
+	return conn
+}
+
+func open(t *testing.T, backend api.Backend, opts ...grpc.CallOption) api.Millrace_ExchangeClient {
+	rpc, err := api.NewMillraceClient(connect(t, backend)).Exchange(t.Context(), opts...)
+	require.NoError(t, err)
+	return rpc
+}
+
+func cancelRequest(tag, key uint64) *api.Request {
+	return &api.Request{Tag: tag, Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}}
+}
+
+func TestEveryRequestIsAnsweredEvenAfterTheClientHalfCloses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rpc := open(t, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+			key := req.GetCancel().InstanceKey
+			time.AfterFunc(time.Duration(key)*time.Second, func() { done(&api.Response{Key: key}) })
+		}))
+		require.NoError(t, rpc.Send(&api.RequestBatch{Requests: []*api.Request{cancelRequest(1, 2), cancelRequest(2, 1), cancelRequest(3, 0)}}))
+		require.NoError(t, rpc.CloseSend())
+		for _, want := range []*api.Response{{Tag: 3, Code: api.Code_INVALID_ARGUMENT}, {Tag: 2, Key: 1}, {Tag: 1, Key: 2}} {
+			batch, err := rpc.Recv()
+			require.NoError(t, err)
+			got := batch.Responses[0]
+			require.Equal(t, []any{want.Tag, want.Code, want.Key}, []any{got.Tag, got.Code, got.Key})
+		}
+		_, err := rpc.Recv()
+		require.Equal(t, io.EOF, err)
+	})
+}
+
+func TestReadingStopsAtTheBounds(t *testing.T) {
+	files := []*api.Resource{{Name: "big", Content: make([]byte, api.MaxDeployment)}}
+	for name, test := range map[string]struct {
+		req            *api.Request
+		batches, batch int
+		bound          int
+	}{
+		"requests": {cancelRequest(1, 1), 1, maxRequests + 5, maxRequests},
+		"bytes":    {&api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: files}}}, 9, 2, maxBytes / api.MaxDeployment},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				held := make(chan func(*api.Response), 2*maxRequests)
+				rpc := open(t, gatewaytest.Func(func(_ context.Context, _ *api.Request, done func(*api.Response)) { held <- done }))
+				batch := new(api.RequestBatch)
+				for range test.batch {
+					batch.Requests = append(batch.Requests, test.req)
+				}
+				for range test.batches {
+					require.NoError(t, rpc.Send(batch))
+				}
+				synctest.Wait()
+				require.Equal(t, test.bound, len(held))
+
+				(<-held)(new(api.Response))
+				synctest.Wait()
+				require.Equal(t, test.bound, len(held), "one answer makes room for one request")
+			})
+		})
+	}
+}
+
+func TestTheBackendLearnsThatTheCallerHasLeft(t *testing.T) {
+	contexts := make(chan context.Context, 1)
+	conn := connect(t, gatewaytest.Func(func(ctx context.Context, _ *api.Request, _ func(*api.Response)) { contexts <- ctx }))
+	rpc, err := api.NewMillraceClient(conn).Exchange(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, rpc.Send(&api.RequestBatch{Requests: []*api.Request{cancelRequest(1, 1)}}))
+	ctx := <-contexts
+	require.NoError(t, ctx.Err())
+	require.NoError(t, conn.Close())
+	<-ctx.Done()
+}
+
+func TestGarbageEndsTheStream(t *testing.T) {
+	for _, garbage := range []wire.Raw{{0x0a, 0x05}, {0x0a, 0x01, 0xff}} {
+		rpc := open(t, new(gatewaytest.Script), grpc.ForceCodecV2(wire.Codec{}))
+		require.NoError(t, rpc.SendMsg(garbage))
+		_, err := rpc.Recv()
+		require.Equal(t, codes.InvalidArgument, status.Code(err))
+	}
+}
+
+func TestHealthIsServedThroughTheFallbackCodec(t *testing.T) {
+	resp, err := healthpb.NewHealthClient(connect(t, new(gatewaytest.Script))).Check(t.Context(), new(healthpb.HealthCheckRequest))
+	require.NoError(t, err)
+	require.Equal(t, healthpb.HealthCheckResponse_SERVING, resp.Status)
+}

@@ -1,0 +1,70 @@
+package wire_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/wire"
+)
+
+func TestOutboxLingersOnlyWhenBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		sent := map[time.Duration][]string{}
+		outbox := wire.NewOutbox[string]()
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			for _, item := range []string{"a", "b", "c"} {
+				outbox.Put(item)
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(97 * time.Millisecond)
+			outbox.Put("d")
+			time.Sleep(time.Second)
+			cancel()
+		}()
+		err := outbox.Drain(ctx, 5*time.Millisecond, func(items []string) error {
+			sent[time.Since(began)] = append([]string{}, items...)
+			return nil
+		})
+		require.ErrorIs(t, err, context.Canceled)
+		require.Equal(t, map[time.Duration][]string{0: {"a"}, 5 * time.Millisecond: {"b", "c"}, 100 * time.Millisecond: {"d"}}, sent)
+	})
+}
+
+// batches decodes what it is sent with the standard protobuf library.
+type batches []*api.ResponseBatch
+
+func (b *batches) SendMsg(m any) error {
+	batch := new(api.ResponseBatch)
+	*b = append(*b, batch)
+	return proto.Unmarshal(m.(wire.Raw), batch)
+}
+
+func TestWriterTagsItemsAndCutsBatches(t *testing.T) {
+	var sent batches
+	w := wire.Writer{Stream: &sent}
+	shared := &api.Response{Tag: 999, Detail: string(make([]byte, 100<<10))}
+	for tag := range uint64(4) {
+		require.NoError(t, w.Add(tag, shared))
+	}
+	require.NoError(t, w.Flush())
+	require.NoError(t, w.Flush())
+
+	var tags [][]uint64
+	for _, batch := range sent {
+		tags = append(tags, nil)
+		for _, resp := range batch.Responses {
+			require.Equal(t, shared.Detail, resp.Detail)
+			tags[len(tags)-1] = append(tags[len(tags)-1], resp.Tag)
+		}
+	}
+	require.Equal(t, [][]uint64{{0, 1, 2}, {3}}, tags)
+	require.EqualValues(t, 999, shared.Tag)
+}
