@@ -100,8 +100,10 @@ func expected(t reflect.Type) string {
 		return "a positive 64-bit integer, as a string or a number"
 	case t == reflect.TypeFor[tenant]():
 		return strconv.Quote(defaultTenant) + " or left out: there are no other tenants"
-	case t.Kind() == reflect.Int32, t.Kind() == reflect.Int64:
-		return "an integer of at most " + strconv.Itoa(t.Bits()) + " bits"
+	case t == reflect.TypeFor[millis]():
+		return "a whole number of milliseconds"
+	case t.Kind() == reflect.Int32:
+		return "a 32-bit integer"
 	}
 	return "a JSON " + jsonKinds[t.Kind()]
 }

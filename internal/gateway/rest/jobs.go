@@ -9,17 +9,17 @@ import (
 type activationRequest struct {
 	Type              string   `json:"type"`
 	Worker            string   `json:"worker,omitempty"`
-	Timeout           int64    `json:"timeout" doc:"The length of the lease, in milliseconds."`
+	Timeout           millis   `json:"timeout" doc:"The length of the lease, in milliseconds."`
 	MaxJobsToActivate int32    `json:"maxJobsToActivate"`
 	FetchVariable     []string `json:"fetchVariable,omitempty" doc:"The default is all."`
-	RequestTimeout    int64    `json:"requestTimeout,omitempty" doc:"Milliseconds to wait for a job. Zero is 10 s; a negative value waits only long enough to hear from other nodes."`
+	RequestTimeout    millis   `json:"requestTimeout,omitempty" doc:"Milliseconds to wait for a job. Zero is 10 s; a negative value waits only long enough to hear from other nodes."`
 	TenantIDs         []tenant `json:"tenantIds,omitempty"`
 }
 
 func activateJobs(_ *call, b *activationRequest) *api.Request {
 	return &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
-		Type: b.Type, Worker: b.Worker, Timeout: b.Timeout, MaxJobs: b.MaxJobsToActivate,
-		RequestTimeout: b.RequestTimeout, FetchVariables: b.FetchVariable,
+		Type: b.Type, Worker: b.Worker, Timeout: int64(b.Timeout), MaxJobs: b.MaxJobsToActivate,
+		RequestTimeout: int64(b.RequestTimeout), FetchVariables: b.FetchVariable,
 	}}}
 }
 
@@ -68,13 +68,13 @@ func completeJob(c *call, b *completionRequest) *api.Request {
 type failureRequest struct {
 	Retries      int32           `json:"retries,omitempty" doc:"How many are left. Without any, an incident is raised."`
 	ErrorMessage string          `json:"errorMessage,omitempty"`
-	RetryBackOff int64           `json:"retryBackOff,omitempty" doc:"Milliseconds before the job is handed out again."`
+	RetryBackOff millis          `json:"retryBackOff,omitempty" doc:"Milliseconds before the job is handed out again."`
 	Variables    json.RawMessage `json:"variables,omitempty"`
 }
 
 func failJob(c *call, b *failureRequest) *api.Request {
 	return &api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{
-		JobKey: c.path("key"), Retries: b.Retries, ErrorMessage: b.ErrorMessage, RetryBackOff: b.RetryBackOff, Variables: b.Variables,
+		JobKey: c.path("key"), Retries: b.Retries, ErrorMessage: b.ErrorMessage, RetryBackOff: int64(b.RetryBackOff), Variables: b.Variables,
 	}}}
 }
 

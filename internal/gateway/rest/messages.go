@@ -9,7 +9,7 @@ import (
 type publicationRequest struct {
 	Name           string          `json:"name"`
 	CorrelationKey string          `json:"correlationKey,omitempty"`
-	TimeToLive     int64           `json:"timeToLive,omitempty" doc:"Milliseconds to keep the message if nobody waits for it."`
+	TimeToLive     millis          `json:"timeToLive,omitempty" doc:"Milliseconds to keep the message if nobody waits for it."`
 	MessageID      string          `json:"messageId,omitempty" doc:"The request id. It wins over the Idempotency-Key header."`
 	Variables      json.RawMessage `json:"variables,omitempty"`
 	TenantID       tenant          `json:"tenantId,omitempty"`
@@ -17,7 +17,7 @@ type publicationRequest struct {
 
 func publish(_ *call, b *publicationRequest) *api.Request {
 	return &api.Request{RequestId: b.MessageID, Op: &api.Request_Publish{Publish: &api.Publish{
-		Name: b.Name, CorrelationKey: b.CorrelationKey, TimeToLive: b.TimeToLive, Variables: b.Variables,
+		Name: b.Name, CorrelationKey: b.CorrelationKey, TimeToLive: int64(b.TimeToLive), Variables: b.Variables,
 	}}}
 }
 

@@ -29,18 +29,29 @@ func (k *Key) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
+// millis is a duration. It may come as a string, which is how Camunda's
+// JavaScript client sends 64-bit integers when it validates its requests.
+type millis int64
+
+func (m *millis) UnmarshalJSON(data []byte) error {
+	if json.Unmarshal(bytes.Trim(data, `"`), (*int64)(m)) != nil {
+		return notA[millis]()
+	}
+	return nil
+}
+
 // A Time is RFC 3339 in UTC with milliseconds.
 type Time string
 
-func timeOf(millis int64) Time {
-	return Time(time.UnixMilli(millis).UTC().Format("2006-01-02T15:04:05.000Z"))
+func timeOf(unixMilli int64) Time {
+	return Time(time.UnixMilli(unixMilli).UTC().Format("2006-01-02T15:04:05.000Z"))
 }
 
-func optionalTime(millis int64) Time {
-	if millis == 0 {
+func optionalTime(unixMilli int64) Time {
+	if unixMilli == 0 {
 		return ""
 	}
-	return timeOf(millis)
+	return timeOf(unixMilli)
 }
 
 const defaultTenant = "<default>"
