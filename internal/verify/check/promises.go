@@ -70,7 +70,8 @@ var promises = []struct {
 	}},
 	{"P6", "Views", []rule{
 		{"view-matches-version", viewsMatchTheirVersion},
-		{"view-never-goes-back", viewsNeverGoBack},
+		{"view-never-goes-back", neverGoesBack(record.FromView)},
+		{"search-never-goes-back", neverGoesBack(record.FromSearch)},
 		{"view-waits-for-version", viewsWaitWhenAsked},
 		{"view-catches-up", viewsCatchUp},
 	}},

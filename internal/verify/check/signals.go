@@ -137,8 +137,8 @@ func deadShardsLeaveSignalsUnknown(h *history, t *tally) {
 	}
 	for _, signal := range h.requestsOf(record.Signal) {
 		for _, w := range waits[signal.Name] {
-			key, first := w.opened.in.Key, signal.calls[0]
-			if w.openBy() < signal.sent && w.heldUntil() > signal.sent && h.live.shardDown(key, signal.sent, signal.sent) && first.Status != record.NotSent {
+			key := w.opened.in.Key
+			if w.openBy() < signal.sent && w.heldUntil() > signal.sent && h.live.shardDown(key, signal.sent, signal.sent) {
 				t.expect(signal.ack == nil || !h.live.shardDown(key, signal.sent, signal.acked), signal.sent,
 					"%s was acknowledged while most replicas %s of its subscriber %d were down", signal, replicasOf{h.live, key}, key)
 			}

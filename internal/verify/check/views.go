@@ -16,13 +16,14 @@ func viewsMatchTheirVersion(h *history, t *tally) {
 	})
 }
 
-func viewsNeverGoBack(h *history, t *tally) {
-	for _, in := range h.instances {
-		views := where(in.reads, isView)
-		for _, later := range views {
+// neverGoesBack is the rule that an answer from a source shows no less of an
+// instance than any view or search that had been answered before.
+func neverGoesBack(source record.Source) func(*history, *tally) {
+	return func(h *history, t *tally) {
+		h.reads(func(read *record.Read) bool { return read.Source == source }, func(in *instance, later *record.Read) {
 			var best *record.Read
-			for _, earlier := range views {
-				if earlier.Done < later.Sent && earlier.Version > 0 && (best == nil || earlier.Version > best.Version) {
+			for _, earlier := range in.reads {
+				if isView(earlier) && earlier.Done < later.Sent && earlier.Version > 0 && (best == nil || earlier.Version > best.Version) {
 					best = earlier
 				}
 			}
@@ -30,7 +31,7 @@ func viewsNeverGoBack(h *history, t *tally) {
 				t.expect(later.Version >= best.Version, later.Sent, "instance %d was at version %d in the %s %s, and at %d in the %s %s",
 					in.Key, best.Version, best.Source, &best.Exchange, later.Version, later.Source, &later.Exchange)
 			}
-		}
+		})
 	}
 }
 

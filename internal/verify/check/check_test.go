@@ -1,0 +1,224 @@
+package check
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/verify/record"
+)
+
+func fireLate(s script) { s.read(12_500, 10, record.FromJournal, 4) }
+
+func leaseAgain(s script) { s.lease(2000, 10, 11) }
+
+func startOldVersion(s script) {
+	s.call("start80").Version, s.event(80, 2).Element = 1, record.RevisionElement+"1"
+}
+
+func loseSignal(s script) {
+	s.truncate(1060, 3)
+	s.log(50_205, 1060, record.InstanceTerminated, "", "dismiss")
+	s.status(69).Delivered = 0
+}
+
+// plants holds, for each rule, a change to the clean record that breaks it.
+var plants = map[string]func(script){
+	"outcome-well-formed":     func(s script) { s.call("shed").RetryAfter = false },
+	"refused-stores-nothing":  func(s script) { s.call("start21").Status = 503 },
+	"nothing-made-up":         func(s script) { s.create(95_000, 90, "blip", "nobody's") },
+	"active-instance-answers": func(s script) { s.send(20_500, "denied", record.Request{Op: record.Cancel, Target: 31}, 404, 0) },
+	"failover-ridden-out":     func(s script) { s.repeat(15_000, "start10", 504, 0) },
+
+	"acknowledged-durable":  func(s script) { s.truncate(20, 2) },
+	"never-twice":           func(s script) { s.create(1105, 90, "errand", "start10") },
+	"repeat-same-answer":    func(s script) { s.repeat(15_000, "start20", 409, 21) },
+	"reused-id-refused":     func(s script) { s.call("impostor").Status = 200 },
+	"event-carries-id":      func(s script) { s.event(10, 3).RequestID = "another" },
+	"listing-exact":         func(s script) { s.instance(10).Shards = nil },
+	"first-result-wins":     func(s script) { s.call("rival").Status = 204 },
+	"business-id-exclusive": func(s script) { s.repeat(10_100, "start21", 200, 21) },
+
+	"message-meets-wait":     func(s script) { s.event(30, 4).Type = "ELEMENT_COMPLETED" },
+	"one-taker-a-process":    func(s script) { s.log(20_300, 31, record.MessageReceived, "receive", "first") },
+	"taker-gets-message":     func(s script) { s.truncate(30, 5) },
+	"expired-reaches-nobody": func(s script) { s.log(20_010, 31, record.MessageReceived, "receive", "stale") },
+	"message-order": func(s script) {
+		s.recause(30, 3, "second")
+		s.recause(30, 5, "first")
+	},
+	"message-starts":          func(s script) { s.publish(45_000, "unheard", record.StartMessage, "key", 1<<50, 59, "BUFFERED") },
+	"message-start-exclusive": func(s script) { *s.readAt(40_600, 50) = *s.read(42_000, 50, record.FromJournal, 1) },
+	"direct-waits-for-catch":  func(s script) { s.send(25_000, "idle", record.Request{Op: record.Send, Target: 31}, 204, 0) },
+	"ended-refuses-message":   func(s script) { s.call("too late").Status = 204 },
+	"message-status":          func(s script) { s.status(79).State = "EXPIRED" },
+
+	"signal-meets-wait":           func(s script) { s.log(20_500, 31, record.SignalReceived, "listen", "signal") },
+	"wait-open-when-acknowledged": func(s script) { s.read(50_320, 1061, record.FromJournal, 1) },
+	"signal-reaches-owed":         loseSignal,
+	"signal-not-overtaken": func(s script) {
+		s.truncate(1060, 3)
+		s.signal(50_150, "hasty", 200, 67, 1)
+		s.log(50_160, 1060, record.SignalReceived, record.Aside, "hasty")
+		s.log(50_170, 1060, record.SignalReceived, record.Aside, "signal")
+	},
+	"signal-spares-latecomers": func(s script) { s.log(50_310, 1061, record.SignalReceived, "listen", "signal") },
+	"signal-within-5s":         func(s script) { s.read(55_200, 1060, record.FromJournal, 2) },
+	"dead-shard-means-unknown": func(s script) { s.call("in the dark").Status = 200 },
+	"signal-status":            func(s script) { s.status(69).Complete = false },
+
+	"versions-contiguous":  func(s script) { s.event(10, 6).Version = 7 },
+	"entries-never-change": func(s script) { s.event(10, 2).Digest++ },
+	"reads-linearizable":   func(s script) { s.read(5500, 10, record.FromJournal, 2) },
+	"fold-gives-state":     func(s script) { s.readAt(6000, 10).Digest++ },
+
+	"timer-once-unless-cancelled": func(s script) { s.event(10, 6).Type, s.event(10, 6).Element = record.TimerFired, "delay" },
+	"timer-due-as-asked":          func(s script) { s.event(10, 4).DueAt = at(6990) },
+	"timer-never-early":           func(s script) { s.read(6980, 10, record.FromJournal, 6) },
+	"time-not-dragged":            func(s script) { s.event(10, 1).Time = at(1200) },
+	"timer-within-5s":             fireLate,
+	"timer-fires-in-the-end":      func(s script) { s.truncate(10, 5) },
+
+	"view-matches-version":   func(s script) { s.readAt(1500, 10).State = "COMPLETED" },
+	"view-never-goes-back":   func(s script) { s.read(1700, 10, record.FromView, 0).Status = 404 },
+	"search-never-goes-back": func(s script) { s.readAt(1600, 10).Version = 1 },
+	"view-waits-for-version": func(s script) { s.readAt(1500, 10).MinVersion = 3 },
+	"view-catches-up":        func(s script) { s.readAt(auditAt, 10).Status = 503 },
+
+	"accepted-start-kept":      func(s script) { s.truncate(70, 1) },
+	"shed-start-costs-nothing": func(s script) { s.create(80_205, 90, "blip", "shed") },
+	"live-work-goes-on":        func(s script) { s.repeat(80_400, "through", 503, 0).Title = exhausted },
+
+	"recovers-unaided":            func(s script) { s.Recoveries[0].Status = 503 },
+	"node-keeps-running":          func(s script) { s.fault(102_000, 102_500, record.Exit, "a") },
+	"writes-outlive-disks":        func(s script) { s.truncate(21, 1) },
+	"returned-node-answers-truly": func(s script) { s.readAt(102_000, 10).Version = 2 },
+
+	"replicas-apart": func(s script) { s.Layouts[0].Shards[0].Replicas = []int{1, 1, 2} },
+	"ids-spread": func(s script) {
+		for i := range 500 {
+			s.start(95_000, record.Key(100+i), "blip", record.Request{BusinessID: fmt.Sprint("parcel-", i)})
+		}
+	},
+
+	"job-handed-out":      func(s script) { s.truncate(10, 3) },
+	"job-committed-first": func(s script) { s.lease(1300, 10, 12) },
+	"lease-exclusive":     leaseAgain,
+	"result-meets-job":    func(s script) { s.event(10, 4).Type = record.JobCompleted },
+
+	"start-gets-latest":      startOldVersion,
+	"deployed-never-404":     func(s script) { s.repeat(90_500, "start80", 404, 0) },
+	"instance-keeps-version": func(s script) { s.event(80, 2).Element = record.RevisionElement + "1" },
+}
+
+// broken lists the rules that a record breaks.
+func broken(s script) (names []string) {
+	for _, p := range Check(s.Record).Promises {
+		for _, rule := range p.Rules {
+			if rule.Violations > 0 {
+				names = append(names, rule.Name)
+			}
+		}
+	}
+	return names
+}
+
+func TestCleanRecordPassesWithACaseForEveryRule(t *testing.T) {
+	report := Check(clean().Record)
+	require.NoError(t, report.Err(), "%s", report)
+	for _, p := range report.Promises {
+		for _, rule := range p.Rules {
+			assert.Positive(t, rule.Cases, rule.Name)
+		}
+	}
+}
+
+func TestEveryRuleCatchesAPlantedViolation(t *testing.T) {
+	for i, p := range promises {
+		for _, rule := range p.rules {
+			t.Run(p.id+"/"+rule.name, func(t *testing.T) {
+				s := clean()
+				plants[rule.name](s)
+				require.Contains(t, broken(s), rule.name)
+				report := Check(s.Record)
+				require.Equal(t, Violated, report.Promises[i].Verdict)
+				require.ErrorContains(t, report.Err(), p.id)
+				require.NotContains(t, report.String(), "%!", "a violation is misformatted")
+			})
+		}
+	}
+}
+
+func TestEveryRuleIsDocumented(t *testing.T) {
+	doc, err := os.ReadFile("../../../docs/verify.md")
+	require.NoError(t, err)
+	for _, p := range promises {
+		for _, rule := range p.rules {
+			assert.True(t, strings.Contains(string(doc), "`"+rule.name+"`"), rule.name)
+		}
+	}
+}
+
+func TestAPromiseWithoutCasesIsNoPass(t *testing.T) {
+	s := newScript()
+	s.errand()
+	report := Check(s.finish().Record)
+	require.False(t, report.Passed)
+	require.ErrorContains(t, report.Err(), "no cases for P2, P3, P7")
+}
+
+// The checker must be no stricter than the contract either.
+func TestWhatTheContractExcuses(t *testing.T) {
+	for _, c := range []struct {
+		name, rule     string
+		plant, context func(script)
+		excused        bool
+	}{
+		{"a late timer, with a majority paused", "timer-within-5s", fireLate, func(s script) { s.fault(8000, 9000, record.Pause, "b", "c") }, true},
+		{"a late timer, with the leader killed", "timer-within-5s", fireLate, func(s script) { s.fault(6000, 20_000, record.Kill, "a") }, false},
+		{"a late timer, with one link cut", "timer-within-5s", fireLate, func(s script) { s.fault(6000, 20_000, record.Partition, "a").Peers = []string{"b"} }, false},
+		{"a late timer, with a wrong clock and a dead node", "timer-within-5s", fireLate, func(s script) {
+			s.fault(6000, 20_000, record.Kill, "a")
+			s.fault(6000, 8000, record.Clock, "b")
+		}, true},
+		{"a second lease, after a fault", "lease-exclusive", leaseAgain, func(s script) { s.fault(1400, 1900, record.Pause, "a") }, true},
+		{"a second lease, after a failure", "lease-exclusive", leaseAgain, func(s script) {
+			s.send(1700, "failure", record.Request{Op: record.Fail, Target: 11}, 504, 0)
+		}, true},
+		{"an old version, through an unreached node", "start-gets-latest", startOldVersion, func(s script) { s.call("deploy2").Unreached = []int{1} }, true},
+		{"an old version, through a reached node", "start-gets-latest", startOldVersion, func(s script) { s.call("deploy2").Unreached = []int{2} }, false},
+		{"a missed signal, cancelled meanwhile", "signal-reaches-owed", loseSignal, func(s script) { s.call("dismiss").Sent = at(50_105) }, true},
+		{"a missed signal, started meanwhile", "signal-reaches-owed", loseSignal, func(s script) { s.call("start1060").Done = at(50_105) }, true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := clean()
+			c.plant(s)
+			c.context(s)
+			require.Equal(t, c.excused, !slices.Contains(broken(s), c.rule))
+		})
+	}
+}
+
+func TestGracePeriods(t *testing.T) {
+	// Each case ends a fault of node a at 20 s. Node b is paused from 25 s to 30 s.
+	for kind, liveFrom := range map[record.Kind]int{
+		record.Pause:    20_000,
+		record.Clock:    20_000,
+		record.Kill:     30_000,
+		record.Reboot:   35_000,
+		record.Rollback: 85_000,
+	} {
+		s := newScript()
+		s.fault(10_000, 20_000, kind, "a")
+		s.fault(25_000, 30_000, record.Pause, "b")
+		l := newLiveness(s.Record)
+		life := l.groups[0].live["a"]
+		assert.NotContains(t, l.during(life, at(10_000), at(liveFrom-100)), true, kind)
+		assert.True(t, l.throughout(life, at(liveFrom+200), at(auditAt)), kind)
+	}
+}
