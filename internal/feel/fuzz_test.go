@@ -11,6 +11,7 @@ import (
 )
 
 // FuzzEval looks for a panic, a hang, a result that varies, or JSON that cannot be read back.
+// Run it with -fuzzminimizetime 0, or it spends most of its time shortening inputs that pass.
 func FuzzEval(f *testing.F) {
 	for _, e := range loadExamples(f) {
 		// Exhausting a budget is slow, and mutations of those examples would mostly do the same.
@@ -61,7 +62,6 @@ var awkwardValues = []string{
 }
 
 func TestAwkwardOperandsGiveAValue(t *testing.T) {
-	all := "[" + strings.Join(awkwardValues, ",") + "]"
 	var forms []string
 	for operator := range operators {
 		forms = append(forms, "a "+operator+" b")
@@ -75,13 +75,20 @@ func TestAwkwardOperandsGiveAValue(t *testing.T) {
 		}
 	}
 	for _, form := range forms {
-		e, err := Compile("{all: " + all + ", a: all[i], b: all[j], r: " + form + "}.r")
-		require.NoError(t, err)
-		for i, a := range awkwardValues {
-			for j, b := range awkwardValues {
-				if _, err := e.Eval(jsonScope{"i": fmt.Append(nil, i+1), "j": fmt.Append(nil, j+1)}, testNow); err != nil {
-					t.Errorf("%s with a = %s and b = %s: %v", form, a, b, err)
-				}
+		t.Run(form, func(t *testing.T) {
+			t.Parallel()
+			evalWithAwkwardOperands(t, form)
+		})
+	}
+}
+
+func evalWithAwkwardOperands(t *testing.T, form string) {
+	e, err := Compile("{all: [" + strings.Join(awkwardValues, ",") + "], a: all[i], b: all[j], r: " + form + "}.r")
+	require.NoError(t, err)
+	for i, a := range awkwardValues {
+		for j, b := range awkwardValues {
+			if _, err := e.Eval(jsonScope{"i": fmt.Append(nil, i+1), "j": fmt.Append(nil, j+1)}, testNow); err != nil {
+				t.Errorf("with a = %s and b = %s: %v", a, b, err)
 			}
 		}
 	}

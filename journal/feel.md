@@ -1,0 +1,64 @@
+# FEEL inside a replicated state machine
+
+Every replica evaluates the same expression and must get the same value or the same error, in
+bounded time. We wrote our own evaluator: a parser that never backtracks, and a compiler to closures.
+
+## What would have made replicas disagree
+
+- **Zone rules.** `time.LoadLocation` prefers the host's files even with `time/tzdata` imported. We
+  embed `zoneinfo.zip` (IANA 2025c, 408 KB) and load from that alone. `time.Date` leaves skipped and
+  repeated hours unspecified, so we resolve them ourselves, as Java does.
+- **Floating point.** apd's `Ln` and `Exp` steer by `math.Log` and `math.Log10`. Ours are decimal
+  series of fixed length. 10,000 random cases of `log`, `exp`, `sqrt`, `**`, `*`, `/` and `-` matched
+  Python's `decimal` in all 34 digits.
+- **Sorting.** With a comparator from the model, the steps spent depend on the algorithm, so we keep
+  a merge sort of our own.
+- **Still open:** the zone file, the limits and step prices, and Go's Unicode tables and pattern
+  syntax belong to a release. A release that changes one can disagree with the one before it during a
+  rolling upgrade, for expressions that touch the change.
+
+## Budgets
+
+An evaluation has 1,000,000 steps, 32 MiB of text and 256 levels of depth; source has 64 KiB and 500
+levels. We ran every example, and two dozen hostile ones, in a loop until the budget ended it. The
+slowest took 192 ms, and the hungriest allocated 137 MB in all. That is a long pause for a shard, and
+the price of letting an expression loop over 50,000 items.
+
+Two cases needed more than a counter:
+
+- `for i in 1..99 return partial` is small in memory and 2^99 items to whoever walks it. Every walk
+  is charged, and so is the result before it is returned.
+- Go's patterns match in linear time, but finding all matches of `a*b|a` is quadratic. Charging that
+  worst case in advance would refuse an ordinary `split`. We feed the matcher through a reader that
+  charges for each character instead.
+
+## Speed
+
+Measured on a shared machine, including the look-up and parsing of the variable's JSON:
+
+| Expression | ns | Allocations |
+|---|---|---|
+| `customsRef` | 145 | 2 |
+| `duration(hold)` | 229 | 3 |
+| `"port-closed-" + port` | 242 | 4 |
+| `date and time(releaseAt)` | 309 | 3 |
+
+The aim was 100 to 200 ns, and three of the four miss it. The allocator takes 40% of the profile and the
+rest is flat. Each allocation copies a string or boxes a value, and `Value` as an interface was worth
+more to us than the difference. Patterns are compiled once per evaluation, about 9 µs for a small one.
+
+## Against Camunda's library
+
+We ran 430 of the examples through `feel-engine` 1.21.0, once and outside the test suite; 380 printed
+the same. The comparison changed three things: `string()` keeps trailing zeros, positions past the end
+of a list are not errors, and JSON writes durations in hours (`PT49H`). What still differs:
+
+- We give 34 digits for roots, logarithms and powers where it gives a double, and keep fractions when
+  scaling, dividing or printing durations.
+- We give null in several places where it fails, such as `log(0)` and `modulo(1, 0)`.
+- One instant in two zones is equal. Strings count code points rather than UTF-16 units. Years end at
+  9999. `now()` is in UTC.
+- We accept more: recursion, a loop source that uses an earlier loop variable, ranges as values,
+  `1e3`, `\u` escapes.
+- Patterns have no look-around or back-references, and are null if they use them.
+- `uuid()` and `random number()` are refused at compile time.
