@@ -111,10 +111,10 @@ func (inst *Instance) applyCompletion(t *token, choice uint64) bool {
 	case t.element.Kind == bpmn.EventGateway:
 		flows = nil // The event that won has its token already.
 	}
-	inst.removeToken(t)
 	for _, flow := range flows {
 		inst.addArrival(t.parent, flow)
 	}
+	inst.removeToken(t)
 	return true
 }
 

@@ -31,21 +31,26 @@ func bit(set bool) uint64 {
 // A reader yields zeros after its first failure, so that a decoder can read on
 // and check once.
 type reader struct {
-	rest   []byte
+	data   []byte
+	at     int
 	failed bool
 }
 
-func (r *reader) fail() { r.rest, r.failed = nil, true }
+func (r *reader) fail() { r.at, r.failed = len(r.data), true }
 
-func (r *reader) more() bool { return len(r.rest) > 0 }
+func (r *reader) more() bool { return r.at < len(r.data) }
 
 func (r *reader) uint() uint64 {
-	v, n := binary.Uvarint(r.rest)
+	if r.more() && r.data[r.at] < 0x80 {
+		r.at++
+		return uint64(r.data[r.at-1])
+	}
+	v, n := binary.Uvarint(r.data[r.at:])
 	if n <= 0 {
 		r.fail()
 		return 0
 	}
-	r.rest = r.rest[n:]
+	r.at += n
 	return v
 }
 
@@ -65,15 +70,15 @@ func (r *reader) below(length int) int {
 }
 
 func (r *reader) take(n uint64) []byte {
-	if n > uint64(len(r.rest)) {
+	if n > uint64(len(r.data)-r.at) {
 		r.fail()
 	}
 	if n == 0 || r.failed {
 		return nil
 	}
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
+	from := r.at
+	r.at += int(n)
+	return r.data[from:r.at:r.at]
 }
 
 func (r *reader) bytes() []byte { return r.take(r.uint()) }

@@ -2,6 +2,8 @@ package process
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
@@ -9,8 +11,20 @@ import (
 	"github.com/millrace-io/millrace/internal/feel"
 )
 
-// expressionWork is charged for an evaluation, on top of the bytes that it reads.
-const expressionWork = 100
+// An evaluation has a budget of its own but does not say how much of it was
+// used, so it is charged by the bytes that it reads and by whether it can loop.
+const (
+	expressionWork = 200
+	loopWork       = stepWork / 10
+)
+
+// canLoop looks for iteration, recursion and filters. A false alarm, such as a
+// list, only pauses a long step sooner.
+func canLoop(source string) bool {
+	return slices.ContainsFunc([]string{"return", "satisfies", "function", "["}, func(mark string) bool {
+		return strings.Contains(source, mark)
+	})
+}
 
 // An expressionScope is the variables that an element's expressions see.
 type expressionScope struct {
@@ -41,6 +55,9 @@ func (r *Runner) evaluate(expression *feel.Expression) (feel.Value, *failure) {
 	r.scope.bytesRead = 0
 	value, err := expression.Eval(&r.scope, r.clock())
 	r.work += expressionWork + r.scope.bytesRead/bytesPerWork
+	if err != nil || canLoop(expression.String()) {
+		r.work += loopWork
+	}
 	if err != nil {
 		return nil, fail(extractValueError, "evaluating %.200q failed: %v", expression, err)
 	}

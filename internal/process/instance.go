@@ -53,6 +53,8 @@ type execution struct {
 	// incidentBytes is the size of the incidents' messages.
 	incidentBytes int
 
+	// spare is the last token removed, which the next element will use.
+	spare *token
 	// first backs the slices above while the instance has one path, as most do.
 	first struct {
 		tokens   [2]*token
@@ -130,7 +132,11 @@ func (inst *Instance) findToken(match func(*token) bool) *token {
 func (inst *Instance) newestToken() *token { return inst.tokens[len(inst.tokens)-1] }
 
 func (inst *Instance) addToken(id uint64, element *bpmn.Element, parent *token) *token {
-	t := &token{id: id, element: element, parent: parent}
+	t := inst.spare
+	if t == nil {
+		t = new(token)
+	}
+	t.id, t.element, t.parent, inst.spare = id, element, parent, nil
 	parent.children++
 	inst.tokens = append(inst.tokens, t)
 	return t
@@ -151,6 +157,7 @@ func (inst *Instance) removeToken(t *token) {
 	t.parent.children--
 	i, _ := inst.tokenIndex(t.id)
 	inst.tokens = slices.Delete(inst.tokens, i, i+1)
+	*t, inst.spare = token{}, t
 }
 
 func (t *token) keeps() int { return t.variables.size() + len(t.held) }

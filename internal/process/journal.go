@@ -60,7 +60,7 @@ func sealStep(b []byte) []byte {
 }
 
 func (s *step) read(journal *reader, instanceKey uint64) bool {
-	r := reader{rest: journal.bytes()}
+	r := reader{data: journal.bytes()}
 	format := r.uint()
 	s.time, s.requestID, s.receipt = int64(r.uint()), r.bytes(), Receipt{}
 	if format&1 != 0 {
@@ -103,7 +103,7 @@ func (c *cursor) corrupt() error {
 // Replay folds the steps that follow the instance's version. After an error the
 // instance is of no use.
 func (inst *Instance) Replay(steps []byte) error {
-	c := cursor{journal: reader{rest: steps}, model: inst.Model, at: position{instanceKey: inst.Key, version: inst.Version}}
+	c := cursor{journal: reader{data: steps}, model: inst.Model, at: position{instanceKey: inst.Key, version: inst.Version}}
 	for c.more() {
 		if err := c.advance(); err != nil {
 			return err
@@ -119,7 +119,7 @@ func (inst *Instance) Replay(steps []byte) error {
 // their first event.
 func Events(key uint64, model *bpmn.Process, steps []byte, firstVersion uint64) ([]*api.Event, error) {
 	var events []*api.Event
-	c := cursor{journal: reader{rest: steps}, model: model, at: position{instanceKey: key, version: firstVersion - 1}}
+	c := cursor{journal: reader{data: steps}, model: model, at: position{instanceKey: key, version: firstVersion - 1}}
 	for c.more() {
 		if err := c.advance(); err != nil {
 			return nil, err
@@ -134,7 +134,7 @@ func Events(key uint64, model *bpmn.Process, steps []byte, firstVersion uint64) 
 func Receipts(instanceKey uint64, steps []byte) iter.Seq2[[]byte, Receipt] {
 	return func(yield func([]byte, Receipt) bool) {
 		var s step
-		for journal := (reader{rest: steps}); s.read(&journal, instanceKey); {
+		for journal := (reader{data: steps}); s.read(&journal, instanceKey); {
 			if s.receipt.Fingerprint != 0 && !yield(s.requestID, s.receipt) {
 				return
 			}
@@ -147,7 +147,7 @@ func Receipts(instanceKey uint64, steps []byte) iter.Seq2[[]byte, Receipt] {
 func DefinitionOf(steps []byte) (uint64, error) {
 	var s step
 	var e event
-	if s.read(&reader{rest: steps}, 0) {
+	if s.read(&reader{data: steps}, 0) {
 		e.kind = eventKind(s.events.below(len(eventKinds)))
 		s.events.uint()
 		e.readFields(&s.events, position{})

@@ -99,6 +99,7 @@ func (r *Runner) finish() []byte {
 
 func (r *Runner) run() {
 	inst := r.inst
+	r.work = 0 // A large request should not pause an instance by its size alone.
 	for len(inst.arrivals) > 0 || r.mailDue {
 		switch {
 		case r.work >= stepWork:

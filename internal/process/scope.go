@@ -128,11 +128,11 @@ func (inst *Instance) fits(writes []write, freed int) bool {
 	if inst.root.variables.bound+inst.kept+most-freed <= api.MaxInstanceVariables {
 		return true
 	}
-	growth := -freed
+	growth := 0
 	for _, w := range writes {
 		growth += w.scope.variables.growth(w.doc)
 	}
-	return growth <= 0 || inst.hasRoom(growth)
+	return growth <= 0 || inst.hasRoom(growth-freed)
 }
 
 func (inst *Instance) hasRoom(size int) bool {

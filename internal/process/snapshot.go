@@ -66,7 +66,7 @@ func (t *token) append(b []byte) []byte {
 // Restore undoes Snapshot.
 func Restore(key uint64, model *bpmn.Process, snapshot []byte) (*Instance, error) {
 	inst := New(key, model)
-	r := restorer{reader{rest: snapshot}, inst}
+	r := restorer{reader{data: snapshot}, inst}
 	if r.uint() != formatVersion {
 		r.fail()
 	}

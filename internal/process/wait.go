@@ -55,8 +55,19 @@ func (inst *Instance) Wait(id uint64) *Wait {
 	return nil
 }
 
-// Waits yields the waits in ID order. No step may run meanwhile.
-func (inst *Instance) Waits() iter.Seq[*Wait] { return slices.Values(inst.waits) }
+// Waits yields the waits in ID order. Steps may run meanwhile: it skips the waits
+// that they close, and goes on to those that they open.
+func (inst *Instance) Waits() iter.Seq[*Wait] {
+	return func(yield func(*Wait) bool) {
+		for i := 0; i < len(inst.waits); {
+			w := inst.waits[i]
+			if !yield(w) {
+				return
+			}
+			i, _ = inst.waitIndex(w.ID + 1)
+		}
+	}
+}
 
 // JobWait returns a job's wait, or nil if the job cannot be activated.
 func (inst *Instance) JobWait(jobKey uint64) *Wait {

@@ -1,0 +1,215 @@
+package process
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+const (
+	testKey        = 1000
+	testDefinition = 77
+)
+
+var epoch = time.Date(2030, 1, 31, 0, 0, 0, 0, time.UTC).UnixMilli()
+
+// quietHost listens to every signal whose name does not start with "new".
+type quietHost struct{}
+
+func (quietHost) NextKey(_, last uint64) uint64 { return last + 1 }
+func (quietHost) Listening(signal string) bool  { return !strings.HasPrefix(signal, "new") }
+func (quietHost) WaitOpened(*Instance, *Wait)   {}
+func (quietHost) WaitClosed(*Instance, *Wait)   {}
+
+// An input runs one step, on an instance or to make one.
+type input func(*Runner, *Instance, Cause) (*Instance, []byte, *Refusal)
+
+func request[T any](method func(*Runner, *Instance, Cause, T) ([]byte, *Refusal), req T) input {
+	return func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+		step, refusal := method(r, inst, c, req)
+		return inst, step, refusal
+	}
+}
+
+func cancel(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+	step, refusal := r.Cancel(inst, c)
+	return inst, step, refusal
+}
+
+// end ends a wait in the way that its kind calls for, or opens a pending one.
+func end(w *Wait, doc []byte) input {
+	return func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+		switch {
+		case w.Kind == JobWait:
+			return request((*Runner).CompleteJob, &api.CompleteJob{JobKey: w.JobKey, Variables: doc})(r, inst, c)
+		case w.Kind == TimerWait:
+			return inst, r.FireTimer(inst, c, w.ID), nil
+		case w.Kind == MessageWait:
+			return inst, r.Correlate(inst, c, w.ID, Message{Key: 5, Name: w.Name, CorrelationKey: w.CorrelationKey, Variables: doc}), nil
+		case inst.Wait(w.ID).Pending:
+			return inst, r.OpenSignalWait(inst, c, w.ID), nil
+		}
+		return inst, r.Signal(inst, c, w.ID, 6, doc), nil
+	}
+}
+
+// A harness runs one instance and checks the package's promises at every step.
+type harness struct {
+	quietHost
+	t      testing.TB
+	model  *bpmn.Process
+	runner *Runner
+	now    int64
+	steps  int
+
+	live, replayed *Instance
+	journal        []byte
+	open           map[uint64]Wait
+	reader         journalReader
+}
+
+func newHarness(t testing.TB, model *bpmn.Process) *harness {
+	h := &harness{t: t, model: model, now: epoch, replayed: New(testKey, model), open: map[uint64]Wait{}}
+	h.reader = journalReader{variables: map[string]json.RawMessage{}, inbox: map[string][][]byte{}}
+	h.runner = NewRunner(h)
+	return h
+}
+
+func exported(w *Wait) Wait {
+	return Wait{ID: w.ID, Kind: w.Kind, OpenedAt: w.OpenedAt, DueAt: w.DueAt, Name: w.Name, CorrelationKey: w.CorrelationKey, JobKey: w.JobKey}
+}
+
+func (h *harness) WaitOpened(_ *Instance, w *Wait) {
+	require.NotContains(h.t, h.open, w.ID)
+	h.open[w.ID] = exported(w)
+}
+
+func (h *harness) WaitClosed(_ *Instance, w *Wait) {
+	require.Equal(h.t, h.open[w.ID], exported(w))
+	delete(h.open, w.ID)
+}
+
+func (h *harness) start(doc []byte) ([]*api.Event, *Refusal) {
+	return h.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
+		return r.Start(testKey, testDefinition, h.model, c, "parcel-1", doc)
+	})
+}
+
+func (h *harness) do(in input) ([]*api.Event, *Refusal) {
+	h.t.Helper()
+	h.steps++
+	c := Cause{Time: h.now, RequestID: fmt.Sprint("r", h.steps), Receipt: Receipt{testKey + 1, uint64(h.steps)}}
+	var before []byte
+	var restored *Instance
+	if h.live != nil {
+		before = h.live.Snapshot()
+		restored = h.restore(before)
+	}
+	inst, step, refusal := in(h.runner, h.live, c)
+	_, restoredStep, restoredRefusal := in(NewRunner(quietHost{}), restored, c)
+	require.Equal(h.t, refusal, restoredRefusal)
+	require.True(h.t, bytes.Equal(step, restoredStep), "a restored instance took another step")
+	if refusal != nil {
+		require.True(h.t, h.live == nil || bytes.Equal(before, h.live.Snapshot()), "a refusal changed the instance")
+		return nil, refusal
+	}
+	h.live, step = inst, bytes.Clone(step)
+	h.journal = append(h.journal, step...)
+	events, err := Events(testKey, h.model, step, h.replayed.Version+1)
+	require.NoError(h.t, err)
+	require.NoError(h.t, h.replayed.Replay(step))
+	h.checkStep(c, step, events)
+	h.checkState()
+	return events, nil
+}
+
+func (h *harness) must(in input) []*api.Event {
+	h.t.Helper()
+	events, refusal := h.do(in)
+	require.Nil(h.t, refusal)
+	return events
+}
+
+func (h *harness) restore(snapshot []byte) *Instance {
+	inst, err := Restore(testKey, h.model, snapshot)
+	require.NoError(h.t, err)
+	return inst
+}
+
+func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
+	receipts := map[string]Receipt{}
+	for id, receipt := range Receipts(testKey, step) {
+		receipts[string(id)] = receipt
+	}
+	require.Equal(h.t, map[string]Receipt{c.RequestID: c.Receipt}, receipts)
+	shown := 0
+	for _, e := range events {
+		h.reader.read(e)
+		if e.RequestId == c.RequestID {
+			shown++
+		}
+	}
+	unrequested := slices.Contains([]string{"TIMER_FIRED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED"}, events[0].Type)
+	require.Equal(h.t, int(bit(!unrequested)), shown, "events that show the request id")
+	last := events[len(events)-1]
+	require.Equal(h.t, h.live.Version, last.Version)
+	require.Equal(h.t, h.live.State != api.State_ACTIVE, last.Type == "INSTANCE_"+h.live.State.String())
+}
+
+func (h *harness) checkState() {
+	snapshot, described := h.live.Snapshot(), h.live.Describe()
+	for _, other := range []*Instance{h.replayed, h.restore(snapshot)} {
+		require.True(h.t, bytes.Equal(snapshot, other.Snapshot()), "snapshots differ")
+		require.True(h.t, proto.Equal(described, other.Describe()), "descriptions differ")
+		require.Equal(h.t, []int{h.live.kept, h.live.incidentBytes, h.live.root.children}, []int{other.kept, other.incidentBytes, other.root.children})
+	}
+	waits := map[uint64]Wait{}
+	for w := range h.live.Waits() {
+		waits[w.ID] = exported(w)
+		require.True(h.t, w.Kind != JobWait || h.live.JobWait(w.JobKey) == w)
+	}
+	require.True(h.t, maps.Equal(waits, h.open), "the host was told of other waits than there are")
+	read := journalReader{variables: map[string]json.RawMessage{}}
+	read.merge(described.Variables)
+	require.Equal(h.t, read.variables, h.reader.variables, "the variables that a reader folds")
+	definition, err := DefinitionOf(h.journal)
+	require.NoError(h.t, err)
+	require.EqualValues(h.t, testDefinition, definition)
+}
+
+// A journalReader folds an instance's variables as docs/models.md says.
+type journalReader struct {
+	variables map[string]json.RawMessage
+	inbox     map[string][][]byte
+}
+
+func (j *journalReader) read(e *api.Event) {
+	doc := e.Variables
+	switch {
+	case e.Type == "MESSAGE_RECEIVED" && e.ElementId == "":
+		j.inbox[e.Name] = append(j.inbox[e.Name], doc)
+	case e.Type == "MESSAGE_CONSUMED":
+		doc, j.inbox[e.Name] = j.inbox[e.Name][0], j.inbox[e.Name][1:]
+	}
+	if !e.Local {
+		j.merge(doc)
+	}
+}
+
+func (j *journalReader) merge(doc []byte) {
+	for name, value := range variables.All(doc) {
+		j.variables[string(name)] = value
+	}
+}

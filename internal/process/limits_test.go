@@ -1,0 +1,209 @@
+package process
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+// bulk returns a document of one variable, a little under 1 MiB.
+func bulk(name string) []byte {
+	return fmt.Appendf(nil, `{%q:"%s"}`, name, strings.Repeat("x", api.MaxRequestVariables-1000))
+}
+
+func count(events []*api.Event, eventType string) (n int) {
+	for _, e := range events {
+		if e.Type == eventType {
+			n++
+		}
+	}
+	return n
+}
+
+func started(t *testing.T, model, doc string) (*harness, []*api.Event) {
+	h := newHarness(t, sketch(t, model))
+	events, refusal := h.start([]byte(doc))
+	require.Nil(t, refusal)
+	return h, events
+}
+
+func (h *harness) set(doc []byte) input {
+	return request((*Runner).SetVariables, &api.SetVariables{ScopeKey: testKey, Variables: doc})
+}
+
+func (h *harness) fill() {
+	for _, name := range []string{"a", "b", "c", "d"} {
+		h.must(h.set(bulk(name)))
+	}
+}
+
+func (h *harness) resume() []*api.Event { return h.must(end(h.live.root.waits, nil)) }
+
+func (h *harness) refuses(in input, code api.Code) {
+	h.t.Helper()
+	_, refusal := h.do(in)
+	require.NotNil(h.t, refusal)
+	require.Equal(h.t, code, refusal.Code)
+}
+
+func (h *harness) lastIncident() *api.Wait {
+	waits := h.live.Describe().Waits
+	require.Equal(h.t, "INCIDENT", waits[len(waits)-1].Kind)
+	return waits[len(waits)-1]
+}
+
+func (h *harness) resolve() {
+	h.must(request((*Runner).ResolveIncident, &api.ResolveIncident{IncidentKey: h.lastIncident().Key}))
+}
+
+func TestEndlessLoopRunsInBoundedSteps(t *testing.T) {
+	h, events := started(t, "spin: task\nstart -> spin -> spin", "")
+	for range 3 {
+		require.InDelta(t, 950, count(events, "ELEMENT_ACTIVATED"), 50)
+		require.Equal(t, "EXECUTION_PAUSED", events[len(events)-1].Type)
+		require.Equal(t, h.now, h.live.root.waits.DueAt)
+		events = h.resume()
+	}
+	h.must(h.set([]byte(`{"a":1}`)))
+	require.Len(t, h.open, 1, "a second step must not pause twice")
+	h.must(cancel)
+	require.Empty(t, h.open)
+}
+
+const countingLoop = `
+add: scriptTask; script n =%s
+more: exclusiveGateway
+start -> add -> more
+more -> add if =n < 1000
+more -> end by default`
+
+func TestLongLoopEndsAsIfUninterrupted(t *testing.T) {
+	for script, leastSteps := range map[string]int{"n + 1": 3, "n + count(for i in 1..1 return i)": 100} {
+		h, _ := started(t, fmt.Sprintf(countingLoop, script), `{"n":0}`)
+		for h.live.paused() {
+			h.resume()
+		}
+		require.Equal(t, api.State_COMPLETED, h.live.State)
+		require.Equal(t, `{"n":1000}`, string(h.live.Describe().Variables))
+		require.GreaterOrEqual(t, h.steps, leastSteps)
+	}
+}
+
+func TestLoopOverLargeVariablesTakesSmallSteps(t *testing.T) {
+	_, events := started(t, "copy: scriptTask; script b =a\nstart -> copy -> copy", string(bulk("a")))
+	require.Equal(t, 1, count(events, "SCRIPT_EVALUATED"))
+}
+
+func TestOneElementCannotWorkWithoutBound(t *testing.T) {
+	h, _ := started(t, "heavy: task"+strings.Repeat("; input n =string length(a)", 100)+"\nstart -> heavy", string(bulk("a")))
+	require.Contains(t, h.lastIncident().ErrorMessage, "take too long")
+}
+
+func TestVariablesCannotGrowTooDeep(t *testing.T) {
+	h, events := started(t, "wrap: scriptTask; script a ={b: a}\nstart -> wrap -> wrap", `{"a":1}`)
+	require.Equal(t, variables.MaxDepth-1, count(events, "SCRIPT_EVALUATED"))
+	require.Contains(t, h.lastIncident().ErrorMessage, "levels deep")
+}
+
+func TestMultiplyingTokensEndInIncidents(t *testing.T) {
+	h, _ := started(t, "split: task\nstart -> split"+strings.Repeat(" -> split", 50), "")
+	for h.live.paused() {
+		h.resume()
+		require.LessOrEqual(t, h.live.root.children, maxLoad)
+	}
+	require.Equal(t, tooManyTokens, h.lastIncident().Name)
+	h.must(cancel)
+}
+
+func TestOversizeRequestsAreRefused(t *testing.T) {
+	h, _ := started(t, "work: serviceTask; job work\nnote: boundaryEvent; on work; message note k\nstart -> work -> end", "")
+	h.fill()
+	for _, in := range []input{
+		h.set(bulk("e")),
+		request((*Runner).CompleteJob, &api.CompleteJob{JobKey: testKey + 2, Variables: bulk("e")}),
+		request((*Runner).FailJob, &api.FailJob{JobKey: testKey + 2, Variables: bulk("a")}),
+		request((*Runner).Send, &api.SendMessage{Name: "note", Variables: bulk("e")}),
+		request((*Runner).Send, &api.SendMessage{Name: "other", Variables: bulk("a")}),
+	} {
+		h.refuses(in, api.Code_TOO_LARGE)
+	}
+	// Replacing a variable takes no room.
+	h.must(request((*Runner).CompleteJob, &api.CompleteJob{JobKey: testKey + 2, Variables: bulk("a")}))
+}
+
+func TestOversizeSignalWaitsForRoom(t *testing.T) {
+	h, _ := started(t, "news: intermediateCatchEvent; signal s\nstart -> news -> end", "")
+	h.fill()
+	h.must(end(h.live.waits[0], bulk("e")))
+	h.resolve()
+	require.Equal(t, variablesTooLarge, h.lastIncident().Name)
+
+	h.must(h.set([]byte(`{"a":null}`)))
+	h.resolve()
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+	require.NotNil(t, variables.Get(h.live.Describe().Variables, "e"))
+}
+
+func TestOversizeSignalsCannotPileUp(t *testing.T) {
+	h, _ := started(t, "work: serviceTask; job work\nnews: boundaryEvent; on work; signal s; non-interrupting\nstart -> work", "")
+	h.fill()
+	for range 6 {
+		h.must(end(h.live.waits[0], bulk("e")))
+	}
+	require.LessOrEqual(t, h.live.kept, api.MaxInstanceVariables)
+	require.Contains(t, h.lastIncident().ErrorMessage, "only in the journal")
+}
+
+func TestOversizeMappingsAndScriptsAreIncidents(t *testing.T) {
+	for _, element := range []string{"task; input e =a", "task; output e =a", "scriptTask; script e =a"} {
+		h, _ := started(t, "work: serviceTask; job work\ngrow: "+element+"\nstart -> work -> grow", "")
+		h.fill()
+		h.must(end(h.live.waits[0], nil))
+		require.Equal(t, variablesTooLarge, h.lastIncident().Name, element)
+		h.must(h.set([]byte(`{"b":0}`)))
+		h.resolve()
+		require.Equal(t, api.State_COMPLETED, h.live.State)
+	}
+}
+
+func TestDeepInboxDrainsInOrderOverSeveralSteps(t *testing.T) {
+	const letters = 1200
+	h, _ := started(t, `
+gate: serviceTask; job gate
+work: serviceTask; job work
+item: boundaryEvent; on work; message item k; non-interrupting
+check: scriptTask; script seen =assert(n, n = seen + 1)
+start -> gate -> work
+item -> check`, `{"seen":0}`)
+	send := func(n int) {
+		h.must(request((*Runner).Send, &api.SendMessage{Name: "item", Variables: fmt.Appendf(nil, `{"n":%d}`, n)}))
+	}
+	for n := range letters {
+		send(n + 1)
+	}
+	h.must(end(h.live.waits[0], nil))
+	require.True(t, h.live.paused())
+	send(letters + 1) // It finds an open wait, but must not overtake.
+	for h.live.paused() {
+		h.resume()
+	}
+	require.False(t, h.live.Summary().HasIncident)
+	require.Equal(t, fmt.Sprint(letters+1), string(h.live.root.lookup("seen")))
+	require.Zero(t, h.live.kept)
+}
+
+func TestWaitsFollowsStepsRunMeanwhile(t *testing.T) {
+	h := newHarness(t, shipment(t))
+	h.start([]byte(`{"port":"p","customsRef":"c","hold":"PT1S","returnWindow":"PT1S"}`))
+	for w := range h.live.Waits() {
+		if w.Kind != SignalWait {
+			h.must(end(w, nil))
+		}
+	}
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+}

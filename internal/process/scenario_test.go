@@ -1,0 +1,154 @@
+package process
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/examples/models"
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+func shipment(t testing.TB) *bpmn.Process {
+	processes, err := bpmn.Parse("shipment.bpmn", models.Shipment)
+	require.NoError(t, err)
+	return processes[0]
+}
+
+// TestScenarios runs the scripts in testdata/scenarios; -rewrite updates them.
+// A command's input is its variables, and its output the step's events, without
+// ELEMENT_ACTIVATED. The instance has key 1000, and starts at 2030-01-31T00:00Z.
+//
+//	model | shipment            a sketch of a model, or the example
+//	start [message=]            a new instance
+//	trigger at=                 ends the oldest wait at an element
+//	complete|fail|throw|update  job= [retries=] [backoff=] [error=]
+//	resolve incident= | set scope= [local] | send name= | cancel
+//	describe | job job= [fetch=]
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
+		var s scenario
+		datadriven.RunTest(t, path, s.run)
+	})
+}
+
+type scenario struct {
+	*harness
+	d *datadriven.TestData
+}
+
+func arg[T any](s *scenario, name string) (value T) {
+	s.d.MaybeScanArgs(s.t, name, &value)
+	return value
+}
+
+func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
+	s.d = d
+	switch d.Cmd {
+	case "model":
+		s.harness = newHarness(t, sketch(t, d.Input))
+	case "shipment":
+		s.harness = newHarness(t, shipment(t))
+	case "describe":
+		return showInstance(s.live.Describe())
+	case "job":
+		job := s.live.Job(arg[uint64](s, "job"), arg[[]string](s, "fetch"))
+		return fmt.Sprintf("%s at %s (%d) retries=%d headers=%s variables=%s",
+			job.Type, job.ElementId, job.ElementInstanceKey, job.Retries, job.CustomHeaders, job.Variables)
+	default:
+		doc, err := variables.Normalize([]byte(d.Input))
+		require.NoError(t, err)
+		events, refusal := s.step(doc)
+		if refusal != nil {
+			return fmt.Sprintf("refused, %s: %s", refusal.Code, refusal.Detail)
+		}
+		return showEvents(events)
+	}
+	return ""
+}
+
+func (s *scenario) step(doc []byte) ([]*api.Event, *Refusal) {
+	if s.d.Cmd != "start" {
+		return s.do(s.input(doc))
+	}
+	s.harness = newHarness(s.t, s.model)
+	if !s.d.HasArg("message") {
+		return s.start(doc)
+	}
+	return s.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
+		inst, step := r.StartByMessage(testKey, testDefinition, s.model, c, Message{5, arg[string](s, "message"), "order-1", doc})
+		require.Equal(s.t, []string{arg[string](s, "message"), "order-1"}, []string{inst.StartMessage, inst.StartCorrelationKey})
+		return inst, step, nil
+	})
+}
+
+func (s *scenario) input(doc []byte) input {
+	job, retries := arg[uint64](s, "job"), int32(arg[int](s, "retries"))
+	switch s.d.Cmd {
+	case "trigger":
+		i := slices.IndexFunc(s.live.waits, func(w *Wait) bool { return w.element.ID == arg[string](s, "at") })
+		require.NotEqual(s.t, -1, i, "%s: nothing waits there", s.d.Pos)
+		s.now = max(s.now, s.live.waits[i].DueAt)
+		return end(s.live.waits[i], doc)
+	case "complete":
+		return request((*Runner).CompleteJob, &api.CompleteJob{JobKey: job, Variables: doc})
+	case "fail":
+		return request((*Runner).FailJob, &api.FailJob{JobKey: job, Retries: retries, RetryBackOff: arg[int64](s, "backoff"), ErrorMessage: arg[string](s, "error"), Variables: doc})
+	case "throw":
+		return request((*Runner).ThrowError, &api.ThrowError{JobKey: job, ErrorCode: arg[string](s, "error"), Variables: doc})
+	case "update":
+		return request((*Runner).UpdateJob, &api.UpdateJob{JobKey: job, Retries: retries})
+	case "resolve":
+		return request((*Runner).ResolveIncident, &api.ResolveIncident{IncidentKey: arg[uint64](s, "incident")})
+	case "set":
+		return request((*Runner).SetVariables, &api.SetVariables{ScopeKey: arg[uint64](s, "scope"), Local: s.d.HasArg("local"), Variables: doc})
+	case "send":
+		return request((*Runner).Send, &api.SendMessage{Name: arg[string](s, "name"), Variables: doc})
+	}
+	require.Equal(s.t, "cancel", s.d.Cmd)
+	return cancel
+}
+
+// showLine leaves out zero values.
+func showLine(head string, labelsAndValues ...any) string {
+	for pair := range slices.Chunk(labelsAndValues, 2) {
+		if value := fmt.Sprint(pair[1]); value != "" && value != "0" {
+			head += fmt.Sprint(" ", pair[0], value)
+		}
+	}
+	return head + "\n"
+}
+
+func showTime(ms int64) string {
+	if ms == 0 {
+		return ""
+	}
+	return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano)
+}
+
+func showEvents(events []*api.Event) (out string) {
+	for _, e := range events {
+		if e.Type != "ELEMENT_ACTIVATED" {
+			out += showLine(e.Type, "", e.ElementId, "key=", e.Key, "name=", e.Name, "correlationKey=", e.CorrelationKey,
+				"due=", showTime(e.DueAt), "retries=", e.Retries, "request=", e.RequestId, "", strings.Repeat("local", int(bit(e.Local))),
+				"", string(e.Variables), "error=", e.ErrorMessage)
+		}
+	}
+	return out
+}
+
+func showInstance(inst *api.Instance) string {
+	out := fmt.Sprintln(inst.Summary.State, cmp.Or(string(inst.Variables), "{}"))
+	for _, w := range inst.Waits {
+		out += showLine(w.Kind, "", w.ElementId, "key=", w.Key, "name=", w.Name, "correlationKey=", w.CorrelationKey, "due=", showTime(w.DueAt), "retries=", w.Retries)
+	}
+	return out
+}

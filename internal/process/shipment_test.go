@@ -1,0 +1,98 @@
+package process
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+// A carriage is the five steps of one shipment of the main workload.
+type carriage struct {
+	model                    *bpmn.Process
+	runner                   *Runner
+	start, booking, clearing []byte
+}
+
+func newCarriage(t testing.TB, padding int) *carriage {
+	return &carriage{
+		model: shipment(t), runner: NewRunner(quietHost{}),
+		start: fmt.Appendf(nil, `{"sender":"%s","recipient":"%[1]s","contents":"%[1]s","port":"port-017","hold":"PT2S","returnWindow":"PT2S"}`,
+			strings.Repeat("x", padding)),
+		booking:  []byte(`{"customsRef":"0123456789abcdef"}`),
+		clearing: fmt.Appendf(nil, `{"clearance":"%s"}`, strings.Repeat("y", padding)),
+	}
+}
+
+const carriedKey = 0x12345 << 45
+
+func (c *carriage) carry(journal []byte) (*Instance, []byte) {
+	const requestID = "0123456789abcdef"
+	r, job := c.runner, api.CompleteJob{JobKey: carriedKey + 2, Variables: c.booking}
+	inst, step, _ := r.Start(carriedKey, testDefinition, c.model, Cause{Time: epoch, RequestID: requestID}, "KP0000012345", c.start)
+	journal = append(journal, step...)
+	step, _ = r.CompleteJob(inst, Cause{epoch + 10, requestID, Receipt{job.JobKey, 1 << 60}}, &job)
+	journal = append(journal, step...)
+	w := inst.waits[1]
+	journal = append(journal, r.Correlate(inst, Cause{Time: epoch + 1000, RequestID: requestID}, w.ID, Message{0x54321 << 45, w.Name, w.CorrelationKey, c.clearing})...)
+	for len(inst.waits) > 0 {
+		journal = append(journal, r.FireTimer(inst, Cause{Time: inst.waits[0].DueAt}, inst.waits[0].ID)...)
+	}
+	return inst, journal
+}
+
+// TestStoredFormat fails when the bytes change. Stored journals outlive releases,
+// so that calls for a new formatVersion, and for a decoder of the old one.
+func TestStoredFormat(t *testing.T) {
+	inst, journal := newCarriage(t, 1).carry(nil)
+	datadriven.RunTest(t, "testdata/format", func(_ *testing.T, d *datadriven.TestData) string {
+		if d.Cmd == "journal" {
+			return hex.Dump(journal)
+		}
+		return hex.Dump(inst.Snapshot())
+	})
+}
+
+func TestTruncationIsNoticed(t *testing.T) {
+	c := newCarriage(t, 1)
+	inst, journal := c.carry(nil)
+	wholeSteps := 0
+	for n := 1; n <= len(journal); n++ {
+		if New(carriedKey, c.model).Replay(journal[:n]) == nil {
+			wholeSteps++
+		}
+	}
+	require.Equal(t, 5, wholeSteps)
+	snapshot := inst.Snapshot()
+	for n := range snapshot {
+		_, err := Restore(carriedKey, c.model, snapshot[:n])
+		require.ErrorIs(t, err, errCorrupt)
+	}
+}
+
+func BenchmarkShipment(b *testing.B) {
+	c := newCarriage(b, 100)
+	_, journal := c.carry(nil)
+	b.Run("run", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			c.carry(journal[:0])
+		}
+		b.ReportMetric(float64(len(journal)), "journal-bytes")
+		b.ReportMetric(float64(len(c.start)+len(c.booking)+len(c.clearing)), "variable-bytes")
+	})
+	b.Run("fold", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			if err := New(carriedKey, c.model).Replay(journal); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
