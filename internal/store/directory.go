@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,13 +60,26 @@ func checkFormat(files vfs.FS, dir string) (exists bool, err error) {
 
 func clearHalfCreated(files vfs.FS, dir string) error {
 	names, err := files.List(dir)
-	for _, name := range names {
-		if strings.HasSuffix(name, ".sst") {
-			return corrupt(fmt.Errorf("its %s file is missing", formatFile))
-		}
+	if err != nil {
+		return err
 	}
+	if slices.ContainsFunc(names, withSuffix(".sst")) {
+		return corrupt(fmt.Errorf("its %s file is missing", formatFile))
+	}
+	// An import writes its parts before it creates the store.
+	return removeFiles(files, dir, func(name string) bool {
+		return name != lockFile && !strings.HasSuffix(name, partSuffix)
+	})
+}
+
+func withSuffix(suffix string) func(name string) bool {
+	return func(name string) bool { return strings.HasSuffix(name, suffix) }
+}
+
+func removeFiles(files vfs.FS, dir string, unwanted func(name string) bool) error {
+	names, err := files.List(dir)
 	for _, name := range names {
-		if err == nil && name != lockFile && !strings.HasSuffix(name, partSuffix) {
+		if err == nil && unwanted(name) {
 			err = files.Remove(files.PathJoin(dir, name))
 		}
 	}

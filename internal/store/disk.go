@@ -71,6 +71,11 @@ func (d *disk) open(cache *Cache) error {
 	if err != nil {
 		return err
 	}
+	// Pebble makes an empty log even when told to keep none. Replaying it ends
+	// in a flush, which on a full disk it would retry for ever.
+	if err := removeFiles(d.fs, d.dir, withSuffix(".log")); err != nil {
+		return err
+	}
 	o := tuning()
 	o.ErrorIfNotExists = exists
 	o.Lock = d.lock
@@ -79,13 +84,13 @@ func (d *disk) open(cache *Cache) error {
 		o.Cache, o.FileCache = cache.blocks, cache.files
 	}
 	d.watch(o)
-	if d.db, err = pebble.Open(d.dir, o); err != nil {
-		if exists && !environmental(err) {
-			return corrupt(err)
-		}
-		return err
-	}
-	if err := d.failure(); err != nil || exists {
+	d.db, err = pebble.Open(d.dir, o)
+	switch {
+	case d.failure() != nil:
+		return d.failure()
+	case err != nil && exists && !environmental(err):
+		return corrupt(err)
+	case err != nil || exists:
 		return err
 	}
 	return writeFormat(d.fs, d.dir)
@@ -123,7 +128,11 @@ func (d *disk) ingest(p *parts, at Position) error {
 	}
 	d.ingesting.Lock()
 	defer d.ingesting.Unlock()
-	return d.db.Ingest(context.Background(), p.paths)
+	err := d.db.Ingest(context.Background(), p.paths)
+	if d.fenced.Load() {
+		return errors.Join(err, d.failure())
+	}
+	return err
 }
 
 func (d *disk) position() (Position, error) {

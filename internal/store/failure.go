@@ -85,8 +85,18 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 
 // Fatalf returns, which Pebble does not expect; the fence makes that safe.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.disk.fenced.Store(true)
-	l.disk.stop(fmt.Errorf("store %s must be reopened: %s", l.disk.dir, fmt.Sprintf(format, args...)))
+	if len(args) == 1 {
+		if cause, ok := args[0].(error); ok {
+			l.disk.fence(cause) // Callers may want to know that the disk is full.
+			return
+		}
+	}
+	l.disk.fence(fmt.Errorf(format, args...))
+}
+
+func (d *disk) fence(cause error) {
+	d.stop(fmt.Errorf("store %s must be reopened: %w", d.dir, cause))
+	d.fenced.Store(true)
 }
 
 var errFenced = errors.New("the store's files are left alone after a fatal error")
@@ -111,6 +121,14 @@ func (f fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return file, err
 }
 
+func (f fencedFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return fencedDir{dir, f.disk}, nil
+}
+
 func (f fencedFS) Remove(name string) error {
 	if f.disk.fenced.Load() {
 		return errFenced
@@ -128,4 +146,18 @@ func (f fencedFile) Write(p []byte) (int, error) {
 		return 0, errFenced
 	}
 	return f.File.Write(p)
+}
+
+type fencedDir struct {
+	vfs.File
+	disk *disk
+}
+
+// Sync keeps its error from Pebble, which would panic with it, perhaps on a
+// goroutine of its own. So no success counts until failure has been checked.
+func (f fencedDir) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		f.disk.fence(err)
+	}
+	return nil
 }

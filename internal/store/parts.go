@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -84,15 +83,4 @@ func (p *parts) remove() {
 		_ = p.fs.Remove(path)
 	}
 	p.paths = nil
-}
-
-// removeParts clears up after a checkpoint that a crash interrupted.
-func removeParts(fs vfs.FS, dir string) error {
-	names, err := fs.List(dir)
-	for _, name := range names {
-		if err == nil && strings.HasSuffix(name, partSuffix) {
-			err = fs.Remove(fs.PathJoin(dir, name))
-		}
-	}
-	return err
 }

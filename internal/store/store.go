@@ -107,7 +107,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		frozenGaps: map[byte]*gaps{},
 	}
 	if s.durable, err = d.position(); err == nil {
-		err = removeParts(opts.FS, dir)
+		err = removeFiles(opts.FS, dir, withSuffix(partSuffix)) // of a checkpoint cut short by a crash
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.close())

@@ -1,0 +1,169 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func numbered(table byte, n int) []byte {
+	return binary.BigEndian.AppendUint64([]byte{table}, uint64(n))
+}
+
+func blocksRead(s *Store) int64 {
+	m := s.disk.db.Metrics().BlockCache
+	return m.Hits + m.Misses
+}
+
+func TestCancelledRowsTakeNoMemoryAndNoDisk(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	for i := range 10_000 {
+		s.Insert(numbered(queue, i), []byte("job"))
+		s.Put(numbered(queue, i), []byte("job, retried"))
+		s.Delete(numbered(queue, i))
+	}
+	require.Less(t, s.DirtyBytes(), 100)
+	checkpoint(t, s)
+	require.Zero(t, s.DirtyBytes())
+	require.Less(t, s.disk.db.Metrics().Total().TablesSize, int64(2000))
+}
+
+func TestValuesFromDiskCanBeKeptAndAppendedTo(t *testing.T) {
+	s := open(t, storeWith(t, rows{"\x01a": "one", "\x01b": "two", "\x01c": ""}))
+	a := s.Get([]byte("\x01a"))
+	require.Equal(t, []byte{}, s.Get([]byte("\x01c")))
+	require.NoError(t, s.Close())
+	require.Equal(t, "one", string(a))
+	require.Equal(t, len(a), cap(a))
+}
+
+func TestMissesReadNoDataBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, vfs.NewMem())
+		const n = 2000
+		for i := range n {
+			s.Insert(numbered(plain, 2*i), make([]byte, 1000))
+		}
+		checkpoint(t, s)
+		synctest.Wait()
+		require.Zero(t, s.Health().L0Sublevels)
+		before := s.disk.db.Metrics().BlockCache.Misses
+		for i := range n {
+			require.Nil(t, s.Get(numbered(plain, 2*i+1)))
+		}
+		require.Less(t, s.disk.db.Metrics().BlockCache.Misses-before, int64(n/40))
+	})
+}
+
+func TestQueueScansCrossDeadRowsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, vfs.NewMem())
+		for i := range 3000 {
+			s.Insert(numbered(queue, i), make([]byte, 100))
+		}
+		s.Insert(numbered(queue, 1e9), nil)
+		checkpoint(t, s)
+		for i := range 3000 {
+			if s.Delete(numbered(queue, i)); i == 1500 {
+				checkpoint(t, s)
+			}
+		}
+		synctest.Wait()
+		var afterFirst int64
+		for now := range 100 {
+			s.Insert(numbered(queue, 100*now), nil)
+			due := 0
+			s.Scan([]byte{queue}, numbered(queue, 100*now+1), func(_, _ []byte) bool { due++; return true })
+			require.Equal(t, now+1, due)
+			if now == 0 {
+				afterFirst = blocksRead(s)
+			}
+		}
+		require.Equal(t, afterFirst, blocksRead(s))
+	})
+}
+
+func TestAppendedRowsAreNotRewritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, vfs.NewMem())
+		const perCheckpoint = 1200
+		for i := range 20 * perCheckpoint {
+			s.Insert(numbered(2, i), make([]byte, 1000))
+			if (i+1)%perCheckpoint == 0 {
+				s.Put(numbered(1, 0), nil)
+				s.Put(numbered(3, 0), nil)
+				checkpoint(t, s)
+				synctest.Wait()
+			}
+		}
+		require.Less(t, s.disk.db.Metrics().Total().TableBytesCompacted, uint64(ownFileBytes))
+	})
+}
+
+func TestQuietStoreKeepsFewFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		s := open(t, fs)
+		for i := range 200 {
+			for table := range byte(10) {
+				s.Insert(numbered(table+1, i), []byte("row"))
+			}
+			checkpoint(t, s)
+			synctest.Wait()
+		}
+		require.Less(t, len(names(t, fs, testDir, ".sst")), 8)
+	})
+}
+
+func TestDigestTellsRowsApart(t *testing.T) {
+	seen := map[uint64]bool{}
+	for _, m := range []rows{{}, {"\x01": ""}, {"\x01a": ""}, {"\x01": "a"}, {"\x02": "a"}, {"\x01": "a", "\x02": "b"}, {"\x01": "b", "\x02": "a"}} {
+		require.False(t, seen[digestOf(t, m)], "%q", m)
+		seen[digestOf(t, m)] = true
+	}
+}
+
+func TestCloseWithWorkOutstanding(t *testing.T) {
+	cache := NewCache(1 << 20)
+	defer cache.Close()
+	m := generation("old", 200, 50)
+	start := storeWith(t, m)
+	for round := range 100 {
+		s, err := Open(testDir, Options{FS: start.CrashClone(vfs.CrashCloneCfg{}), Cache: cache})
+		require.NoError(t, err)
+		m.putInto(s)
+		e, err := s.Export()
+		require.NoError(t, err)
+		c, digest := s.Freeze(Position{2, 1}), s.Digest()
+		var errs [3]error
+		var wg sync.WaitGroup
+		late := round == 0
+		if late {
+			require.NoError(t, s.Close())
+		}
+		wg.Go(func() { errs[0] = c.Write() })
+		wg.Go(func() { _, errs[1] = digest() })
+		wg.Go(func() {
+			defer e.Close()
+			for last := false; !last && errs[2] == nil; {
+				_, last, errs[2] = e.Next(1000)
+			}
+		})
+		for range round * 10 {
+			s.Get(fmt.Append([]byte{plain}, round))
+		}
+		require.NoError(t, s.Close())
+		wg.Wait()
+		for _, err := range errs {
+			if late || err != nil {
+				require.ErrorIs(t, err, ErrClosed)
+			}
+		}
+		require.ErrorIs(t, failureOf(func() { s.Get([]byte{plain}) }), ErrClosed)
+	}
+}
