@@ -1,0 +1,39 @@
+package api
+
+// NounInstance is what Target calls a process instance.
+const NounInstance = "process instance"
+
+// Target returns the key that a request addresses and what kind of thing that
+// is, or zero if it addresses none.
+func (r *Request) Target() (key uint64, noun string) {
+	switch op := r.Op.(type) {
+	case *Request_CompleteJob:
+		return op.CompleteJob.GetJobKey(), "job"
+	case *Request_FailJob:
+		return op.FailJob.GetJobKey(), "job"
+	case *Request_ThrowError:
+		return op.ThrowError.GetJobKey(), "job"
+	case *Request_UpdateJob:
+		return op.UpdateJob.GetJobKey(), "job"
+	case *Request_ResolveIncident:
+		return op.ResolveIncident.GetIncidentKey(), "incident"
+	case *Request_SetVariables:
+		return op.SetVariables.GetScopeKey(), "element instance"
+	case *Request_SendMessage:
+		return op.SendMessage.GetInstanceKey(), NounInstance
+	case *Request_Cancel:
+		return op.Cancel.GetInstanceKey(), NounInstance
+	case *Request_GetView:
+		return op.GetView.GetInstanceKey(), NounInstance
+	case *Request_GetInstance:
+		return op.GetInstance.GetInstanceKey(), NounInstance
+	case *Request_GetJournal:
+		return op.GetJournal.GetInstanceKey(), NounInstance
+	case *Request_GetMessage:
+		return op.GetMessage.GetMessageKey(), "message"
+	case *Request_GetSignal:
+		return op.GetSignal.GetSignalKey(), "signal"
+	default:
+		return 0, ""
+	}
+}
