@@ -1,0 +1,57 @@
+package shard
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// The commit order says which journals grew in each commit. Views follow it at
+// their own pace, long after the Raft log has been truncated. Its rows are
+// numbered 1, 2, 3, … by a counter that both halves of a split carry on.
+
+const (
+	// MinChangeLife is the least time that a change is kept, however short the retention.
+	MinChangeLife = int64(time.Minute / time.Millisecond)
+	trimEvery     = 10 * second
+)
+
+// A Change says that an instance's journal reached a version. Version zero says
+// that the instance was deleted.
+type Change struct{ Instance, Version uint64 }
+
+func (s *Shard) noteChange(instance, version uint64) {
+	s.changes = binary.AppendUvarint(binary.BigEndian.AppendUint64(s.changes, instance), version)
+}
+
+func (s *Shard) saveChanges() {
+	if len(s.changes) == 0 {
+		return
+	}
+	s.meta.LastChange++
+	s.rows.Insert(in(tableChange).number(s.meta.LastChange), append([]byte(nil), s.changes...))
+	s.changes = s.changes[:0]
+	if s.meta.Now >= s.meta.TrimScheduledAt+trimEvery {
+		s.meta.TrimScheduledAt = s.meta.Now
+		s.sweepAt(s.meta.Now+max(s.meta.Settings.Retention, MinChangeLife), sweepChanges, numberValue(s.meta.LastChange))
+	}
+}
+
+func (s *Shard) trimChanges(through uint64) (deleted int) {
+	for ; s.meta.TrimmedChange < through && deleted < rowsPerItem; deleted++ {
+		s.meta.TrimmedChange++
+		s.rows.Delete(in(tableChange).number(s.meta.TrimmedChange))
+	}
+	return deleted
+}
+
+// LastChange returns the number of the newest row of the commit order.
+func (s *Shard) LastChange() uint64 { return s.meta.LastChange }
+
+// AppendChanges appends the changes of one row of the commit order.
+func (s *Shard) AppendChanges(dst []Change, row uint64) []Change {
+	for b := s.rows.Get(in(tableChange).number(row)); len(b) > 0; {
+		version, n := binary.Uvarint(b[8:])
+		dst, b = append(dst, Change{number(b), version}), b[8+n:]
+	}
+	return dst
+}

@@ -1,0 +1,72 @@
+package shard
+
+import (
+	"cmp"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/process"
+)
+
+// A JobPlace is a job's place in the queue of its type.
+type JobPlace struct {
+	Since int64
+	Key   uint64
+}
+
+// Compare orders places as the queue does.
+func (p JobPlace) Compare(q JobPlace) int {
+	return cmp.Or(cmp.Compare(p.Since, q.Since), cmp.Compare(p.Key, q.Key))
+}
+
+// A JobChange says that a job can be activated from now on, or no longer.
+type JobChange struct {
+	Type   string
+	Place  JobPlace
+	Queued bool
+}
+
+func jobKey(jobType string, p JobPlace) rowKey {
+	return in(tableJob).text(jobType).time(p.Since).number(p.Key)
+}
+
+func (s *Shard) queueJob(inst *process.Instance, w *process.Wait) {
+	place := JobPlace{w.OpenedAt, w.JobKey}
+	s.rows.Insert(jobKey(w.Name, place), numberValue(inst.Key))
+	s.effects.Jobs = append(s.effects.Jobs, JobChange{w.Name, place, true})
+}
+
+func (s *Shard) unqueueJob(w *process.Wait) {
+	place := JobPlace{w.OpenedAt, w.JobKey}
+	s.rows.Delete(jobKey(w.Name, place))
+	s.effects.Jobs = append(s.effects.Jobs, JobChange{w.Name, place, false})
+}
+
+// Jobs visits the queue of a type from a place on. Leases are not the shard's
+// business, so it includes jobs that workers hold.
+func (s *Shard) Jobs(jobType string, from JobPlace, visit func(place JobPlace, instance uint64) bool) {
+	s.rows.Scan(jobKey(jobType, from), in(tableJob).text(jobType).end(), func(key, value []byte) bool {
+		return visit(JobPlace{int64(number(key[len(key)-16:])), number(key[len(key)-8:])}, number(value))
+	})
+}
+
+// Job describes a queued job for a worker.
+func (s *Shard) Job(instance, job uint64, fetch []string) *api.Job {
+	i := s.instance(instance)
+	described := i.Job(job, fetch)
+	described.Definition = s.model(i.DefinitionKey).definition
+	return described
+}
+
+// JobTypes returns the types that have jobs, at the cost of one seek for each.
+func (s *Shard) JobTypes() []string {
+	var types []string
+	for from := in(tableJob); ; {
+		found := s.firstKeys(from, in(tableJob).end(), 1)
+		if len(found) == 0 {
+			return types
+		}
+		prefix := found[0][:skipText(found[0], 1)]
+		types = append(types, textAt(prefix, 1))
+		from = prefix.end()
+	}
+}

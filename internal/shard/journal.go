@@ -1,0 +1,245 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/process"
+)
+
+// An instance is stored as its journal, and loaded by folding it.
+//
+// Its row holds the journal's tail, which for most instances is all of it. A tail
+// that outgrows maxTail moves to a chunk in the annex. Once the chunks since the
+// last snapshot outweigh the state itself, a new snapshot is taken. So neither a
+// step nor a load costs more for a long history.
+const (
+	maxTail         = 4 << 10
+	minSnapshotSpan = 16 << 10
+)
+
+// The kinds of row in an instance's annex.
+const (
+	annexChunk    = 'c' // last version → first version, steps
+	annexSnapshot = 's'
+	annexAlias    = 'x' // block of keys
+	annexReceipt  = 'y' // target, request id → fingerprint
+	annexTook     = 't' // wait → the last message that it took, while it stays open
+)
+
+func annex(instance uint64, kind byte) rowKey { return in(tableAnnex).key(instance).kind(kind) }
+
+// instance is a process instance and the row that it came from.
+type instance struct {
+	*process.Instance
+	// row is the four numbers of head, then the tail. It is only ever appended to,
+	// because the store shares it.
+	row    []byte
+	tailAt int
+	head   head
+	// held says that a reply may be waiting for its signal waits to open.
+	held bool
+	// weight is what the cache has counted for it.
+	weight int
+}
+
+type head struct {
+	definition uint64
+	// The versions up to which the journal is in chunks, and in the snapshot.
+	chunked, snapshot uint64
+	// span is the size of the chunks since the snapshot.
+	span uint64
+}
+
+func (h *head) fields() [4]*uint64 {
+	return [4]*uint64{&h.definition, &h.chunked, &h.snapshot, &h.span}
+}
+
+func (i *instance) tail() []byte { return i.row[i.tailAt:] }
+
+// beginRow gives the instance a new row with an empty tail.
+func (i *instance) beginRow(room int) {
+	i.row = make([]byte, 0, 16+room)
+	for _, f := range i.head.fields() {
+		i.row = binary.AppendUvarint(i.row, *f)
+	}
+	i.tailAt = len(i.row)
+}
+
+// instance returns the instance with this key, or nil.
+func (s *Shard) instance(key uint64) *instance {
+	if i := s.instances.get(key); i != nil {
+		return i
+	}
+	row := s.rows.Get(in(tableInstance).key(key))
+	if row == nil {
+		return nil
+	}
+	i := &instance{row: row[:len(row):len(row)]}
+	for _, f := range i.head.fields() {
+		value, n := binary.Uvarint(row[i.tailAt:])
+		if n <= 0 {
+			check(errors.New("an instance's head is cut short"))
+		}
+		*f, i.tailAt = value, i.tailAt+n
+	}
+	s.fold(i, key)
+	i.held = awaitsDirectory(i.Instance)
+	s.instances.put(i)
+	return i
+}
+
+func (s *Shard) fold(i *instance, key uint64) {
+	m := s.model(i.head.definition).Process
+	if i.head.snapshot == 0 {
+		i.Instance = process.New(key, m)
+	} else {
+		var err error
+		i.Instance, err = process.Restore(key, m, s.rows.Get(annex(key, annexSnapshot)))
+		check(err)
+	}
+	if i.head.chunked > i.head.snapshot {
+		s.chunks(key, i.head.snapshot+1, func(_ uint64, steps []byte) bool {
+			check(i.Replay(steps))
+			return true
+		})
+	}
+	check(i.Replay(i.tail()))
+}
+
+// chunks visits an instance's chunks, beginning with the one that holds version.
+func (s *Shard) chunks(key, version uint64, visit func(first uint64, steps []byte) bool) {
+	s.rows.Scan(annex(key, annexChunk).number(version), annex(key, annexChunk).end(), func(_, value []byte) bool {
+		return visit(number(value), append([]byte(nil), value[8:]...))
+	})
+}
+
+// create stores a new instance with its first step.
+func (s *Shard) create(inst *process.Instance, step []byte) *instance {
+	i := &instance{Instance: inst, head: head{definition: inst.DefinitionKey}}
+	// Room for the steps that a typical instance has ahead of it.
+	i.beginRow(len(step) + 512)
+	s.rows.Insert(in(tableInstance).key(i.Key), i.row)
+	s.instances.put(i)
+	s.record(i, step)
+	return i
+}
+
+// record appends a step to the instance's journal and acts on where it ended up.
+func (s *Shard) record(i *instance, step []byte) {
+	i.row = append(i.row, step...)
+	if len(i.tail()) > maxTail {
+		s.spill(i)
+	}
+	s.rows.Put(in(tableInstance).key(i.Key), i.row)
+	s.instances.put(i)
+	s.noteChange(i.Key, i.Version)
+
+	wasHeld := i.held
+	if i.held = awaitsDirectory(i.Instance); wasHeld && !i.held {
+		s.effects.Released = append(s.effects.Released, i.Key)
+	}
+	if i.State != api.State_ACTIVE {
+		s.sweepAt(s.meta.Now+s.meta.Settings.Retention, sweepJournal, numberValue(i.Key))
+		s.vacate(i)
+	}
+}
+
+func (s *Shard) spill(i *instance) {
+	s.rows.Insert(annex(i.Key, annexChunk).number(i.Version), append(numberValue(i.head.chunked+1), i.tail()...))
+	s.fileReceipts(i)
+	i.head.chunked = i.Version
+	i.head.span += uint64(len(i.tail()))
+	// Size is only an estimate, and may differ between an instance that ran here
+	// and one that was loaded. The last snapshot's size is the same everywhere.
+	if i.head.span > minSnapshotSpan && i.head.span > uint64(len(s.rows.Get(annex(i.Key, annexSnapshot)))) {
+		s.rows.Put(annex(i.Key, annexSnapshot), i.Snapshot())
+		i.head.snapshot, i.head.span = i.Version, 0
+	}
+	i.beginRow(512)
+}
+
+// fileReceipts gives the request ids in the tail rows of their own.
+func (s *Shard) fileReceipts(i *instance) {
+	for id, receipt := range process.Receipts(i.Key, i.tail()) {
+		s.rows.Put(receiptKey(i.Key, receipt.Target, string(id)), numberValue(receipt.Fingerprint))
+	}
+}
+
+func receiptKey(instance, target uint64, requestID string) rowKey {
+	return annex(instance, annexReceipt).number(target).text(requestID)
+}
+
+// receipt returns the fingerprint that a request id was accepted with, or zero.
+// i is nil if the instance is no longer kept, which its ids can outlast.
+func (s *Shard) receipt(i *instance, key, target uint64, requestID string) uint64 {
+	if i != nil {
+		for id, receipt := range process.Receipts(key, i.tail()) {
+			if receipt.Target == target && string(id) == requestID {
+				return receipt.Fingerprint
+			}
+		}
+		if i.head.chunked == 0 {
+			return 0
+		}
+	}
+	if value := s.rows.Get(receiptKey(key, target, requestID)); value != nil {
+		return number(value)
+	}
+	return 0
+}
+
+// owner returns the key of the instance that a job, element or incident belongs
+// to, and the instance if it is kept.
+func (s *Shard) owner(member uint64) (uint64, *instance) {
+	key := keys.Head(member)
+	if i := s.instance(key); i != nil {
+		return key, i
+	}
+	if alias := s.rows.Get(in(tableAlias).key(key)); alias != nil {
+		return number(alias), s.instance(number(alias))
+	}
+	return key, nil
+}
+
+// instanceCache keeps the instances used lately, in two generations: when the
+// young one is full, the old one is dropped whole.
+type instanceCache struct {
+	young, old  map[uint64]*instance
+	bytes, room int
+}
+
+func newInstanceCache(bytes int) instanceCache {
+	return instanceCache{young: map[uint64]*instance{}, room: bytes / 2}
+}
+
+func (c *instanceCache) get(key uint64) *instance {
+	if i := c.young[key]; i != nil {
+		return i
+	}
+	return c.old[key]
+}
+
+// put counts i as just used, at its present size.
+func (c *instanceCache) put(i *instance) {
+	if c.young[i.Key] == i {
+		c.bytes -= i.weight
+	} else {
+		delete(c.old, i.Key)
+		c.young[i.Key] = i
+	}
+	i.weight = cap(i.row) + i.Size()
+	if c.bytes += i.weight; c.bytes > c.room {
+		c.young, c.old, c.bytes = map[uint64]*instance{}, c.young, 0
+	}
+}
+
+func (c *instanceCache) drop(key uint64) {
+	if i := c.young[key]; i != nil {
+		c.bytes -= i.weight
+		delete(c.young, key)
+	}
+	delete(c.old, key)
+}

@@ -1,0 +1,130 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// Mail is the one way in which shards affect each other. It is written to the
+// outbox in the same commit as its cause, and the leader sends it until a
+// Confirmation is logged.
+//
+// Neither side keeps anything for the other: no sequence numbers, no channel.
+// Instead each kind of mail states a fact that the receiver's own rows recognise
+// the second time. That costs nothing as shards multiply, and a split has only to
+// part the rows.
+
+// localMailPerCommit ends a chain of mail that a shard sends itself, such as an
+// instance looping through a deep buffer. The rest goes round by the outbox.
+const localMailPerCommit = 4096
+
+// OutboxKey returns where a mail waits. News of one wait or one interest shares a
+// key, so that the latest replaces what has not been confirmed.
+func OutboxKey(m *record.Mail) []byte {
+	key := in(tableOutbox).slot(m.Slot)
+	switch {
+	case m.Wait != nil:
+		return key.kind('w').number(m.Wait.Taker.Instance).number(m.Wait.Taker.Wait)
+	case m.Offer != nil:
+		return key.kind('o').number(m.Offer.Taker.Instance).number(m.Offer.Taker.Wait).number(m.Offer.Message)
+	case m.Vacancy != nil:
+		return key.kind('v').number(m.Vacancy.Instance)
+	case m.Interest != nil:
+		return key.kind('i').slot(m.Interest.FirstSlot).text(m.Interest.Name)
+	case m.Signal != nil:
+		return key.kind('s').number(m.Signal.Key)
+	default:
+		return key.kind('r').number(m.Reached.Signal).slot(m.Reached.FirstSlot)
+	}
+}
+
+func (s *Shard) post(m *record.Mail) {
+	if s.Slots.Contains(m.Slot) {
+		s.localMail = append(s.localMail, m)
+	} else {
+		s.file(m)
+	}
+}
+
+func (s *Shard) file(m *record.Mail) {
+	variables := m.Variables
+	m.Serial, m.Variables = s.nextSerial(), nil
+	if key := OutboxKey(m); s.rows.Get(key) == nil {
+		s.rows.Insert(key, encode(m))
+	} else {
+		s.rows.Put(key, encode(m))
+	}
+	m.Variables = variables
+	s.effects.Mail = append(s.effects.Mail, m)
+}
+
+// deliverLocalMail runs between commands, when no instance or mailbox is half changed.
+func (s *Shard) deliverLocalMail() {
+	for next := 0; next < len(s.localMail); next++ {
+		m := s.localMail[next]
+		if s.localQuota == 0 {
+			s.file(m)
+			continue
+		}
+		s.localQuota--
+		s.receive(m)
+		s.confirmed(m)
+	}
+	clear(s.localMail)
+	s.localMail = s.localMail[:0]
+}
+
+func (s *Shard) receive(m *record.Mail) {
+	switch {
+	case m.Wait != nil:
+		s.hearOfWait(m.Slot, m.Wait)
+	case m.Offer != nil:
+		s.considerOffer(m.Offer, m.Variables)
+	case m.Vacancy != nil:
+		s.hearOfVacancy(m.Slot, m.Vacancy)
+	case m.Interest != nil:
+		s.hearOfInterest(m.Interest)
+	case m.Signal != nil:
+		s.hearSignal(m)
+	case m.Reached != nil:
+		s.hearOfReach(m.Reached)
+	}
+}
+
+func (s *Shard) confirm(c *record.Confirmation) {
+	if m := load[record.Mail](s.rows, c.OutboxKey); m != nil && m.Serial == c.Serial {
+		s.rows.Delete(c.OutboxKey)
+		s.confirmed(m)
+	}
+}
+
+func (s *Shard) confirmed(m *record.Mail) {
+	switch {
+	case m.Interest != nil:
+		s.interestConfirmed(m.Interest)
+	case m.Signal != nil:
+		s.signalLogged(m.Signal.Key)
+	case m.Reached != nil:
+		s.reachConfirmed(m.Reached)
+	}
+}
+
+// Outbox visits the unconfirmed mail for some slots, beginning after the outbox
+// key given, if any.
+func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Mail) bool) {
+	from := in(tableOutbox).slot(slots.First)
+	if afterKey != nil {
+		from = after(afterKey)
+	}
+	s.rows.Scan(from, in(tableOutbox).slot(slots.Last+1), func(_, value []byte) bool {
+		m := new(record.Mail)
+		decode(value, m)
+		// A message or signal is only swept once this mail has had its effect.
+		if m.Offer != nil {
+			m.Variables = s.message(m.Offer.Message).GetVariables()
+		} else if m.Signal != nil {
+			m.Variables = s.broadcastRow(m.Signal.Key).GetVariables()
+		}
+		return visit(m)
+	})
+}

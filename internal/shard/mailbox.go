@@ -1,0 +1,222 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// A mailbox is where the messages and the waits of one name and correlation key
+// meet, in the slot of that key. Each process has a lane through it, because a
+// message reaches one instance of each.
+//
+// A lane makes one offer at a time and waits for the answer. With more under way,
+// a message whose taker had left could pass to an instance that has already taken
+// a later one.
+type mailbox struct {
+	*record.Mailbox
+	key                  rowKey
+	name, correlationKey string
+	stored               bool
+}
+
+// mailbox loads a mailbox or makes an empty one. Nothing can wait for a message
+// without a correlation key, so each of those has its own, named by its id.
+func (s *Shard) mailbox(slot uint32, name, correlationKey, messageID string) *mailbox {
+	b := &mailbox{key: in(tableMailbox).slot(slot).text(name).text(correlationKey), name: name, correlationKey: correlationKey}
+	if correlationKey == "" {
+		b.key = b.key.text(messageID)
+	}
+	b.Mailbox = load[record.Mailbox](s.rows, b.key)
+	if b.stored = b.Mailbox != nil; !b.stored {
+		b.Mailbox = new(record.Mailbox)
+	}
+	return b
+}
+
+func (s *Shard) saveMailbox(b *mailbox) {
+	if b.Newest == nil && b.Filed == 0 {
+		b.Lanes = slices.DeleteFunc(b.Lanes, func(l *record.Lane) bool { return l.First == nil && l.Started == 0 })
+	}
+	switch empty := b.Newest == nil && b.Filed == 0 && len(b.Lanes) == 0; {
+	case !empty && b.stored:
+		s.rows.Put(b.key, encode(b))
+	case !empty:
+		s.rows.Insert(b.key, encode(b))
+	case b.stored:
+		s.rows.Delete(b.key)
+	}
+}
+
+func (b *mailbox) lane(processID string) *record.Lane {
+	for _, l := range b.Lanes {
+		if l.ProcessId == processID {
+			return l
+		}
+	}
+	b.Lanes = append(b.Lanes, &record.Lane{ProcessId: processID})
+	return b.Lanes[len(b.Lanes)-1]
+}
+
+func (s *Shard) message(key uint64) *record.Message {
+	return load[record.Message](s.rows, in(tableMessage).key(key))
+}
+
+func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
+	id := cmd.Request.RequestId
+	b := s.mailbox(cmd.Slot, op.Name, op.CorrelationKey, id)
+	if first := s.letterWithID(b, id); first != nil {
+		if first.Fingerprint != cmd.Fingerprint {
+			return reused(id)
+		}
+		return Result{Key: first.Message}
+	}
+
+	key, expiresAt := s.newKey(cmd.Slot), s.meta.Now+op.TimeToLive
+	s.addLetter(b, &record.Letter{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id, ExpiresAt: expiresAt})
+	s.rows.Insert(in(tableMessage).key(key), encode(&record.Message{
+		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
+		PublishedAt: s.meta.Now, ExpiresAt: expiresAt, Position: b.Last, Starts: cmd.Definitions,
+	}))
+	s.sweepAt(expiresAt+s.meta.Settings.DedupWindow, sweepMessage, numberValue(key))
+
+	for _, definition := range cmd.Definitions {
+		b.lane(s.model(definition).ID).Startable = true
+	}
+	for _, l := range b.Lanes {
+		s.advance(b, l)
+	}
+	s.saveMailbox(b)
+	return Result{Key: key}
+}
+
+func (s *Shard) hearOfWait(slot uint32, news *record.WaitNews) {
+	b := s.mailbox(slot, news.Name, news.CorrelationKey, "")
+	l := b.lane(news.ProcessId)
+	if sameWait(l.OfferedTo, news.Taker) && (news.Closed || news.Took == l.OfferedMessage) {
+		if news.Took == l.OfferedMessage {
+			s.taken(l, l.OfferedPosition, l.OfferedMessage, s.message(l.OfferedMessage), news.Taker.Instance)
+		}
+		l.OfferedTo, l.OfferedMessage, l.OfferedPosition = nil, 0, 0
+	}
+	switch {
+	case news.Closed:
+		s.removeTaker(b, l, news.Taker)
+	case news.Took == 0:
+		// However the two shards' clocks differ, the wait is open by now.
+		taker := &record.Taker{Instance: news.Taker.Instance, Wait: news.Taker.Wait, OpenedAt: news.Taker.OpenedAt}
+		taker.Leeway = max(news.Taker.Leeway, taker.OpenedAt-s.meta.Now)
+		s.addTaker(b, l, taker)
+	}
+	s.advance(b, l)
+	s.saveMailbox(b)
+}
+
+// advance offers the lane's next message to its first wait. Failing that, it
+// lets a message start an instance, if none that it started is active.
+func (s *Shard) advance(b *mailbox, l *record.Lane) {
+	if l.OfferedTo != nil {
+		return
+	}
+	if t := l.First; t != nil {
+		if letter, msg := s.nextForWait(b, l, t.OpenedAt-t.Leeway); letter != nil {
+			l.OfferedTo, l.OfferedMessage, l.OfferedPosition = t, letter.Message, letter.Position
+			s.post(&record.Mail{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
+				Name: b.name, CorrelationKey: b.correlationKey, ProcessId: l.ProcessId,
+				Taker: t, Message: letter.Message, MessageId: msg.MessageId,
+			}})
+			return
+		}
+	}
+	if !l.Startable || l.Started != 0 {
+		return
+	}
+	if letter, msg := s.nextForStart(b, l); letter != nil {
+		i := s.startByMessage(s.startedBy(msg, l.ProcessId), letter.Message, msg)
+		s.taken(l, letter.Position, letter.Message, msg, i.Key)
+		if b.correlationKey != "" {
+			l.Started = i.Key
+		}
+	}
+}
+
+// startedBy returns the version of a process that a message can start, or nil.
+func (s *Shard) startedBy(msg *record.Message, processID string) *model {
+	for _, definition := range msg.Starts {
+		if m := s.model(definition); m.ID == processID {
+			return m
+		}
+	}
+	return nil
+}
+
+func (s *Shard) taken(l *record.Lane, position, key uint64, msg *record.Message, instance uint64) {
+	msg.Deliveries = append(msg.Deliveries, &api.Delivery{ProcessId: l.ProcessId, InstanceKey: instance})
+	s.rows.Put(in(tableMessage).key(key), encode(msg))
+	if position == l.Cursor+1 {
+		l.Cursor = position
+	}
+}
+
+// vacate tells the mailbox that started an instance that it has ended. It goes
+// as mail, since that mailbox may be the one running the instance right now.
+func (s *Shard) vacate(i *instance) {
+	if i.StartCorrelationKey != "" {
+		s.post(&record.Mail{Slot: keys.Slot(i.Key), Vacancy: &record.Vacancy{
+			Name: i.StartMessage, CorrelationKey: i.StartCorrelationKey, ProcessId: i.Model.ID, Instance: i.Key, Since: s.meta.Now,
+		}})
+	}
+}
+
+func (s *Shard) hearOfVacancy(slot uint32, v *record.Vacancy) {
+	b := s.mailbox(slot, v.Name, v.CorrelationKey, "")
+	if l := b.lane(v.ProcessId); l.Started == v.Instance {
+		l.Started, l.VacantSince = 0, v.Since
+		s.advance(b, l)
+		s.saveMailbox(b)
+	}
+}
+
+func takerKey(b *mailbox, l *record.Lane, t *record.Taker) rowKey {
+	return b.key.under(tableTaker).text(l.ProcessId).time(t.OpenedAt).key(t.Instance).number(t.Wait)
+}
+
+// addTaker queues a wait by the time it opened. The first in the queue then has
+// a claim to every message that a later one has.
+func (s *Shard) addTaker(b *mailbox, l *record.Lane, t *record.Taker) {
+	if l.First == nil {
+		l.First = t
+		return
+	}
+	key := takerKey(b, l, t)
+	if sameWait(l.First, t) || l.Queued > 0 && s.rows.Get(key) != nil {
+		return
+	}
+	if firstKey := takerKey(b, l, l.First); bytes.Compare(key, firstKey) < 0 {
+		l.First, t, key = t, l.First, firstKey
+	}
+	s.rows.Insert(key, encode(t))
+	l.Queued++
+}
+
+func (s *Shard) removeTaker(b *mailbox, l *record.Lane, t *record.Taker) {
+	first := sameWait(l.First, t)
+	if first {
+		l.First = nil
+	}
+	if l.Queued == 0 {
+		return
+	}
+	key := takerKey(b, l, t)
+	if first {
+		key = s.firstKeys(key, b.key.under(tableTaker).text(l.ProcessId).end(), 1)[0]
+		l.First = load[record.Taker](s.rows, key)
+	} else if s.rows.Get(key) == nil {
+		return
+	}
+	s.rows.Delete(key)
+	l.Queued--
+}

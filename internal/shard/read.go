@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// The bounds of a page.
+const (
+	eventsPerPage     = 1000
+	maxEventsPerPage  = 10000
+	eventBytesPerPage = 2 << 20
+	keysPerPage       = 2000
+)
+
+// Read answers a request for what the shard holds now. It changes no row. The
+// shard's own time stands still while nothing is logged, so the caller gives it.
+func (s *Shard) Read(req *api.Request, now int64) *api.Response {
+	var res api.Response
+	switch op := req.Op.(type) {
+	case *api.Request_GetInstance:
+		if i := s.instance(op.GetInstance.InstanceKey); i != nil {
+			described := i.Describe()
+			described.Summary.Definition = s.Definition(i.DefinitionKey)
+			res.Result = &api.Response_Instance{Instance: described}
+		}
+	case *api.Request_GetJournal:
+		if i := s.instance(op.GetJournal.InstanceKey); i != nil {
+			limit := min(int(op.GetJournal.Limit), maxEventsPerPage)
+			if limit == 0 {
+				limit = eventsPerPage
+			}
+			events := s.events(i, max(1, op.GetJournal.From), limit)
+			res.Result = &api.Response_Journal{Journal: &api.Journal{Events: events, JournalVersion: i.Version}}
+		}
+	case *api.Request_GetMessage:
+		if msg := s.message(op.GetMessage.MessageKey); msg != nil {
+			res.Result = &api.Response_Message{Message: s.messageStatus(op.GetMessage.MessageKey, msg, now)}
+		}
+	case *api.Request_GetSignal:
+		if b := s.broadcastRow(op.GetSignal.SignalKey); b != nil {
+			res.Result = &api.Response_Signal{Signal: &api.SignalStatus{
+				Key: op.GetSignal.SignalKey, Name: b.Name, BroadcastAt: b.At, Complete: len(b.Delivering) == 0,
+				Delivered: b.Delivered, Shards: b.Shards, ShardsDone: b.Shards - uint32(len(b.Delivering)),
+			}}
+		}
+	case *api.Request_ListInstances:
+		res.Result = &api.Response_Keys{Keys: &api.Keys{Keys: s.list(op.ListInstances.After)}}
+	}
+	if res.Result == nil {
+		key, noun := req.Target()
+		return api.Failure(api.Code_NOT_FOUND, "%s", notFound(noun, key).Detail)
+	}
+	return &res
+}
+
+// Definition returns a definition that the shard has logged.
+func (s *Shard) Definition(key uint64) *api.Definition { return s.model(key).definition }
+
+// Summary returns the fold of an instance's journal in brief, or nil. Views are
+// the last to look at an ended instance, so it leaves the cache here.
+func (s *Shard) Summary(key uint64) *api.View {
+	i := s.instance(key)
+	if i == nil {
+		return nil
+	}
+	if i.State != api.State_ACTIVE {
+		s.instances.drop(key)
+	}
+	summary := i.Summary()
+	summary.Definition = s.Definition(i.DefinitionKey)
+	return summary
+}
+
+func (s *Shard) events(i *instance, from uint64, limit int) []*api.Event {
+	var page []*api.Event
+	size := 0
+	add := func(first uint64, steps []byte) bool {
+		events, err := process.Events(i.Key, i.Model, steps, first)
+		check(err)
+		for _, e := range events {
+			if e.Version >= from && len(page) < limit && size < eventBytesPerPage {
+				page, size = append(page, e), size+len(e.Variables)+len(e.ErrorMessage)
+			}
+		}
+		return len(page) < limit && size < eventBytesPerPage
+	}
+	if from <= i.head.chunked {
+		s.chunks(i.Key, from, add)
+	}
+	add(i.head.chunked+1, i.tail())
+	return page
+}
+
+func (s *Shard) messageStatus(key uint64, msg *record.Message, now int64) *api.MessageStatus {
+	status := &api.MessageStatus{
+		Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, MessageId: msg.MessageId,
+		PublishedAt: msg.PublishedAt, ExpiresAt: msg.ExpiresAt, Deliveries: msg.Deliveries,
+	}
+	if len(msg.Deliveries) > 0 {
+		status.State = api.MessageStatus_DELIVERED
+	} else if now > msg.ExpiresAt && !s.mailbox(keys.Slot(key), msg.Name, msg.CorrelationKey, msg.MessageId).offering(msg) {
+		status.State = api.MessageStatus_EXPIRED
+	}
+	return status
+}
+
+// list returns a page of the keys above afterKey. The start table is ordered by
+// slot and not within one, so a page is made of whole slots.
+func (s *Shard) list(afterKey uint64) []uint64 {
+	var page []uint64
+	slot := max(keys.Slot(afterKey), s.Slots.First)
+	s.rows.Scan(in(tableStart).slot(slot), in(tableStart).end(), func(_, value []byte) bool {
+		var answer record.Answer
+		decode(value, &answer)
+		if keys.Slot(answer.Key) != slot && len(page) >= keysPerPage {
+			return false
+		}
+		slot = keys.Slot(answer.Key)
+		if answer.Key > afterKey && s.kept(answer.Key) {
+			page = append(page, answer.Key)
+		}
+		return true
+	})
+	slices.Sort(page)
+	return page[:min(len(page), keysPerPage)]
+}
+
+// kept reports whether an instance that has a start row is still stored. The row
+// can outlast it, but only once some journal has been deleted.
+func (s *Shard) kept(key uint64) bool {
+	return !s.meta.IdsOutliveJournals || s.rows.Get(in(tableInstance).key(key)) != nil
+}

@@ -1,0 +1,109 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// instanceRequest runs a request that addresses an instance or a part of one.
+func (s *Shard) instanceRequest(cmd *record.Command) Result {
+	req := cmd.Request
+	target, noun := req.Target()
+	key, i := s.owner(target)
+	if noun == api.NounInstance && key != target {
+		return notFound(noun, target)
+	}
+	if fingerprint := s.receipt(i, key, target, req.RequestId); fingerprint == cmd.Fingerprint {
+		return Result{Hold: i.hold()}
+	} else if fingerprint != 0 {
+		return reused(req.RequestId)
+	}
+	if i == nil {
+		return notFound(noun, target)
+	}
+
+	s.deliverOwed(i)
+	step, refusal := s.run(i.Instance, req, process.Cause{
+		Time:      s.meta.Now,
+		RequestID: req.RequestId,
+		Receipt:   process.Receipt{Target: target, Fingerprint: cmd.Fingerprint},
+	})
+	if refusal != nil {
+		return Result{Code: refusal.Code, Detail: refusal.Detail}
+	}
+	s.record(i, step)
+	return Result{Hold: i.hold()}
+}
+
+func (s *Shard) run(inst *process.Instance, req *api.Request, cause process.Cause) ([]byte, *process.Refusal) {
+	switch op := req.Op.(type) {
+	case *api.Request_CompleteJob:
+		return s.runner.CompleteJob(inst, cause, op.CompleteJob)
+	case *api.Request_FailJob:
+		return s.runner.FailJob(inst, cause, op.FailJob)
+	case *api.Request_ThrowError:
+		return s.runner.ThrowError(inst, cause, op.ThrowError)
+	case *api.Request_UpdateJob:
+		return s.runner.UpdateJob(inst, cause, op.UpdateJob)
+	case *api.Request_ResolveIncident:
+		return s.runner.ResolveIncident(inst, cause, op.ResolveIncident)
+	case *api.Request_SetVariables:
+		return s.runner.SetVariables(inst, cause, op.SetVariables)
+	case *api.Request_SendMessage:
+		return s.runner.Send(inst, cause, op.SendMessage)
+	case *api.Request_Cancel:
+		return s.runner.Cancel(inst, cause)
+	default:
+		return nil, &process.Refusal{Code: api.Code_INVALID_ARGUMENT, Detail: "this request is not a write"}
+	}
+}
+
+func notFound(noun string, key uint64) Result {
+	return refuse(api.Code_NOT_FOUND, "there is no %s with key %d: it never existed, or is no longer kept", noun, key)
+}
+
+// indexer is the shard as a running instance sees it. It keeps a row for each
+// open wait, by which the thing waited for finds the instance.
+type indexer Shard
+
+func (x *indexer) NextKey(instance, last uint64) uint64 {
+	if next, ok := keys.Next(last); ok {
+		return next
+	}
+	block := (*Shard)(x).newKey(keys.Slot(instance))
+	x.rows.Insert(in(tableAlias).key(block), numberValue(instance))
+	x.rows.Insert(annex(instance, annexAlias).key(block), []byte{})
+	return block
+}
+
+func (x *indexer) Listening(signal string) bool {
+	return (*Shard)(x).interest(signal).GetListening()
+}
+
+func (x *indexer) WaitOpened(inst *process.Instance, w *process.Wait) {
+	switch s := (*Shard)(x); w.Kind {
+	case process.JobWait:
+		s.queueJob(inst, w)
+	case process.TimerWait:
+		s.setTimer(inst, w)
+	case process.MessageWait:
+		s.awaitMessage(inst, w)
+	case process.SignalWait:
+		s.subscribe(inst, w)
+	}
+}
+
+func (x *indexer) WaitClosed(inst *process.Instance, w *process.Wait) {
+	switch s := (*Shard)(x); w.Kind {
+	case process.JobWait:
+		s.unqueueJob(w)
+	case process.TimerWait:
+		s.rows.Delete(timerKey(inst, w))
+	case process.MessageWait:
+		s.stopAwaitingMessage(inst, w)
+	case process.SignalWait:
+		s.unsubscribe(inst, w)
+	}
+}

@@ -1,0 +1,227 @@
+// Package shard is the state machine of one range of slots: its instances and
+// their journals, timers, jobs, messages, signals and mail to other shards.
+//
+// It is deterministic. Committed commands and their time go in; rows and
+// effects come out, the same on every replica. Whatever must outlive a crash is
+// a row, and an effect is only a prompt to the leader.
+package shard
+
+import (
+	"fmt"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// format is the version of the rows that this build reads and writes.
+const format = 1
+
+// Config is what all replicas of a shard are created with.
+type Config struct {
+	Slots keys.Range
+	Salt  uint64
+	// CacheBytes bounds the instances kept decoded. It never changes a result.
+	CacheBytes int
+}
+
+// A Result answers a command.
+type Result struct {
+	Code       api.Code
+	Detail     string
+	Key        uint64
+	Definition *api.Definition
+	// Hold, if set, is a key that must appear in Effects.Released before the
+	// result may be passed on.
+	Hold uint64
+	// NeedsModel says that nothing was done, because the shard has not logged one
+	// of the command's definitions.
+	NeedsModel bool
+}
+
+// Effects are what the commands of one commit ask of the leader.
+type Effects struct {
+	// Mail was added to the outbox.
+	Mail []*record.Mail
+	// Jobs joined or left their queues, in this order.
+	Jobs []JobChange
+	// Released ends the holds on these keys.
+	Released []uint64
+}
+
+// A Shard must be used by one goroutine at a time.
+type Shard struct {
+	Config
+	rows   Rows
+	meta   *record.Meta
+	runner *process.Runner
+
+	// Caches of rows.
+	models    map[uint64]*model
+	instances instanceCache
+	interests map[string]*record.Interest
+	passes    passList
+
+	// The commit under way.
+	effects    Effects
+	changes    []byte
+	sweeps     []sweepRow
+	localMail  []*record.Mail
+	localQuota int
+	// answering is the offer whose wait is being run.
+	answering *record.Offer
+}
+
+type model struct {
+	*bpmn.Process
+	definition *api.Definition
+}
+
+// Open returns the shard that rows hold, which may be none yet.
+func Open(rows Rows, config Config) (*Shard, error) {
+	s := &Shard{
+		Config:    config,
+		rows:      rows,
+		meta:      load[record.Meta](rows, in(tableMeta)),
+		models:    map[uint64]*model{},
+		instances: newInstanceCache(config.CacheBytes),
+		interests: map[string]*record.Interest{},
+	}
+	if s.meta == nil {
+		s.meta = &record.Meta{Format: format, Settings: &record.Settings{}, TimerFloor: Never, SweepFloor: Never}
+	}
+	if s.meta.Format != format {
+		return nil, fmt.Errorf("the shard is in format %d and this build knows only %d: run a newer build", s.meta.Format, format)
+	}
+	s.runner = process.NewRunner((*indexer)(s))
+	s.loadPasses()
+	return s, nil
+}
+
+// Begin starts a commit at a moment known only to lie between earliest and
+// latest. Timers fire by the first and are set by the second, so that doubt about
+// the time can only make them late.
+func (s *Shard) Begin(earliest, latest int64) {
+	s.meta.Passed = max(s.meta.Passed, earliest)
+	s.meta.Now = max(s.meta.Now, latest)
+	s.effects = Effects{Mail: s.effects.Mail[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0]}
+	s.localQuota = localMailPerCommit
+}
+
+// Apply runs one command of the commit.
+func (s *Shard) Apply(cmd *record.Command) Result {
+	var result Result
+	switch {
+	case cmd.Request != nil:
+		result = s.request(cmd)
+	case cmd.Mail != nil:
+		s.receive(cmd.Mail)
+	case cmd.Work != nil:
+		s.fireTimers(int(cmd.Work.Timers))
+		s.runPasses(int(cmd.Work.Deliveries))
+		s.runSweeps(int(cmd.Work.Sweeps))
+	case cmd.Model != nil:
+		s.install(cmd.Model)
+	case cmd.Settings != nil:
+		s.meta.Settings = cmd.Settings
+	default:
+		for _, c := range cmd.Confirmations {
+			s.confirm(c)
+		}
+	}
+	s.deliverLocalMail()
+	return result
+}
+
+// Commit ends the commit. The effects are valid until the next one begins.
+func (s *Shard) Commit() *Effects {
+	s.saveChanges()
+	s.saveSweeps()
+	s.savePasses()
+	s.rows.Put(in(tableMeta), encode(s.meta))
+	return &s.effects
+}
+
+func (s *Shard) request(cmd *record.Command) Result {
+	for _, key := range cmd.Definitions {
+		if s.model(key) == nil {
+			return Result{NeedsModel: true}
+		}
+	}
+	switch op := cmd.Request.Op.(type) {
+	case *api.Request_Start:
+		return s.start(cmd, op.Start)
+	case *api.Request_Publish:
+		return s.publish(cmd, op.Publish)
+	case *api.Request_Broadcast:
+		return s.broadcast(cmd, op.Broadcast)
+	default:
+		return s.instanceRequest(cmd)
+	}
+}
+
+// Settings returns the settings last logged.
+func (s *Shard) Settings() *record.Settings { return s.meta.Settings }
+
+// Backlog says when the shard next needs a Work command.
+type Backlog struct {
+	// NextTimer and NextSweep are lower bounds, or Never.
+	NextTimer, NextSweep int64
+	Delivering           bool
+}
+
+// Backlog reports what is waiting to be done.
+func (s *Shard) Backlog() Backlog {
+	return Backlog{s.meta.TimerFloor, s.meta.SweepFloor, len(s.passes.queue) > 0}
+}
+
+func (s *Shard) install(m *record.Model) {
+	if s.model(m.Definition.GetKey()) == nil {
+		s.rows.Insert(in(tableModel).number(m.Definition.GetKey()), encode(m))
+	}
+}
+
+// model returns a definition that the shard has logged, or nil.
+func (s *Shard) model(key uint64) *model {
+	if m := s.models[key]; m != nil {
+		return m
+	}
+	row := load[record.Model](s.rows, in(tableModel).number(key))
+	if row == nil {
+		return nil
+	}
+	processes, err := bpmn.Parse(row.Definition.ResourceName, row.Xml)
+	check(err)
+	for _, p := range processes {
+		if p.ID == row.Definition.ProcessId {
+			s.models[key] = &model{p, row.Definition}
+		}
+	}
+	return s.models[key]
+}
+
+func (s *Shard) newKey(slot uint32) uint64 {
+	s.meta.Block++
+	return keys.New(slot, s.meta.Block)
+}
+
+func (s *Shard) nextSerial() uint64 {
+	s.meta.Serial++
+	return s.meta.Serial
+}
+
+func refuse(code api.Code, format string, args ...any) Result {
+	return Result{Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+func reused(requestID string) Result {
+	return refuse(api.Code_REQUEST_ID_REUSED,
+		"request id %q was used before with other content: repeat that request unchanged, or give this one a new id", requestID)
+}
+
+// Holds reports whether a Result.Hold still stands.
+func (s *Shard) Holds(key uint64) bool {
+	return s.broadcastRow(key).GetUnlogged() > 0 || s.instance(key).hold() != 0
+}

@@ -1,0 +1,103 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// Every instance has one row in the start table, which also lists a shard's
+// instances by slot. A business id's row stands for its latest start, and so
+// answers both "is this a repeat" and "is this id in use" with one look-up.
+const (
+	startByBusinessID = 'b' // process, business id
+	startEarlier      = 'e' // process, business id, request id
+	startByRequestID  = 'r' // process, request id
+	startByMessage    = 'm' // instance
+)
+
+func startKey(slot uint32, kind byte, processID, id string) rowKey {
+	return in(tableStart).slot(slot).kind(kind).text(processID).text(id)
+}
+
+func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
+	m, requestID := s.model(cmd.Definitions[0]), cmd.Request.RequestId
+	key := startKey(cmd.Slot, startByRequestID, m.ID, requestID)
+	if op.BusinessId != "" {
+		key = startKey(cmd.Slot, startByBusinessID, m.ID, op.BusinessId)
+	}
+
+	latest := load[record.Answer](s.rows, key)
+	if latest != nil {
+		first := latest
+		if latest.RequestId != requestID {
+			first = load[record.Answer](s.rows, startKey(cmd.Slot, startEarlier, m.ID, op.BusinessId).text(requestID))
+		}
+		if first != nil {
+			return s.repeatStart(cmd, first)
+		}
+		if i := s.instance(latest.Key); i != nil && i.State == api.State_ACTIVE {
+			result := refuse(api.Code_ALREADY_EXISTS,
+				"business id %q belongs to the active instance %d of %q: wait for it to end, or cancel it", op.BusinessId, i.Key, m.ID)
+			result.Key = i.Key
+			return result
+		}
+	}
+
+	cause := process.Cause{Time: s.meta.Now, RequestID: requestID}
+	inst, step, refusal := s.runner.Start(s.newKey(cmd.Slot), m.definition.Key, m.Process, cause, op.BusinessId, op.Variables)
+	if refusal != nil {
+		return Result{Code: refusal.Code, Detail: refusal.Detail}
+	}
+	answer := encode(&record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key})
+	if latest != nil {
+		s.rows.Put(startKey(cmd.Slot, startEarlier, m.ID, op.BusinessId).text(latest.RequestId), encode(latest))
+	}
+	s.rows.Put(key, answer)
+	return Result{Key: inst.Key, Definition: m.definition, Hold: s.create(inst, step).hold()}
+}
+
+func (s *Shard) repeatStart(cmd *record.Command, first *record.Answer) Result {
+	if first.Fingerprint != cmd.Fingerprint {
+		return reused(cmd.Request.RequestId)
+	}
+	return Result{Key: first.Key, Definition: s.model(first.Definition).definition, Hold: s.instance(first.Key).hold()}
+}
+
+// startByMessage starts an instance in the message's own slot, so that its
+// mailbox hears of its end within the same commit.
+func (s *Shard) startByMessage(m *model, key uint64, msg *record.Message) *instance {
+	slot := keys.Slot(key)
+	inst, step := s.runner.StartByMessage(s.newKey(slot), m.definition.Key, m.Process,
+		process.Cause{Time: s.meta.Now, RequestID: msg.MessageId},
+		process.Message{Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, Variables: msg.Variables})
+	s.rows.Insert(in(tableStart).slot(slot).kind(startByMessage).key(inst.Key), encode(&record.Answer{Key: inst.Key}))
+	return s.create(inst, step)
+}
+
+// startRow returns the key that the instance's row in the start table has now,
+// or had before a later start took over its business id.
+func (s *Shard) startRow(i *instance) rowKey {
+	slot := keys.Slot(i.Key)
+	if i.StartMessage != "" {
+		return in(tableStart).slot(slot).kind(startByMessage).key(i.Key)
+	}
+	requestID := s.events(i, 1, 1)[0].RequestId
+	if i.BusinessID == "" {
+		return startKey(slot, startByRequestID, i.Model.ID, requestID)
+	}
+	return startKey(slot, startEarlier, i.Model.ID, i.BusinessID).text(requestID)
+}
+
+// forgetStart deletes the row that startRow named.
+func (s *Shard) forgetStart(instance uint64, row rowKey) {
+	const kindAt = 4
+	if row[kindAt] == startEarlier && s.rows.Get(row) == nil {
+		row = append(rowKey(nil), row[:skipText(row, skipText(row, kindAt+1))]...)
+		row[kindAt] = startByBusinessID
+	}
+	if answer := load[record.Answer](s.rows, row); answer.GetKey() == instance {
+		s.rows.Delete(row)
+	}
+}

@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// This file is the instance's side of message correlation; mailbox.go is the other.
+// The instance tells the mailbox how its wait stands whenever that changes, and
+// that news doubles as the answer to an offer.
+
+func (s *Shard) waitNews(inst *process.Instance, w *process.Wait) *record.Mail {
+	return &record.Mail{
+		Slot: keys.SlotOf(s.Salt, w.CorrelationKey),
+		Wait: &record.WaitNews{
+			Name:           w.Name,
+			CorrelationKey: w.CorrelationKey,
+			ProcessId:      inst.Model.ID,
+			Taker:          &record.Taker{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt},
+		},
+	}
+}
+
+func (s *Shard) awaitMessage(inst *process.Instance, w *process.Wait) {
+	news := s.waitNews(inst, w)
+	news.Wait.Taker.Leeway = s.meta.Now - s.meta.Passed
+	s.post(news)
+}
+
+func (s *Shard) stopAwaitingMessage(inst *process.Instance, w *process.Wait) {
+	if o := s.answering; o != nil && o.Taker.Instance == inst.Key && o.Taker.Wait == w.ID {
+		return // considerOffer has more to say.
+	}
+	news := s.waitNews(inst, w)
+	news.Wait.Closed = true
+	if news.Wait.Took = s.took(inst.Key, w.ID); news.Wait.Took != 0 {
+		s.rows.Delete(annex(inst.Key, annexTook).number(w.ID))
+	}
+	s.post(news)
+}
+
+// took returns the last message taken by a wait that stayed open, or zero.
+func (s *Shard) took(instance, wait uint64) uint64 {
+	if value := s.rows.Get(annex(instance, annexTook).number(wait)); value != nil {
+		return number(value)
+	}
+	return 0
+}
+
+func (s *Shard) considerOffer(o *record.Offer, variables []byte) {
+	news := &record.WaitNews{Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Taker: o.Taker}
+	answer := &record.Mail{Slot: keys.Slot(o.Message), Wait: news}
+	i := s.instance(o.Taker.Instance)
+	if i != nil {
+		s.deliverOwed(i)
+	}
+	if i == nil || i.Wait(o.Taker.Wait) == nil {
+		s.answerForClosedWait(answer)
+		return
+	}
+	// A mailbox's messages have rising keys, and an open wait is offered them in order.
+	earlier := s.took(i.Key, o.Taker.Wait)
+	if o.Message <= earlier {
+		return
+	}
+
+	s.answering = o
+	step := s.runner.Correlate(i.Instance, process.Cause{Time: s.meta.Now, RequestID: o.MessageId}, o.Taker.Wait,
+		process.Message{Key: o.Message, Name: o.Name, CorrelationKey: o.CorrelationKey, Variables: variables})
+	s.answering = nil
+
+	news.Took, news.Closed = o.Message, i.Wait(o.Taker.Wait) == nil
+	if !news.Closed {
+		s.rows.Put(annex(i.Key, annexTook).number(o.Taker.Wait), numberValue(o.Message))
+	} else if earlier != 0 {
+		s.rows.Delete(annex(i.Key, annexTook).number(o.Taker.Wait))
+	}
+	s.post(answer)
+	s.record(i, step)
+}
+
+// answerForClosedWait says that a wait is gone, unless the news of its closing is
+// still on its way. That news says what it took, which nothing else here
+// remembers; once it is confirmed, the mailbox knows.
+func (s *Shard) answerForClosedWait(answer *record.Mail) {
+	taker := answer.Wait.Taker
+	for _, m := range s.localMail {
+		if w := m.GetWait(); w.GetClosed() && sameWait(w.Taker, taker) {
+			return
+		}
+	}
+	if !load[record.Mail](s.rows, OutboxKey(answer)).GetWait().GetClosed() {
+		answer.Wait.Closed = true
+		s.post(answer)
+	}
+}
+
+func sameWait(a, b *record.Taker) bool {
+	return a != nil && b != nil && a.Instance == b.Instance && a.Wait == b.Wait
+}

@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"math"
+
+	"github.com/millrace-io/millrace/internal/process"
+)
+
+// Never is the due time of nothing.
+const Never = math.MaxInt64
+
+// timerKey sorts timers by due time, then by the age of their instances, which
+// is the order that those have on disk. A date in the past counts as due when it
+// was set, so that no timer appears far behind the ones already fired.
+func timerKey(inst *process.Instance, w *process.Wait) rowKey {
+	return in(tableTimer).time(max(w.DueAt, w.OpenedAt)).key(inst.Key).number(w.ID)
+}
+
+func (s *Shard) setTimer(inst *process.Instance, w *process.Wait) {
+	s.rows.Insert(timerKey(inst, w), []byte{})
+	s.meta.TimerFloor = min(s.meta.TimerFloor, max(w.DueAt, w.OpenedAt))
+}
+
+func (s *Shard) fireTimers(limit int) {
+	for _, row := range s.takeDue(tableTimer, &s.meta.TimerFloor, limit) {
+		key, waitID := instanceAndWait(row)
+		i := s.instance(key)
+		s.deliverOwed(i)
+		// An earlier timer or a signal may have cancelled it.
+		if i.Wait(waitID) != nil {
+			s.record(i, s.runner.FireTimer(i.Instance, process.Cause{Time: s.meta.Now}, waitID))
+		}
+	}
+}
+
+// takeDue returns the keys of up to limit due rows of a table that is ordered by
+// time, and raises floor to the time of the next. The caller deletes them.
+func (s *Shard) takeDue(table byte, floor *int64, limit int) []rowKey {
+	if *floor > s.meta.Passed {
+		return nil
+	}
+	var due []rowKey
+	from := in(table).time(*floor)
+	*floor = Never
+	s.rows.Scan(from, in(table).end(), func(key, _ []byte) bool {
+		if at := int64(number(key[1:])); at > s.meta.Passed || len(due) == limit {
+			*floor = at
+			return false
+		}
+		due = append(due, append(rowKey(nil), key...))
+		return true
+	})
+	return due
+}
