@@ -1,0 +1,67 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A reading is used while it is this fresh and this exact.
+	readingLife, maxDoubt = 1500 * time.Millisecond, time.Second
+	// maxDisagreement is how far apart two clocks may be with no third to say
+	// which is right.
+	maxDisagreement = 250 * time.Millisecond
+	// Clocks are taken to drift apart by at most one part in driftDivisor.
+	driftDivisor = 2000
+)
+
+// clock bounds a peer's wall clock, as an offset from our monotonic one.
+type clock struct {
+	low, high time.Duration
+	at        time.Duration
+	known     bool
+}
+
+// sample takes in that the peer's clock showed wall at some moment between from
+// and to. Earlier samples narrow the bounds, unless the clock has jumped.
+func (c *clock) sample(wall, from, to time.Duration) {
+	low, high := wall-to, wall-min(from, to)
+	if oldLow, oldHigh := c.offsets(to); c.known && oldLow <= high && low <= oldHigh {
+		low, high = max(low, oldLow), min(high, oldHigh)
+	}
+	*c = clock{low, high, to, true}
+}
+
+func (c *clock) offsets(now time.Duration) (low, high time.Duration) {
+	drift := (now - c.at) / driftDivisor
+	return c.low - drift, c.high + drift
+}
+
+// Time returns two times by the clocks of some nodes, in milliseconds: a majority
+// of them have reached the earliest, and a majority have not passed the latest.
+// One wrong clock in three moves neither. It fails unless a majority of the clocks
+// have been read lately and agree.
+func (m *Mesh) Time(nodes []uint64) (earliest, latest int64, ok bool) {
+	now := m.Runtime.Now()
+	lows, highs := make([]time.Duration, 0, 5), make([]time.Duration, 0, 5)
+	for _, id := range nodes {
+		if id == m.Self {
+			wall := time.Duration(m.Runtime.Wall().UnixNano())
+			lows, highs = append(lows, wall), append(highs, wall)
+		} else if p := m.peers[id]; p != nil && p.clock.known && now-p.clock.at < readingLife {
+			if low, high := p.clock.offsets(now); high-low < maxDoubt {
+				lows, highs = append(lows, now+low), append(highs, now+high)
+			}
+		}
+	}
+	majority, read := len(nodes)/2+1, len(lows)
+	if read < majority {
+		return 0, 0, false
+	}
+	slices.Sort(lows)
+	slices.Sort(highs)
+	if lows[majority-1]-highs[read-majority] > maxDisagreement {
+		return 0, 0, false
+	}
+	return lows[read-majority].Milliseconds(), (highs[majority-1] + time.Millisecond - 1).Milliseconds(), true
+}

@@ -1,0 +1,283 @@
+// Package mesh carries messages between nodes. It packs them into few frames,
+// notices peers that do not answer, and reads their clocks.
+//
+// A message may be lost, late or repeated. Whoever needs more asks again.
+package mesh
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/loop"
+)
+
+// A Network delivers frames to addresses, or drops them. Send never blocks.
+type Network interface {
+	Send(address string, frame []byte)
+}
+
+// Haste says how long a message may wait for company. A packet costs far more
+// than the bytes in it.
+type Haste int
+
+const (
+	// Now leaves once the loop has run what is already queued.
+	Now Haste = iota
+	// Soon leaves now on a quiet link, and otherwise with the next frame.
+	Soon
+	// Later leaves with the next frame, or the next tick.
+	Later
+)
+
+const (
+	tick = 100 * time.Millisecond
+	// linger is the least time between frames that carry nothing urgent.
+	linger = 4 * time.Millisecond
+	// suspectAfter allows for a tick before the peer acknowledges, and for a busy core.
+	suspectAfter = 600 * time.Millisecond
+	// A suspect is pinged for as long as somebody keeps asking after it.
+	pingEvery, pingFor = 250 * time.Millisecond, 10 * time.Second
+	fullFrame          = 1 << 20
+)
+
+// Config is what a Mesh is handed.
+type Config struct {
+	Runtime loop.Runtime
+	Loop    loop.Loop
+	Network Network
+	Logger  *slog.Logger
+
+	Cluster, Self, Boot uint64
+	// Address returns where a node is, or "" if that is not known yet.
+	Address func(node uint64) string
+}
+
+// A Mesh belongs to its loop.
+type Mesh struct {
+	Config
+	handlers [kinds]func(from uint64, payload []byte)
+	peers    map[uint64]*peer
+	// all is peers in the order first met, since map order would spoil a replay.
+	all         []*peer
+	urgent      []*peer
+	flushUrgent func()
+	nextWarning time.Duration
+}
+
+type peer struct {
+	id uint64
+
+	frame             []byte
+	lastSize          int
+	lastFlush         time.Duration
+	isUrgent, lingers bool
+
+	// Its latest frame, to be echoed.
+	boot          uint64
+	sent, heardAt time.Duration
+	owedEcho      bool
+
+	// The latest of our frames that needs an echo, the latest that got one, and
+	// since when we have waited without the second moving.
+	asked, echoed, waitingSince time.Duration
+	wantedAt                    time.Duration
+
+	clock clock
+}
+
+// New returns a mesh that ticks on config.Loop.
+func New(config Config) *Mesh {
+	m := &Mesh{Config: config, peers: map[uint64]*peer{}}
+	m.flushUrgent = func() {
+		for _, p := range m.urgent {
+			p.isUrgent = false
+			m.flushIfAny(p)
+		}
+		m.urgent = m.urgent[:0]
+	}
+	loop.Every(m.Loop, tick, m.tick)
+	return m
+}
+
+// A Message is a generated protobuf message.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+// HandleBytes sets the handler of a kind.
+func (m *Mesh) HandleBytes(kind Kind, handle func(from uint64, payload []byte)) {
+	m.handlers[kind] = handle
+}
+
+// Handle sets the handler of a kind whose messages are of type T.
+func Handle[T any, P interface {
+	*T
+	Message
+}](m *Mesh, kind Kind, handle func(from uint64, msg P)) {
+	m.HandleBytes(kind, func(from uint64, payload []byte) {
+		if msg := P(new(T)); msg.UnmarshalVT(payload) == nil {
+			handle(from, msg)
+		}
+	})
+}
+
+// Send queues a message for another node.
+func (m *Mesh) Send(to uint64, kind Kind, haste Haste, msg Message) {
+	m.SendBytes(to, kind, haste, func(frame []byte) []byte {
+		at, size := len(frame), msg.SizeVT()
+		frame = slices.Grow(frame, size)[:at+size]
+		_, _ = msg.MarshalToSizedBufferVT(frame[at:]) // Generated code fails only for want of room.
+		return frame
+	})
+}
+
+// SendBytes queues the message that write appends.
+func (m *Mesh) SendBytes(to uint64, kind Kind, haste Haste, write func(frame []byte) []byte) {
+	p := m.peer(to)
+	if p.frame == nil {
+		p.frame = make([]byte, headerSize, max(256, p.lastSize))
+	}
+	at := len(p.frame)
+	p.frame = write(append(p.frame, byte(kind), 0, 0, 0, 0))
+	binary.LittleEndian.PutUint32(p.frame[at+1:], uint32(len(p.frame)-at-prefixSize))
+
+	switch {
+	case len(p.frame) >= fullFrame:
+		m.flush(p)
+	case haste == Now:
+		m.hasten(p)
+	case haste == Soon && !p.isUrgent && !p.lingers:
+		m.linger(p)
+	}
+}
+
+func (m *Mesh) peer(id uint64) *peer {
+	p := m.peers[id]
+	if p == nil {
+		p = &peer{id: id}
+		m.peers[id], m.all = p, append(m.all, p)
+	}
+	return p
+}
+
+func (m *Mesh) hasten(p *peer) {
+	if p.isUrgent {
+		return
+	}
+	if len(m.urgent) == 0 {
+		m.Loop.Post(m.flushUrgent)
+	}
+	p.isUrgent, m.urgent = true, append(m.urgent, p)
+}
+
+func (m *Mesh) linger(p *peer) {
+	wait := p.lastFlush + linger - m.Runtime.Now()
+	if wait <= 0 {
+		m.hasten(p)
+		return
+	}
+	p.lingers = true
+	m.Loop.After(wait, func() {
+		p.lingers = false
+		m.flushIfAny(p)
+	})
+}
+
+func (m *Mesh) flushIfAny(p *peer) {
+	if p.frame != nil {
+		m.flush(p)
+	}
+}
+
+// flush sends what is queued for p, or a bare echo.
+func (m *Mesh) flush(p *peer) {
+	frame, now := p.frame, m.Runtime.Now()
+	if frame == nil {
+		frame = make([]byte, headerSize)
+	} else {
+		if p.asked <= p.echoed {
+			p.waitingSince = now
+		}
+		p.asked, p.lastSize = now, min(len(frame), 64<<10)
+	}
+	p.frame, p.lastFlush, p.owedEcho = nil, now, false
+	h := header{
+		cluster: m.Cluster, from: m.Self, to: p.id, boot: m.Boot,
+		sent: now, wall: time.Duration(m.Runtime.Wall().UnixNano()),
+		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
+	}
+	h.put(frame)
+	if address := m.Address(p.id); address != "" {
+		m.Network.Send(address, frame)
+	}
+}
+
+// Receive hands the messages of a frame to their handlers.
+func (m *Mesh) Receive(frame []byte) {
+	h, ok := parseHeader(frame)
+	if !ok {
+		return
+	}
+	now := m.Runtime.Now()
+	if h.cluster != m.Cluster || h.to != m.Self || h.from == m.Self {
+		if now >= m.nextWarning {
+			m.nextWarning = now + time.Minute
+			m.Logger.Warn("refusing a node of another cluster", "its cluster", h.cluster, "its id", h.from)
+		}
+		return
+	}
+	p := m.peer(h.from)
+	if h.boot != p.boot || h.sent > p.sent {
+		p.boot, p.sent, p.heardAt = h.boot, h.sent, now
+		if h.echoBoot == m.Boot {
+			p.clock.sample(h.wall, h.echo+h.held, now)
+			if h.echo > p.echoed {
+				p.echoed, p.waitingSince = h.echo, now
+			}
+		}
+	}
+	for rest := frame[headerSize:]; ; {
+		kind, payload, next, ok := nextMessage(rest)
+		if !ok {
+			return
+		}
+		rest, p.owedEcho = next, true
+		if kind < kinds && m.handlers[kind] != nil {
+			m.handlers[kind](h.from, payload)
+		}
+	}
+}
+
+// Suspect reports whether a node has lately failed to acknowledge what it was
+// sent. It may be dead, paused or cut off in either direction.
+func (m *Mesh) Suspect(node uint64) bool {
+	p := m.peers[node]
+	if p == nil {
+		return false
+	}
+	p.wantedAt = m.Runtime.Now()
+	return p.suspect(p.wantedAt)
+}
+
+func (p *peer) suspect(now time.Duration) bool {
+	return p.asked > p.echoed && now-p.waitingSince > suspectAfter
+}
+
+func (m *Mesh) tick() {
+	now := m.Runtime.Now()
+	for _, p := range m.all {
+		quiet := now - p.lastFlush
+		// A lost frame is never echoed, so a peer is asked again before it is blamed.
+		unanswered := p.asked > p.echoed && (now-p.waitingSince < pingFor || now-p.wantedAt < pingFor)
+		if unanswered && quiet >= pingEvery {
+			m.SendBytes(p.id, ping, Later, func(frame []byte) []byte { return frame })
+		}
+		if p.frame != nil || p.owedEcho && quiet >= tick {
+			m.flush(p)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/loop"
+	"github.com/millrace-io/millrace/internal/store"
+)
+
+// The signs of trouble, each of which comes before the trouble itself. Starts are
+// refused on the first of them, since every start brings several steps after it.
+// Other writes are refused only to keep the queue bounded.
+const (
+	// A queue that has not been shorter than busyDelay for busyFor is not a passing burst.
+	busyDelay, busyFor = 60 * time.Millisecond, 200 * time.Millisecond
+	startDelay         = 250 * time.Millisecond
+	startLateness      = 500 * time.Millisecond
+	startSublevels     = 20
+
+	writeDelay  = 2 * time.Second
+	writeQueued = 32 << 20
+
+	// currentDelay is how far behind a replica may be and still count as caught up.
+	currentDelay = time.Second
+	unfitDelay   = 2 * time.Second
+
+	// A disk crawls after two slow syncs in a row, or during one that is stuck.
+	slowSync, stuckSync = 250 * time.Millisecond, time.Second
+	crawlsFor           = 5 * time.Second
+
+	// Below the lesser of these, the disk is nearly full.
+	reserveBytes, reserveShare = 1 << 30, 10
+)
+
+// vitals are what the apply loop last said of itself.
+type vitals struct {
+	store.Health
+	// backedUp says that checkpoints are not keeping up.
+	backedUp bool
+}
+
+// pace measures how long entries wait to be applied, by following one at a time.
+type pace struct {
+	// The entry being followed, if any, and since when.
+	mark   uint64
+	markAt time.Duration
+	// briskAt is when one last came through quickly, and caughtUp says that one has
+	// come through at all.
+	briskAt  time.Duration
+	caughtUp bool
+}
+
+// forget drops a mark that a new leader may never commit.
+func (p *pace) forget() { p.mark = 0 }
+
+func (r *run) notePace() {
+	now := r.host.Runtime.Now()
+	if r.mark != 0 && r.applied < r.mark {
+		return
+	}
+	if r.mark == 0 || now-r.markAt < busyDelay {
+		r.briskAt = now
+	}
+	if r.leader != 0 && (r.applied >= r.committed || r.mark != 0 && now-r.markAt < currentDelay) {
+		r.caughtUp = true
+	}
+	r.mark, r.markAt = r.committed, now
+	if r.leading {
+		r.mark = r.appended
+	}
+	if r.applied >= r.mark {
+		r.mark = 0
+	}
+}
+
+func (r *run) delay() time.Duration {
+	if r.mark == 0 {
+		return 0
+	}
+	return r.host.Runtime.Now() - r.markAt
+}
+
+func (r *run) current() bool { return r.caughtUp && r.delay() < currentDelay }
+
+// refusal says why a write cannot be taken now, or is empty.
+func (r *run) refusal(start bool) string {
+	delay := r.delay()
+	switch {
+	case delay > writeDelay || r.queuedSize > writeQueued:
+		return "its queue is full"
+	case !start:
+		return ""
+	case delay > startDelay || delay > 0 && r.host.Runtime.Now()-r.briskAt > busyFor:
+		return "it has more work than it can do in time"
+	case time.Duration(r.applier.lateness.Load()) > startLateness:
+		return "its timers are running late"
+	case r.vitals.backedUp || r.vitals.L0Sublevels > startSublevels:
+		return "its disk is not keeping up"
+	case r.host.disk.nearlyFull:
+		return "its disk is nearly full"
+	default:
+		return ""
+	}
+}
+
+func (r *run) fit() bool { return r.unfitness() == "" }
+
+// unfitness says why another replica had better lead, or is empty.
+func (r *run) unfitness() string {
+	switch now := r.host.Runtime.Now(); {
+	case now < r.host.disk.crawlsUntil || r.host.writing && now-r.host.disk.writeBegan > stuckSync:
+		return "its disk is slow"
+	case r.delay() > unfitDelay && r.applied < r.handed:
+		return "it is behind in applying the log"
+	case r.timeless > stuckTicks:
+		return "it cannot find a majority of clocks that agree"
+	default:
+		return ""
+	}
+}
+
+type diskWatch struct {
+	writeBegan, crawlsUntil time.Duration
+	wasSlow, nearlyFull     bool
+}
+
+func (d *diskWatch) wrote(took, now time.Duration) {
+	if took > stuckSync || took > slowSync && d.wasSlow {
+		d.crawlsUntil = now + crawlsFor
+	}
+	d.wasSlow = took > slowSync
+}
+
+func (h *Host) watchFreeSpace() {
+	look := func() {
+		usage, err := h.Store.FS.GetDiskUsage(h.Dir)
+		nearlyFull := err == nil && usage.AvailBytes < min(reserveBytes, usage.TotalBytes/reserveShare)
+		h.Loop.Post(func() { h.disk.nearlyFull = nearlyFull })
+	}
+	h.syncLoop.Post(look)
+	loop.Every(h.syncLoop, time.Second, look)
+}

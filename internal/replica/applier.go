@@ -1,0 +1,293 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/errors/oserror"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/millrace-io/millrace/internal/loop"
+	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+const (
+	upkeepEvery = time.Second
+	// backedUpFactor is how many checkpoints' worth may gather in memory before
+	// starts are refused.
+	backedUpFactor = 3
+)
+
+// An applier is the half of a replica that lives on its apply loop: the store and
+// the machine. It is the machine's Seat, and also the Loop that guards it.
+type applier struct {
+	group *group
+	host  *Host
+
+	store   *store.Store
+	machine Machine
+	closed  bool
+	applied store.Position
+	scratch [][]byte
+	// wasLost says that the replica was still recovering from a loss when it was opened.
+	wasLost bool
+
+	checkpointing  bool
+	checkpointDue  time.Duration
+	checkpointSpan time.Duration
+
+	// Shared with the control loop.
+	hurry       atomic.Bool
+	clockOffset atomic.Int64
+	lateness    atomic.Int64
+}
+
+type committedEntry struct {
+	*raftpb.Entry
+	replies []Reply
+	// lead marks the first entry of a term that this replica leads.
+	lead bool
+}
+
+func newApplier(g *group) *applier {
+	// A node's replicas would otherwise all checkpoint in the same moment.
+	every := g.host.CheckpointEvery
+	a := &applier{group: g, host: g.host, checkpointSpan: every*3/4 + time.Duration(g.host.Rand.Int64N(int64(every/2)))}
+	a.clockOffset.Store(g.host.Runtime.Wall().UnixMilli() - g.host.Runtime.Now().Milliseconds())
+	return a
+}
+
+func (a *applier) Loop() loop.Loop                { return a }
+func (a *applier) Store() *store.Store            { return a.store }
+func (a *applier) ReportLateness(d time.Duration) { a.lateness.Store(int64(d)) }
+
+func (a *applier) Now() int64 { return a.host.Runtime.Now().Milliseconds() + a.clockOffset.Load() }
+
+func (a *applier) Post(f func()) { a.group.applyLoop.Post(func() { a.guard(f) }) }
+
+func (a *applier) After(d time.Duration, f func()) { a.group.applyLoop.After(d, func() { a.guard(f) }) }
+
+func (a *applier) guard(f func()) {
+	if a.closed {
+		return
+	}
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case store.Failure:
+			a.fail(cause.Err)
+		default:
+			panic(cause)
+		}
+	}()
+	f()
+}
+
+func (a *applier) fail(err error) {
+	a.closed = true
+	a.tell(func(g *group) { g.rebuild(err) })
+}
+
+// tell runs f on the control loop, unless the replica has been reopened by then.
+func (a *applier) tell(f func(*group)) {
+	a.host.Loop.Post(func() {
+		if a.group.applier == a {
+			f(a.group)
+		}
+	})
+}
+
+func (a *applier) Propose(command []byte, reply Reply) {
+	back := func(r *wire.Reply) { a.Post(func() { reply(r) }) }
+	a.tell(func(g *group) {
+		if g.run != nil && g.run.serving {
+			g.run.enqueue(command, back)
+		} else {
+			back(&wire.Reply{Status: wire.Reply_NOT_LEADER})
+		}
+	})
+}
+
+func (a *applier) open(between func() error) {
+	var err error
+	if between != nil {
+		err = between()
+	}
+	if err == nil {
+		between = nil
+		a.store, err = store.Open(a.group.dir, a.host.Store)
+	}
+	switch {
+	case errors.Is(err, store.ErrCorrupt):
+		a.fail(err)
+	case errors.Is(err, store.ErrFormat):
+		a.host.Fatal(err)
+	case err != nil:
+		a.group.logger.Error("cannot open the store; trying again", "error", err)
+		a.After(retryDiskAfter, func() { a.open(between) })
+	default:
+		a.guard(a.openMachine)
+	}
+}
+
+func (a *applier) openMachine() {
+	var err error
+	if a.machine, err = a.group.Open(a); err != nil {
+		a.host.Fatal(fmt.Errorf("group %d: %w", a.group.ID, err))
+		return
+	}
+	_, err = a.host.Store.FS.Stat(a.lostFile())
+	a.wasLost, a.applied = !oserror.IsNotExist(err), a.store.Durable()
+	a.checkpointDue = a.host.Runtime.Now() + a.checkpointSpan
+	loop.Every(a, upkeepEvery, a.upkeep)
+	at := a.applied
+	a.tell(func(g *group) {
+		g.durable = at
+		g.then(g.square)
+	})
+}
+
+// close runs on the apply loop, or after it has stopped.
+func (a *applier) close() {
+	a.closed = true
+	if a.store != nil {
+		_ = a.store.Close() // All that matters is in the log.
+		a.store = nil
+	}
+}
+
+func (a *applier) lostFile() string { return a.group.dir + ".recovering" }
+
+// noteLost records on disk whether the replica is recovering from a known loss, so
+// that --trust-disks does not trust it after a restart halfway through.
+func (a *applier) noteLost(lost bool, then func()) {
+	a.Post(func() {
+		if err := setFlagFile(a.host.Store.FS, a.lostFile(), lost); err != nil {
+			a.group.logger.Error("cannot note the replica's state; trying again", "error", err)
+			a.After(retryDiskAfter, func() { a.noteLost(lost, then) })
+			return
+		}
+		a.tell(func(*group) { then() })
+	})
+}
+
+func setFlagFile(fs vfs.FS, path string, present bool) error {
+	if !present {
+		if err := fs.Remove(path); !oserror.IsNotExist(err) {
+			return err
+		}
+		return nil
+	}
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	dir, err := fs.OpenDir(fs.PathDir(path))
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return errors.Join(file.Close(), dir.Sync(), dir.Close())
+}
+
+func (a *applier) apply(entries []committedEntry, done func()) {
+	a.Post(func() {
+		for _, e := range entries {
+			if len(e.Data) > 0 {
+				at, commands, err := decodeEntry(e.Data, a.scratch[:0])
+				if err != nil {
+					a.closed = true
+					a.host.Fatal(err)
+					return
+				}
+				a.machine.Apply(at, commands, e.replies)
+				a.scratch = commands
+			}
+			a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+			if e.lead {
+				a.machine.Lead()
+			}
+		}
+		a.tell(func(*group) { done() })
+		if a.store.DirtyBytes() > a.host.CheckpointBytes {
+			a.checkpoint()
+		}
+	})
+}
+
+func (a *applier) follow() {
+	a.Post(func() {
+		a.lateness.Store(0)
+		a.machine.Follow()
+	})
+}
+
+func (a *applier) query(queries []query) {
+	a.Post(func() {
+		for _, q := range queries {
+			a.machine.Query(q.call, q.reply)
+		}
+	})
+}
+
+func (a *applier) upkeep() {
+	a.store.Idle()
+	now := vitals{a.store.Health(), a.store.DirtyBytes() > backedUpFactor*a.host.CheckpointBytes}
+	if now.Err != nil {
+		a.fail(now.Err)
+		return
+	}
+	a.tell(func(g *group) { g.vitals = now })
+	if a.hurry.Swap(false) || a.host.Runtime.Now() >= a.checkpointDue {
+		a.checkpoint()
+	}
+}
+
+func (a *applier) checkpoint() {
+	if a.checkpointing || a.applied == a.store.Durable() {
+		return
+	}
+	a.checkpointing, a.checkpointDue = true, a.host.Runtime.Now()+a.checkpointSpan
+	a.writeCheckpoint(a.store.Freeze(a.applied), a.applied)
+}
+
+func (a *applier) writeCheckpoint(frozen *store.Checkpoint, at store.Position) {
+	a.host.background.Post(func() {
+		if err := frozen.Write(); err != nil {
+			a.After(retryDiskAfter, func() {
+				a.group.logger.Error("cannot write a checkpoint; trying again", "error", err)
+				a.writeCheckpoint(frozen, at)
+			})
+			return
+		}
+		a.Post(func() {
+			a.store.Finish(frozen)
+			a.checkpointing = false
+			a.tell(func(g *group) {
+				g.durable = at
+				g.releaseLog()
+			})
+		})
+	})
+}
+
+// Digest hashes the state of this node's replica of a group, and calls done on
+// another loop. Replicas that have applied the same index have the same digest.
+func (h *Host) Digest(id uint64, done func(applied, digest uint64, err error)) {
+	g := h.byID[id]
+	if g == nil || g.run == nil {
+		done(0, 0, errors.New("this node has no running replica of that shard"))
+		return
+	}
+	a := g.applier
+	a.Post(func() {
+		applied, compute := a.applied.Index, a.store.Digest()
+		h.background.Post(func() {
+			digest, err := compute()
+			done(applied, digest, err)
+		})
+	})
+}

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/millrace-io/millrace/internal/store"
+)
+
+// Only a leader's Raft is ticked. A follower decides here when to stand, because
+// Raft would draw its timeout from a source that a simulation cannot seed, and
+// knows nothing of slow disks or of who ought to lead.
+//
+// Time is counted in ticks, which stop while the process does. So a node that
+// wakes from a pause reads its mail before it gives up on its leader.
+const (
+	// A follower stops defending a silent leader, and a little later stands itself.
+	forgetTicks, standTicks = 9, 10
+	// handOverTicks spaces an unfit leader's attempts to pass the lead on.
+	handOverTicks = 15
+	// reclaimTicks is how long the preferred leader must have been well before it
+	// asks for the lead, so that a node that comes and goes does not keep taking it.
+	reclaimTicks = 40
+)
+
+type election struct {
+	// silence counts the ticks since the leader was heard. At standAt the replica stands.
+	silence, standAt, attempts int
+	// fitTicks counts the ticks for which this replica has been fit to lead, and
+	// wellTicks those of them in which it was a follower in step with its leader.
+	fitTicks, wellTicks int
+	handOverIn          int
+	// fitPeers has the replicas that last said they were fit.
+	fitPeers []uint64
+}
+
+func (r *run) preferred() bool { return r.Replicas[0] == r.host.Self }
+
+func (r *run) beginElections() {
+	if r.hearLeader(); r.preferred() {
+		r.stand()
+	}
+}
+
+func (r *run) hearLeader() {
+	r.silence, r.attempts = 0, 0
+	r.standAt = standTicks + slices.Index(r.Replicas, r.host.Self)
+}
+
+// deposed stands again at the next tick. If there is a new leader it will have
+// been heard by then, and if not, nobody else is about to stand.
+func (r *run) deposed() {
+	r.silence, r.standAt = forgetTicks, forgetTicks+1
+}
+
+func (r *run) stand() {
+	r.attempts++
+	r.standAt = r.silence + 1 + min(r.attempts, 8) + r.host.Rand.IntN(3)
+	// The unfit give the others a few rounds' start.
+	if !r.proof.bound && (r.fit() || r.attempts > 3) {
+		_ = r.raft.Campaign()
+	}
+}
+
+func (r *run) tick() {
+	r.notePace()
+	if r.fitTicks++; !r.fit() {
+		r.fitTicks = 0
+	}
+	if r.leading {
+		r.wellTicks = 0
+		r.raft.Tick()
+		r.tickIntake()
+		if r.handOverIn--; r.fitTicks == 0 && r.handOverIn <= 0 {
+			r.handOver()
+		}
+		return
+	}
+
+	if r.silence++; r.silence >= forgetTicks && r.leader != 0 {
+		_ = r.raft.ForgetLeader()
+	}
+	if r.silence >= r.standAt {
+		r.stand()
+	}
+	if r.wellTicks++; r.fitTicks == 0 || r.silence > 3 || r.trouble() != "" {
+		r.wellTicks = 0
+	}
+	if r.preferred() && r.wellTicks >= reclaimTicks {
+		r.wellTicks = 0
+		r.raft.TransferLeader(r.host.Self)
+	}
+}
+
+// handOver passes the lead to the fit follower that has most of the log, if that
+// is no less than this replica has on disk itself.
+func (r *run) handOver() {
+	best, most := uint64(0), r.last().Index
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if slices.Contains(r.fitPeers, id) && p.Match >= most && !r.host.Mesh.Suspect(id) {
+			best, most = id, p.Match
+		}
+	})
+	if best != 0 {
+		r.logger.Warn("unfit to lead; handing over", "to", best, "because", r.unfitness())
+		r.handOverIn = handOverTicks
+		r.raft.TransferLeader(best)
+	}
+}
+
+// admitRaft notes what a message says about its sender, and reports whether Raft
+// should see it.
+func (r *run) admitRaft(m *raftpb.Message, senderFit bool) bool {
+	from := m.GetFrom()
+	if at := slices.Index(r.fitPeers, from); senderFit && at < 0 {
+		r.fitPeers = append(r.fitPeers, from)
+	} else if !senderFit && at >= 0 {
+		r.fitPeers = slices.Delete(r.fitPeers, at, at+1)
+	}
+
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if m.GetTerm() >= r.term {
+			r.hearLeader()
+		}
+	case raftpb.MsgSnap:
+		if m.GetSnapshot().GetMetadata().GetIndex() > r.raft.BasicStatus().GetCommit() {
+			r.transfers.fetch(r.group, from)
+			return false
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if from == r.leader && m.GetTerm() > r.term {
+			_ = r.raft.ForgetLeader()
+		}
+		if m.GetType() == raftpb.MsgVote {
+			r.standAt = max(r.standAt, r.silence+3)
+		}
+		return comparePositions(store.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}, r.proof.floor) >= 0
+	case raftpb.MsgTimeoutNow:
+		r.standAt = max(r.standAt, r.silence+3)
+		return !r.proof.bound
+	}
+	return true
+}

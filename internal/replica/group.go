@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/millrace-io/millrace/internal/loop"
+	"github.com/millrace-io/millrace/internal/raftlog"
+	"github.com/millrace-io/millrace/internal/store"
+)
+
+// A group is this node's replica of one Raft group. It goes through the same
+// stages at start-up, after a snapshot, and after its store turns out damaged:
+//
+//	open the store → square the log with it → prove the disk → run
+type group struct {
+	GroupConfig
+	host      *Host
+	logger    *slog.Logger
+	log       *raftlog.Group
+	applyLoop loop.Loop
+	dir       string
+
+	// applier is replaced at each opening, and news from an earlier one is ignored.
+	applier *applier
+	// squared says that the log and the store agree, so that probes can be answered.
+	squared bool
+	// durable is the store's last checkpoint.
+	durable store.Position
+	vitals  vitals
+
+	proof     proof
+	run       *run
+	transfers transfers
+}
+
+// open closes the replica if it is open, runs between on its files, and opens it.
+func (g *group) open(between func() error) {
+	if g.run != nil {
+		g.run.stop()
+	}
+	g.transfers.abandon(g)
+	previous := g.applier
+	g.applier, g.run, g.squared, g.proof, g.vitals = newApplier(g), nil, false, proof{}, vitals{}
+	next := g.applier
+	g.applyLoop.Post(func() {
+		if previous != nil {
+			previous.close()
+		}
+		next.open(between)
+	})
+}
+
+// rebuild throws the store away. The log or the other replicas will fill it again.
+func (g *group) rebuild(cause error) {
+	g.logger.Error("this replica's store is damaged; rebuilding it", "error", cause)
+	g.open(func() error { return store.Discard(g.dir, g.host.Store) })
+}
+
+// then runs f once the log is durable, unless the replica has been reopened by then.
+func (g *group) then(f func()) {
+	current := g.applier
+	g.host.afterSync(func() {
+		if g.applier == current {
+			f()
+		}
+	})
+}
+
+// square makes the log carry on from where the store stands.
+func (g *group) square() {
+	first, _ := g.log.FirstIndex()
+	if at := g.durable; at.Index+1 < first {
+		// The store has lost entries that the log no longer has. The replica must
+		// not pass for sound even if it crashes halfway through starting afresh.
+		g.log.SetProven(false)
+		g.proof.lost = true
+		g.then(func() { g.resetLog(at) })
+	} else if term, err := g.log.Term(at.Index); at.Index > 0 && (err != nil || term != at.Term) {
+		g.resetLog(at)
+	} else {
+		g.log.Release(at.Index)
+		g.squared = true
+		g.prove()
+	}
+}
+
+func (g *group) resetLog(at store.Position) {
+	g.log.Reset(at.Index, at.Term)
+	if hard := g.log.HardState(); hard.GetTerm() >= at.Term {
+		g.log.SetHardState(hard.GetTerm(), hard.GetVote(), at.Index)
+	} else {
+		g.log.SetHardState(at.Term, g.host.Self, at.Index)
+	}
+	g.then(g.square)
+}
+
+// last returns the end of the durable log.
+func (g *group) last() store.Position {
+	index, _ := g.log.LastIndex()
+	term, _ := g.log.Term(index)
+	return store.Position{Index: index, Term: term}
+}
+
+func (g *group) tick() {
+	if err := g.log.Err(); err != nil {
+		g.host.Fatal(fmt.Errorf("the log is damaged; a restart rebuilds this node from the others: %w", err))
+		return
+	}
+	if g.run != nil {
+		g.run.tick()
+		g.transfers.tick(g)
+		if g.log.Pins() {
+			g.applier.hurry.Store(true)
+		}
+	}
+	g.tickProof()
+}
+
+func (g *group) others() []uint64 {
+	var others []uint64
+	for _, id := range g.Replicas {
+		if id != g.host.Self {
+			others = append(others, id)
+		}
+	}
+	return others
+}
+
+func (g *group) trouble() string {
+	switch {
+	case !g.squared:
+		return "opening its store"
+	case len(g.proof.awaited) > 0:
+		return fmt.Sprintf("cannot prove that its disk holds all that it acknowledged, and waits to hear from nodes %v", g.proof.awaited)
+	case g.run == nil:
+		return "starting"
+	case g.run.leader == 0:
+		return "has no leader"
+	case !g.log.Proven() || !g.run.current():
+		return "catching up"
+	default:
+		return ""
+	}
+}

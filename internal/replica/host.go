@@ -1,0 +1,243 @@
+// Package replica runs a node's Raft groups: elections, proposals, reads,
+// checkpoints, snapshots, recovery from a bad disk, and admission.
+//
+// Raft runs on the control loop, which never waits for a disk. One sync loop
+// writes the log of all groups, with one fsync for whatever has gathered. Each
+// group applies on a loop of its own, and shares a background loop for
+// checkpoints and snapshots.
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/loop"
+	"github.com/millrace-io/millrace/internal/mesh"
+	"github.com/millrace-io/millrace/internal/raftlog"
+	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+const (
+	tick = 100 * time.Millisecond
+	// retryDiskAfter spaces the attempts on a disk that is full or failing.
+	retryDiskAfter = 500 * time.Millisecond
+)
+
+// Config is what a Host is handed.
+type Config struct {
+	Self    uint64
+	Runtime loop.Runtime
+	Loop    loop.Loop
+	Mesh    *mesh.Mesh
+	Rand    *rand.Rand
+	Logger  *slog.Logger
+
+	Log *raftlog.Log
+	// Dir gets a folder for each group's store.
+	Dir   string
+	Store store.Options
+	// A store is checkpointed when it holds this much in memory, or has for this long.
+	CheckpointBytes int
+	CheckpointEvery time.Duration
+	// TrustDisks declares that a disk is never replaced by an older copy of itself.
+	TrustDisks bool
+	// Fatal stops the node.
+	Fatal func(error)
+}
+
+// A GroupConfig describes one group.
+type GroupConfig struct {
+	ID uint64
+	// Replicas are node ids. The first leads whenever it is fit to.
+	Replicas []uint64
+	// Open returns the machine whose state is in the seat's store.
+	Open func(Seat) (Machine, error)
+	// Preamble, if set, is the first command of each term that this replica leads.
+	Preamble []byte
+}
+
+// A Host belongs to the control loop.
+type Host struct {
+	Config
+	syncLoop, background loop.Loop
+
+	groups []*group
+	byID   map[uint64]*group
+
+	turnPosted bool
+	turnFunc   func()
+	// What to do once the batch being written is durable, and the one after it.
+	writing               bool
+	afterBatch, afterNext []func()
+
+	disk diskWatch
+}
+
+// NewHost returns a host without groups.
+func NewHost(config Config) *Host {
+	h := &Host{
+		Config:     config,
+		syncLoop:   config.Runtime.NewLoop(loop.Sync),
+		background: config.Runtime.NewLoop(loop.Background),
+		byID:       map[uint64]*group{},
+	}
+	h.turnFunc = h.turn
+	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
+	mesh.Handle(h.Mesh, mesh.Probe, func(from uint64, p *wire.Probe) {
+		if g := h.sharedWith(from, p.Group); g != nil {
+			g.receiveProbe(from, p)
+		}
+	})
+	mesh.Handle(h.Mesh, mesh.Chunk, func(from uint64, c *wire.Chunk) {
+		if g := h.sharedWith(from, c.Group); g != nil {
+			g.receiveChunk(from, c)
+		}
+	})
+	loop.Every(h.Loop, tick, h.tick)
+	h.watchFreeSpace()
+	return h
+}
+
+// sharedWith returns a group that both this node and another hold, or nil.
+func (h *Host) sharedWith(node, id uint64) *group {
+	if g := h.byID[id]; g != nil && slices.Contains(g.Replicas, node) {
+		return g
+	}
+	return nil
+}
+
+// Add starts this node's replica of a group.
+func (h *Host) Add(config GroupConfig) {
+	g := &group{
+		GroupConfig: config,
+		host:        h,
+		logger:      h.Logger.With("group", config.ID),
+		log:         h.Log.Group(config.ID),
+		applyLoop:   h.Runtime.NewLoop(loop.Apply),
+		dir:         h.Store.FS.PathJoin(h.Dir, fmt.Sprint(config.ID)),
+	}
+	h.byID[g.ID], h.groups = g, append(h.groups, g)
+	g.open(nil)
+}
+
+// Serve answers a call, if this node leads its group.
+func (h *Host) Serve(call *wire.Call, reply Reply) {
+	if g := h.byID[call.Group]; g != nil && g.run != nil && g.run.serving {
+		g.run.serve(call, reply)
+	} else {
+		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
+	}
+}
+
+// Leader returns the node that this one takes for a group's leader, or zero.
+func (h *Host) Leader(id uint64) uint64 {
+	if g := h.byID[id]; g != nil && g.run != nil {
+		return g.run.leader
+	}
+	return 0
+}
+
+// Status describes one replica.
+type Status struct {
+	Group, Term uint64
+	Leading     bool
+	// Trouble says why the replica is not caught up and voting, or is empty.
+	Trouble string
+	// Delay is how long its oldest unapplied entry has waited.
+	Delay time.Duration
+	// Lateness is what a leader's machine last reported.
+	Lateness time.Duration
+	Applied  uint64
+	Store    store.Health
+}
+
+// Status describes the node's replicas, by group.
+func (h *Host) Status() []Status {
+	var all []Status
+	for _, g := range h.groups {
+		s := Status{Group: g.ID, Trouble: g.trouble(), Store: g.vitals.Health, Lateness: time.Duration(g.applier.lateness.Load())}
+		if r := g.run; r != nil {
+			s.Term, s.Leading, s.Delay, s.Applied = r.term, r.serving, r.delay(), r.applied
+		}
+		all = append(all, s)
+	}
+	slices.SortFunc(all, func(a, b Status) int { return cmp.Compare(a.Group, b.Group) })
+	return all
+}
+
+func (h *Host) tick() {
+	for _, g := range h.groups {
+		g.tick()
+	}
+	h.wake()
+}
+
+// wake arranges a turn, after whatever else is already queued on the loop.
+func (h *Host) wake() {
+	if !h.turnPosted {
+		h.turnPosted = true
+		h.Loop.Post(h.turnFunc)
+	}
+}
+
+// turn does what the groups' Rafts ask, then writes all their entries at once.
+func (h *Host) turn() {
+	for _, g := range h.groups {
+		if g.run != nil {
+			g.run.turn()
+		}
+	}
+	h.turnPosted = false
+	if !h.writing && h.Log.Pending() {
+		h.writing, h.disk.writeBegan = true, h.Runtime.Now()
+		h.afterBatch, h.afterNext = h.afterNext, h.afterBatch
+		batch := h.Log.Take()
+		h.syncLoop.Post(func() { h.write(batch) })
+	}
+}
+
+func (h *Host) write(batch *raftlog.Batch) {
+	began := h.Runtime.Now()
+	if err := batch.Write(); err != nil {
+		h.Logger.Error("cannot write the log; trying again", "error", err)
+		h.syncLoop.After(retryDiskAfter, func() { h.write(batch) })
+		return
+	}
+	took := h.Runtime.Now() - began
+	h.Loop.Post(func() {
+		h.Log.Finish(batch)
+		h.disk.wrote(took, h.Runtime.Now())
+		// These may ask for more, which must then wait behind them.
+		for i := 0; i < len(h.afterBatch); i++ {
+			h.afterBatch[i]()
+		}
+		clear(h.afterBatch)
+		h.writing, h.afterBatch = false, h.afterBatch[:0]
+		h.wake()
+	})
+}
+
+// afterSync runs f once all that has been given to the log so far is durable.
+func (h *Host) afterSync(f func()) {
+	switch {
+	case h.Log.Pending():
+		h.afterNext = append(h.afterNext, f)
+		h.wake()
+	case h.writing:
+		h.afterBatch = append(h.afterBatch, f)
+	default:
+		f()
+	}
+}
+
+// Close releases the node's files. The loops must have stopped.
+func (h *Host) Close() {
+	for _, g := range h.groups {
+		g.applier.close()
+	}
+}

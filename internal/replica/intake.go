@@ -1,0 +1,213 @@
+package replica
+
+import (
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+const (
+	// cutEvery is the least time between a group's entries. Raft's cost is per entry
+	// and per packet, hardly per command. A quiet group does not wait for it.
+	cutEvery = 5 * time.Millisecond
+	// maxEntryBytes is passed only by an entry of one large command.
+	maxEntryBytes = 512 << 10
+	// stuckTicks is how long commands wait for a time or for a hand-over to end.
+	stuckTicks = 10
+)
+
+// intake holds a leader's calls from their arrival until they reach the apply loop.
+type intake struct {
+	// opening is the term's preamble, until it is proposed.
+	opening []byte
+
+	commands   [][]byte
+	replies    []Reply
+	queuedSize int
+	lastCut    time.Duration
+	cutPosted  bool
+	// timeless counts the ticks for which the replicas' clocks have not agreed, and
+	// stuck those for which commands could not be proposed.
+	timeless, stuck int
+
+	proposed []proposal
+
+	reads       []query
+	readBatches []readBatch
+	lastBatch   uint64
+}
+
+type proposal struct {
+	index   uint64
+	replies []Reply
+}
+
+type query struct {
+	call  *wire.Call
+	reply Reply
+}
+
+// A readBatch shares one confirmation of leadership, which sets its index.
+type readBatch struct {
+	id, index uint64
+	queries   []query
+}
+
+func (r *run) serve(call *wire.Call, reply Reply) {
+	switch call.Kind {
+	case wire.Call_PING:
+		reply(&wire.Reply{Leader: r.host.Self})
+	case wire.Call_LEASE:
+		r.applier.query([]query{{call, reply}})
+	case wire.Call_READ:
+		r.reads = append(r.reads, query{call, reply})
+		r.host.wake()
+	default:
+		if reason := r.refusal(call.Kind == wire.Call_START); reason != "" {
+			reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: reason})
+		} else {
+			r.enqueue(call.Body, reply)
+		}
+	}
+}
+
+func (r *run) enqueue(command []byte, reply Reply) {
+	r.commands, r.replies = append(r.commands, command), append(r.replies, reply)
+	r.queuedSize += len(command)
+	r.host.wake()
+}
+
+func (r *run) cutIfDue() {
+	if !r.leading || r.cutPosted || len(r.commands) == 0 && len(r.reads) == 0 {
+		return
+	}
+	now := r.host.Runtime.Now()
+	if wait := r.lastCut + cutEvery - now; wait > 0 {
+		r.cutPosted = true
+		r.host.Loop.After(wait, func() {
+			r.cutPosted = false
+			r.host.wake()
+		})
+		return
+	}
+	r.lastCut = now
+	r.propose()
+	if len(r.reads) > 0 {
+		r.lastBatch++
+		r.readBatches, r.reads = append(r.readBatches, readBatch{id: r.lastBatch, queries: r.reads}), nil
+		r.raft.ReadIndex(binary.AppendUvarint(binary.AppendUvarint(nil, r.term), r.lastBatch))
+	}
+	r.drain()
+}
+
+// propose packs the queued commands into entries.
+func (r *run) propose() {
+	at, ok := r.stamp()
+	if !ok || len(r.commands) == 0 {
+		return
+	}
+	if r.opening != nil {
+		if r.raft.Propose(encodeEntry(at, [][]byte{r.opening}, len(r.opening))) != nil {
+			return
+		}
+		r.opening, r.appended = nil, r.appended+1
+	}
+	for len(r.commands) > 0 {
+		n, size := 1, len(r.commands[0])
+		for ; n < len(r.commands) && size+len(r.commands[n]) <= maxEntryBytes; n++ {
+			size += len(r.commands[n])
+		}
+		if r.raft.Propose(encodeEntry(at, r.commands[:n], size)) != nil {
+			return // The lead is being handed over.
+		}
+		r.appended++
+		r.proposed = append(r.proposed, proposal{r.appended, r.replies[:n]})
+		r.commands, r.replies, r.queuedSize = r.commands[n:], r.replies[n:], r.queuedSize-size
+	}
+	r.commands, r.replies = make([][]byte, 0, 64), make([]Reply, 0, 64)
+	r.stuck = 0
+	r.notePace()
+}
+
+func (r *run) stamp() (Stamp, bool) {
+	earliest, latest, ok := r.host.Mesh.Time(r.Replicas)
+	if ok {
+		r.applier.clockOffset.Store(earliest - r.host.Runtime.Now().Milliseconds())
+	}
+	return Stamp{earliest, latest}, ok
+}
+
+func (r *run) tickIntake() {
+	if _, ok := r.stamp(); ok {
+		r.timeless = 0
+	} else {
+		r.timeless++
+	}
+	if len(r.commands) > 0 {
+		if r.stuck++; r.stuck > stuckTicks {
+			r.failQueued()
+		}
+	}
+}
+
+// takeReplies returns who waits for a committed entry. While this replica leads,
+// what it proposed at an index is what is committed there.
+func (r *run) takeReplies(entry *raftpb.Entry) []Reply {
+	if len(r.proposed) == 0 || r.proposed[0].index != entry.GetIndex() {
+		return nil
+	}
+	replies := r.proposed[0].replies
+	r.proposed[0], r.proposed = proposal{}, r.proposed[1:]
+	return replies
+}
+
+func (r *run) confirmReads(confirmed raft.ReadState) {
+	term, n := binary.Uvarint(confirmed.RequestCtx)
+	id, _ := binary.Uvarint(confirmed.RequestCtx[n:])
+	for i := range r.readBatches {
+		if b := &r.readBatches[i]; term == r.term && b.id == id {
+			b.index = confirmed.Index
+		}
+	}
+}
+
+// releaseReads queues confirmed reads behind the entries that they must see.
+func (r *run) releaseReads() {
+	for len(r.readBatches) > 0 && r.readBatches[0].index != 0 && r.readBatches[0].index <= r.handed {
+		r.applier.query(r.readBatches[0].queries)
+		r.readBatches[0], r.readBatches = readBatch{}, r.readBatches[1:]
+	}
+}
+
+func (r *run) failQueued() {
+	fail(r.replies, wire.Reply_NOT_LEADER)
+	r.commands, r.replies, r.queuedSize, r.stuck = nil, nil, 0, 0
+}
+
+func (r *run) failCalls() {
+	r.failQueued()
+	for _, p := range r.proposed {
+		fail(p.replies, wire.Reply_IN_DOUBT)
+	}
+	refuseQueries(r.reads)
+	for _, b := range r.readBatches {
+		refuseQueries(b.queries)
+	}
+	r.intake = intake{}
+}
+
+func fail(replies []Reply, status wire.Reply_Status) {
+	for _, reply := range replies {
+		reply(&wire.Reply{Status: status})
+	}
+}
+
+func refuseQueries(queries []query) {
+	for _, q := range queries {
+		q.reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
+	}
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/loop"
+	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+// A Machine is what a group replicates. All its methods run on its Seat's loop.
+type Machine interface {
+	// Apply runs the commands of one committed entry. replies is empty, unless
+	// this replica proposed the entry: then it has one for each command.
+	Apply(at Stamp, commands [][]byte, replies []Reply)
+	// Query answers a READ or a LEASE. It is only called between Lead and Follow,
+	// and for a READ only once all that was acknowledged before it has been applied.
+	Query(call *wire.Call, reply Reply)
+	// Lead says that this replica leads and has applied all that earlier leaders did.
+	Lead()
+	// Follow ends that, before any entry of a later leader is applied.
+	Follow()
+}
+
+// A Reply is called once with the outcome of a call, on any loop.
+type Reply func(*wire.Reply)
+
+// A Stamp bounds the time at which an entry was proposed, in milliseconds, by the
+// clocks of a majority of the replicas.
+type Stamp struct{ Earliest, Latest int64 }
+
+// A Seat is what a Machine is given to work with.
+type Seat interface {
+	// Loop stops running the machine's functions once the replica is closed. A
+	// store.Failure that escapes from one has the replica rebuilt from the others.
+	Loop() loop.Loop
+	Store() *store.Store
+	// Propose logs a command of the machine's own, if this replica still leads. It is
+	// never refused for load. reply is called on Loop.
+	Propose(command []byte, reply Reply)
+	// Now estimates the Earliest of a stamp taken now. It is only good on a leader.
+	Now() int64
+	// ReportLateness says how far the machine's own work has fallen behind.
+	ReportLateness(time.Duration)
+}
+
+// entryFormat is the first byte of an entry. The stamp and the commands follow.
+const entryFormat = 1
+
+func encodeEntry(at Stamp, commands [][]byte, size int) []byte {
+	data := append(make([]byte, 0, 32+size+4*len(commands)), entryFormat)
+	data = binary.AppendVarint(binary.AppendVarint(data, at.Earliest), at.Latest-at.Earliest)
+	for _, command := range commands {
+		data = append(binary.AppendUvarint(data, uint64(len(command))), command...)
+	}
+	return data
+}
+
+// decodeEntry appends the commands of an entry, which has passed its checksum.
+func decodeEntry(data []byte, commands [][]byte) (Stamp, [][]byte, error) {
+	if data[0] != entryFormat {
+		return Stamp{}, nil, errors.New("the log has an entry in a newer format: run a newer build")
+	}
+	earliest, n := binary.Varint(data[1:])
+	doubt, m := binary.Varint(data[1+n:])
+	for data = data[1+n+m:]; len(data) > 0; {
+		length, n := binary.Uvarint(data)
+		commands, data = append(commands, data[n:][:length]), data[n+int(length):]
+	}
+	return Stamp{earliest, earliest + doubt}, commands, nil
+}

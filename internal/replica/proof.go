@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/mesh"
+	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+// proof is how a replica comes to trust its disk.
+//
+// Raft assumes that a disk never forgets, and an older copy of one looks sound
+// from within. The log's high-water mark settles it after a mere restart. Failing
+// that, the replica stays silent until all the others have told it their term and
+// the end of their log. Whatever it promised before, it promised to one of them, so:
+//
+//   - it moves to a term above theirs, which voids its old votes and makes the
+//     next leader forget how much of the log it once had;
+//   - it votes for no log shorter than the best of theirs, its own included, until
+//     its own has got that far.
+type proof struct {
+	// lost says that the replica is known to have forgotten something.
+	lost bool
+
+	nonce   uint64
+	awaited []uint64
+	term    uint64
+	floor   store.Position
+	// bound says that the replica runs, held to the floor.
+	bound bool
+}
+
+func comparePositions(a, b store.Position) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
+
+func (g *group) prove() {
+	p := &g.proof
+	p.lost = p.lost || g.applier.wasLost || g.log.HardState().GetTerm() == 0
+	switch {
+	case g.log.Proven():
+		g.start()
+	case g.host.TrustDisks && !p.lost:
+		g.log.SetProven(true)
+		g.then(g.start)
+	default:
+		g.applier.noteLost(p.lost, func() {
+			p.nonce, p.awaited = g.host.Rand.Uint64(), g.others()
+			g.sendProbes()
+			g.concludeIfAnswered()
+		})
+	}
+}
+
+func (g *group) sendProbes() {
+	for _, id := range g.proof.awaited {
+		g.host.Mesh.Send(id, mesh.Probe, mesh.Now, &wire.Probe{Group: g.ID, Nonce: g.proof.nonce})
+	}
+}
+
+func (g *group) receiveProbe(from uint64, probe *wire.Probe) {
+	p := &g.proof
+	if at := slices.Index(p.awaited, from); probe.Answer && at >= 0 && probe.Nonce == p.nonce {
+		p.awaited = slices.Delete(p.awaited, at, at+1)
+		p.term = max(p.term, probe.Term)
+		if theirs := (store.Position{Index: probe.LastIndex, Term: probe.LastTerm}); comparePositions(theirs, p.floor) > 0 {
+			p.floor = theirs
+		}
+		g.concludeIfAnswered()
+	} else if !probe.Answer && g.squared {
+		g.answerProbe(from, probe.Nonce)
+	}
+}
+
+// answerProbe waits for the log first: a leader sends entries before it has
+// synced them, and the asker may have acknowledged those.
+func (g *group) answerProbe(to, nonce uint64) {
+	if g.run != nil {
+		g.run.drain()
+	}
+	g.then(func() {
+		last := g.last()
+		g.host.Mesh.Send(to, mesh.Probe, mesh.Now, &wire.Probe{
+			Group: g.ID, Nonce: nonce, Answer: true,
+			Term: g.log.HardState().GetTerm(), LastTerm: last.Term, LastIndex: last.Index,
+		})
+	})
+}
+
+func (g *group) concludeIfAnswered() {
+	p := &g.proof
+	if len(p.awaited) > 0 {
+		return
+	}
+	// With no term anywhere, the group is new and nothing was ever promised.
+	if hard := g.log.HardState(); max(p.term, hard.GetTerm()) > 0 {
+		g.log.SetHardState(max(p.term, hard.GetTerm())+1, g.host.Self, hard.GetCommit())
+	}
+	g.then(func() {
+		p.bound = true
+		g.checkFloor()
+		g.start()
+	})
+}
+
+func (g *group) checkFloor() {
+	if p := &g.proof; p.bound && comparePositions(g.last(), p.floor) >= 0 {
+		g.applier.noteLost(false, func() {})
+		g.log.SetProven(true)
+		g.host.wake()
+		*p = proof{}
+	}
+}
+
+func (g *group) tickProof() {
+	g.sendProbes()
+	g.checkFloor()
+}
+
+// AcceptLoss lets a replica that waits for proof go on without the answers that it
+// lacks. Writes that only the silent replicas hold are then lost. It returns those
+// nodes, whose disks must be wiped before they come back.
+func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
+	g := h.byID[id]
+	if g == nil || len(g.proof.awaited) == 0 {
+		return nil, errors.New("this node has no replica of that shard that waits for others")
+	}
+	silent := g.proof.awaited
+	g.logger.Warn("an operator accepted the loss of writes that only these nodes hold", "nodes", silent)
+	g.proof.awaited = nil
+	g.concludeIfAnswered()
+	return silent, nil
+}

@@ -1,0 +1,252 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/mesh"
+	"github.com/millrace-io/millrace/internal/raftlog"
+)
+
+const (
+	// quorumTicks is how long a leader goes on without hearing from a majority, at
+	// least; at most it is twice that.
+	quorumTicks = 8
+	// The most that is under way to one follower, and to the apply loop.
+	maxInflightBytes, maxInflightMessages = 8 << 20, 512
+	maxApplyingBytes                      = 4 << 20
+)
+
+// A run is a group's Raft, from when the replica may speak until it is reopened.
+type run struct {
+	*group
+	raft    *raft.RawNode
+	stopped bool
+
+	term, leader uint64
+	leading      bool
+	// serving is leading, with an entry of this term committed.
+	serving bool
+	// The last index given to the log, known to be committed, handed to the apply
+	// loop, and applied.
+	appended, committed, handed, applied uint64
+
+	election
+	intake
+	pace
+}
+
+func (g *group) start() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: g.host.Self, Storage: storage{g.log, g}, Applied: g.durable.Index, Logger: raftLogger{g.logger},
+		HeartbeatTick: 1, ElectionTick: quorumTicks, CheckQuorum: true, PreVote: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxEntryBytes, MaxInflightBytes: maxInflightBytes, MaxInflightMsgs: maxInflightMessages,
+		MaxCommittedSizePerReady: maxApplyingBytes,
+	})
+	if err != nil {
+		g.host.Fatal(err)
+		return
+	}
+	status := node.BasicStatus()
+	g.run = &run{
+		group: g, raft: node, term: status.GetTerm(),
+		appended: g.last().Index, committed: status.GetCommit(), handed: g.durable.Index, applied: g.durable.Index,
+	}
+	g.run.beginElections()
+	g.host.wake()
+}
+
+func (r *run) stop() {
+	r.stopped = true
+	r.stepDown()
+}
+
+func (r *run) turn() {
+	r.drain()
+	r.cutIfDue()
+}
+
+// drain does all that Raft asks for now.
+func (r *run) drain() {
+	for r.raft.HasReady() {
+		ready := r.raft.Ready()
+		r.observe()
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				r.append(m)
+			case raft.LocalApplyThread:
+				r.apply(m)
+			default:
+				r.send(m, hasteOf(m))
+			}
+		}
+		for _, confirmed := range ready.ReadStates {
+			r.confirmReads(confirmed)
+		}
+		r.releaseReads()
+	}
+}
+
+// observe notices a change of term, leader or role.
+func (r *run) observe() {
+	status := r.raft.BasicStatus()
+	leading := status.RaftState == raft.StateLeader
+	r.committed = max(r.committed, status.GetCommit())
+	if r.leading && (!leading || status.GetTerm() != r.term) {
+		r.logger.Info("no longer leading", "term", r.term)
+		r.stepDown()
+		r.deposed()
+	}
+	if status.GetTerm() != r.term {
+		r.pace.forget()
+	}
+	r.term, r.leader = status.GetTerm(), status.Lead
+	if leading && !r.leading {
+		r.logger.Info("leading", "term", r.term)
+		r.leading, r.intake = true, intake{opening: r.Preamble}
+	}
+}
+
+func (r *run) stepDown() {
+	if r.serving {
+		r.applier.follow()
+	}
+	r.leading, r.serving = false, false
+	r.failCalls()
+}
+
+func (r *run) append(m *raftpb.Message) {
+	if n := len(m.Entries); n > 0 {
+		r.log.Append(m.Entries)
+		r.appended = m.Entries[n-1].GetIndex()
+	}
+	if m.Term != nil {
+		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
+	}
+	if len(m.Responses) == 0 {
+		return
+	}
+	r.host.afterSync(func() {
+		for _, response := range m.Responses {
+			switch {
+			case r.stopped:
+			case response.GetTo() == r.host.Self:
+				_ = r.raft.Step(response)
+			case response.GetType() == raftpb.MsgAppResp && len(m.Entries) == 0 && !response.GetReject():
+				r.send(response, mesh.Later)
+			default:
+				r.send(response, mesh.Now)
+			}
+		}
+	})
+}
+
+func (r *run) apply(m *raftpb.Message) {
+	work := make([]committedEntry, len(m.Entries))
+	for i, entry := range m.Entries {
+		work[i] = committedEntry{Entry: entry, replies: r.takeReplies(entry)}
+		if r.leading && !r.serving && entry.GetTerm() == r.term {
+			r.serving, work[i].lead = true, true
+			r.stamp()
+		}
+	}
+	last := m.Entries[len(m.Entries)-1].GetIndex()
+	r.handed = last
+	r.applier.apply(work, func() {
+		r.applied = last
+		r.notePace()
+		_ = r.raft.Step(m.Responses[0])
+		r.host.wake()
+	})
+}
+
+// hasteOf lets news of a commit wait for other traffic: only a follower's apply
+// loop wants it, and nobody waits for that.
+func hasteOf(m *raftpb.Message) mesh.Haste {
+	if m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 {
+		return mesh.Later
+	}
+	return mesh.Now
+}
+
+// send wraps a message with its group, the sender's commit index, which Raft does
+// not show a follower that lags, and whether the sender is fit to lead.
+func (r *run) send(m *raftpb.Message, haste mesh.Haste) {
+	if m.GetType() == raftpb.MsgSnap {
+		r.transfers.offered(m.GetTo(), r.host.Runtime.Now())
+	}
+	r.host.Mesh.SendBytes(m.GetTo(), mesh.Raft, haste, func(frame []byte) []byte {
+		frame = binary.AppendUvarint(binary.AppendUvarint(frame, r.ID), r.committed)
+		frame = append(frame, byte(min(r.fitTicks, 1)))
+		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
+		return frame
+	})
+}
+
+func (h *Host) receiveRaft(from uint64, payload []byte) {
+	id, n := binary.Uvarint(payload)
+	committed, m := binary.Uvarint(payload[max(n, 0):])
+	if n <= 0 || m <= 0 || len(payload) == n+m {
+		return
+	}
+	g, msg := h.sharedWith(from, id), new(raftpb.Message)
+	if g == nil || g.run == nil || proto.Unmarshal(payload[n+m+1:], msg) != nil || msg.GetFrom() != from {
+		return
+	}
+	r := g.run
+	r.committed = max(r.committed, committed)
+	if r.admitRaft(msg, payload[n+m] == 1) {
+		_ = r.raft.Step(msg)
+	}
+	h.wake()
+}
+
+// storage is the log as Raft wants it.
+type storage struct {
+	*raftlog.Group
+	group *group
+}
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	hard := s.HardState()
+	return &raftpb.HardState{
+		Term: new(hard.GetTerm()), Vote: new(hard.GetVote()), Commit: new(max(hard.GetCommit(), s.group.durable.Index)),
+	}, s.members(), nil
+}
+
+func (s storage) members() *raftpb.ConfState {
+	return raftpb.EnsureConfState(&raftpb.ConfState{Voters: s.group.Replicas})
+}
+
+// Snapshot only names the last checkpoint. The follower fetches the rows itself.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	at := s.group.durable
+	if at.Index == 0 {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: s.members()}}, nil
+}
+
+// raftLogger passes on only Raft's warnings. Its news of each vote is noise beside
+// the changes of leader that a run logs itself.
+type raftLogger struct{ *slog.Logger }
+
+func (raftLogger) Debug(...any)                  {}
+func (raftLogger) Debugf(string, ...any)         {}
+func (raftLogger) Info(...any)                   {}
+func (raftLogger) Infof(string, ...any)          {}
+func (l raftLogger) Warning(v ...any)            { l.Warn(fmt.Sprint(v...)) }
+func (l raftLogger) Warningf(f string, v ...any) { l.Warn(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Error(v ...any)              { l.Logger.Error(fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(f string, v ...any)   { l.Logger.Error(fmt.Sprintf(f, v...)) }
+func (raftLogger) Fatal(v ...any)                { panic(fmt.Sprint(v...)) }
+func (raftLogger) Fatalf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }
+func (raftLogger) Panic(v ...any)                { panic(fmt.Sprint(v...)) }
+func (raftLogger) Panicf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }

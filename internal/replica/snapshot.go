@@ -1,0 +1,234 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/millrace-io/millrace/internal/mesh"
+	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+// A replica that is behind the leader's log fetches the leader's last checkpoint,
+// one chunk at a time, which also paces the transfer. It installs that by being
+// reopened, so Raft never sees a snapshot: only a follower that is suddenly ahead.
+const (
+	chunkBytes = 1 << 20
+	// reofferAfter is when a leader looks again whether a follower needs a snapshot.
+	reofferAfter               = time.Second
+	askAgainAfter, giveUpAfter = time.Second, 10 * time.Second
+)
+
+type transfers struct {
+	offers  []offer
+	sending []*sending
+	fetched *fetching
+}
+
+type offer struct {
+	to uint64
+	at time.Duration
+}
+
+type sending struct {
+	id, to  uint64
+	askedAt time.Duration
+	// from is no later than the checkpoint being sent. The log is kept from there
+	// until the follower has had time to ask for it.
+	from uint64
+	// busy says that a chunk is being read, and latest is the one read before.
+	busy   bool
+	latest *wire.Chunk
+	// export belongs to the background loop.
+	export *store.Export
+}
+
+type fetching struct {
+	id, from, next      uint64
+	askedAt, answeredAt time.Duration
+	busy                bool
+	// staged belongs to the background loop.
+	staged *store.Import
+}
+
+func (t *transfers) offered(to uint64, now time.Duration) {
+	t.offers = append(t.offers, offer{to, now})
+}
+
+func (t *transfers) tick(g *group) {
+	now := g.host.Runtime.Now()
+	for len(t.offers) > 0 && now-t.offers[0].at > reofferAfter {
+		g.run.raft.ReportSnapshot(t.offers[0].to, raft.SnapshotFailure)
+		t.offers = t.offers[1:]
+	}
+	t.stopSending(g, func(s *sending) bool { return !s.busy && now-s.askedAt > giveUpAfter })
+	if f := t.fetched; f != nil && !f.busy {
+		if now-f.answeredAt > giveUpAfter || g.run.leader != f.from && now-f.answeredAt > askAgainAfter {
+			t.stopFetching(g)
+		} else if now-f.askedAt > askAgainAfter {
+			f.ask(g)
+		}
+	}
+}
+
+func (t *transfers) abandon(g *group) {
+	t.offers = nil
+	t.stopSending(g, func(*sending) bool { return true })
+	t.stopFetching(g)
+}
+
+func (t *transfers) stopSending(g *group, which func(*sending) bool) {
+	before := len(t.sending)
+	t.sending = slices.DeleteFunc(t.sending, func(s *sending) bool {
+		if !which(s) {
+			return false
+		}
+		g.host.background.Post(func() {
+			if s.export != nil {
+				s.export.Close()
+			}
+		})
+		return true
+	})
+	if len(t.sending) < before {
+		g.releaseLog()
+	}
+}
+
+func (t *transfers) stopFetching(g *group) {
+	if f := t.fetched; f != nil {
+		t.fetched = nil
+		g.host.background.Post(func() {
+			if f.staged != nil {
+				f.staged.Abort()
+			}
+		})
+	}
+}
+
+// releaseLog lets go of the entries that neither the store nor a transfer needs.
+func (g *group) releaseLog() {
+	index := g.durable.Index
+	for _, s := range g.transfers.sending {
+		index = min(index, s.from)
+	}
+	g.log.Release(index)
+}
+
+func (t *transfers) fetch(g *group, from uint64) {
+	if t.fetched == nil {
+		g.logger.Info("fetching a snapshot", "from", from)
+		t.fetched = &fetching{id: g.host.Rand.Uint64(), from: from, answeredAt: g.host.Runtime.Now()}
+		t.fetched.ask(g)
+	}
+}
+
+func (f *fetching) ask(g *group) {
+	f.askedAt = g.host.Runtime.Now()
+	g.host.Mesh.Send(f.from, mesh.Chunk, mesh.Now, &wire.Chunk{Group: g.ID, Transfer: f.id, Number: f.next})
+}
+
+func (g *group) receiveChunk(from uint64, c *wire.Chunk) {
+	if g.run == nil {
+		return
+	}
+	if !c.Answer {
+		g.sendChunk(from, c)
+	} else if f := g.transfers.fetched; f != nil && !f.busy && f.id == c.Transfer && f.next == c.Number {
+		g.stageChunk(f, c)
+	}
+}
+
+func (g *group) sendChunk(to uint64, ask *wire.Chunk) {
+	t := &g.transfers
+	at := slices.IndexFunc(t.sending, func(s *sending) bool { return s.id == ask.Transfer })
+	if at < 0 {
+		if ask.Number == 0 {
+			t.stopSending(g, func(s *sending) bool { return s.to == to && !s.busy })
+			g.beginSending(&sending{id: ask.Transfer, to: to, from: g.durable.Index, busy: true})
+		}
+		return
+	}
+	s := t.sending[at]
+	s.askedAt = g.host.Runtime.Now()
+	switch {
+	case s.busy:
+	case ask.Number == s.latest.Number:
+		g.host.Mesh.Send(to, mesh.Chunk, mesh.Now, s.latest)
+	case ask.Number == s.latest.Number+1 && !s.latest.Last:
+		s.busy = true
+		a := g.applier
+		g.host.background.Post(func() { a.readChunk(s, ask.Number) })
+	}
+}
+
+func (g *group) beginSending(s *sending) {
+	g.transfers.sending = append(g.transfers.sending, s)
+	a := g.applier
+	a.Post(func() {
+		export, err := a.store.Export()
+		if err != nil {
+			a.fail(err)
+			return
+		}
+		a.host.background.Post(func() {
+			s.export = export
+			a.readChunk(s, 0)
+		})
+	})
+}
+
+// readChunk runs on the background loop.
+func (a *applier) readChunk(s *sending, number uint64) {
+	data, last, err := s.export.Next(chunkBytes)
+	at := s.export.Position()
+	a.tell(func(g *group) {
+		if err != nil {
+			g.rebuild(err)
+			return
+		}
+		s.busy, s.askedAt = false, g.host.Runtime.Now()
+		s.latest = &wire.Chunk{
+			Group: g.ID, Transfer: s.id, Number: number, Answer: true, Data: data, Last: last, Index: at.Index, Term: at.Term,
+		}
+		g.host.Mesh.Send(s.to, mesh.Chunk, mesh.Now, s.latest)
+	})
+}
+
+func (g *group) stageChunk(f *fetching, c *wire.Chunk) {
+	f.busy = true
+	h, a := g.host, g.applier
+	h.background.Post(func() {
+		var err error
+		if f.staged == nil {
+			f.staged, err = store.NewImport(g.dir, h.Store)
+		}
+		if err == nil {
+			err = f.staged.Add(c.Data)
+		}
+		if err == nil && c.Last {
+			err = f.staged.Seal(store.Position{Index: c.Index, Term: c.Term})
+		}
+		a.tell(func(g *group) { g.staged(f, c, err) })
+	})
+}
+
+func (g *group) staged(f *fetching, c *wire.Chunk, err error) {
+	switch {
+	case err != nil:
+		g.logger.Error("cannot stage a snapshot", "error", err)
+		g.transfers.stopFetching(g)
+	case !c.Last:
+		f.busy, f.next, f.answeredAt = false, f.next+1, g.host.Runtime.Now()
+		f.ask(g)
+	case c.Index <= g.run.raft.BasicStatus().GetCommit():
+		// Another leader had the log after all.
+		g.transfers.stopFetching(g)
+	default:
+		g.logger.Info("installing a snapshot", "index", c.Index)
+		g.transfers.fetched = nil
+		g.open(f.staged.Install)
+	}
+}

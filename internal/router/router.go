@@ -1,0 +1,293 @@
+// Package router takes a call to the leader of its group, wherever that is, and
+// rides out changes of leader. It keeps count of one thing above all: whether any
+// attempt at a call may still take effect.
+package router
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/loop"
+	"github.com/millrace-io/millrace/internal/mesh"
+	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+const (
+	// Patience is how long a call is tried. It covers an election or two, and ends
+	// before the stock clients' own timeouts do.
+	Patience = 7 * time.Second
+	// resendAfter covers a frame that was lost between two healthy nodes.
+	resendAfter = 2500 * time.Millisecond
+	tick        = 50 * time.Millisecond
+)
+
+// A Request is a call on its way. It may be given to Send again once it is done,
+// and then keeps its deadline and its doubt.
+type Request struct {
+	Group uint64
+	Kind  wire.Call_Kind
+	Body  []byte
+	// Done runs on the router's loop. The reply is nil if none came in time.
+	Done func(*wire.Reply)
+	// InDoubt says that an attempt other than the one answered may take effect.
+	InDoubt bool
+	// Deadline is by the runtime's clock. Send sets it if it is zero.
+	Deadline time.Duration
+
+	// The attempt under way, if any.
+	id, via uint64
+	sentAt  time.Duration
+}
+
+// Config is what a Router is handed.
+type Config struct {
+	Self    uint64
+	Runtime loop.Runtime
+	Loop    loop.Loop
+	Mesh    *mesh.Mesh
+	Host    *replica.Host
+	Rand    *rand.Rand
+	// Replicas returns the nodes that hold a group, the usual leader first.
+	Replicas func(group uint64) []uint64
+}
+
+// A Router belongs to its loop.
+type Router struct {
+	Config
+	routes map[uint64]*route
+	// lost has the routes that have calls parked, or had at the last tick.
+	lost []*route
+
+	// attempts holds the attempts under way from firstID on, and nil for those that
+	// have ended. Ids begin at random, so that a reply to an earlier run of this
+	// node finds nobody.
+	attempts []*Request
+	firstID  uint64
+	// pingID is the id of this run's pings, which is that of no attempt.
+	pingID  uint64
+	ticking bool
+}
+
+// A route is where a group's calls go. While its leader is unknown they are
+// parked, and only pings go out: those can never put a call in doubt.
+type route struct {
+	group  uint64
+	leader uint64
+	// via is the leader, or a follower that can reach it when this node cannot.
+	via    uint64
+	parked []*Request
+	// searching says that the route is in Router.lost.
+	searching bool
+}
+
+// New returns a router that also serves the calls of other nodes.
+func New(config Config) *Router {
+	r := &Router{Config: config, routes: map[uint64]*route{}, pingID: config.Rand.Uint64() >> 24}
+	r.firstID = r.pingID + 1
+	mesh.Handle(r.Mesh, mesh.Call, r.receiveCall)
+	mesh.Handle(r.Mesh, mesh.Reply, r.receiveReply)
+	return r
+}
+
+// Send makes an attempt at req, and more as needed.
+func (r *Router) Send(req *Request) {
+	now := r.Runtime.Now()
+	if req.Deadline == 0 {
+		req.Deadline = now + Patience
+	} else if now >= req.Deadline {
+		req.Done(nil)
+		return
+	}
+	r.keepTicking()
+	route := r.route(req.Group)
+	if route.via != route.leader && !r.Mesh.Suspect(route.leader) {
+		route.via = route.leader
+	}
+	if route.via == 0 || r.Mesh.Suspect(route.via) {
+		r.park(route, req)
+		return
+	}
+	req.id, req.via, req.sentAt = r.firstID+uint64(len(r.attempts)), route.via, now
+	r.attempts = append(r.attempts, req)
+	r.call(route.via, &wire.Call{Id: req.id, Group: req.Group, Kind: req.Kind, Body: req.Body, Relay: route.via != route.leader})
+}
+
+func (r *Router) route(group uint64) *route {
+	rt := r.routes[group]
+	if rt == nil {
+		rt = &route{group: group}
+		r.routes[group] = rt
+	}
+	return rt
+}
+
+func (r *Router) call(to uint64, call *wire.Call) {
+	if to != r.Self {
+		r.Mesh.Send(to, mesh.Call, mesh.Soon, call)
+		return
+	}
+	id, group := call.Id, call.Group
+	r.Host.Serve(call, func(reply *wire.Reply) {
+		reply.Id, reply.Group = id, group
+		r.Loop.Post(func() { r.receiveReply(r.Self, reply) })
+	})
+}
+
+func (r *Router) receiveCall(from uint64, call *wire.Call) {
+	if leader := r.Host.Leader(call.Group); call.Relay && leader != 0 && leader != r.Self && leader != from {
+		call.Relay, call.Origin = false, from
+		r.Mesh.Send(leader, mesh.Call, mesh.Soon, call)
+		return
+	}
+	r.Host.Serve(call, func(reply *wire.Reply) {
+		reply.Id, reply.Origin = call.Id, call.Origin
+		if call.Kind == wire.Call_PING {
+			reply.Group = call.Group
+		}
+		r.Loop.Post(func() { r.Mesh.Send(from, mesh.Reply, mesh.Soon, reply) })
+	})
+}
+
+func (r *Router) receiveReply(from uint64, reply *wire.Reply) {
+	if origin := reply.Origin; origin != 0 {
+		reply.Origin = 0
+		r.Mesh.Send(origin, mesh.Reply, mesh.Soon, reply)
+		return
+	}
+	if reply.Id == r.pingID {
+		r.pinged(from, reply)
+		return
+	}
+	at := reply.Id - r.firstID
+	if at >= uint64(len(r.attempts)) || r.attempts[at] == nil {
+		return
+	}
+	req := r.attempts[at]
+	r.attempts[at] = nil
+	switch reply.Status {
+	case wire.Reply_NOT_YET:
+		req.InDoubt = true
+		r.Send(req)
+	case wire.Reply_IN_DOUBT:
+		req.InDoubt = true
+		fallthrough
+	case wire.Reply_NOT_LEADER:
+		if route := r.routes[req.Group]; route.via == req.via {
+			route.lose()
+		}
+		r.Send(req)
+	default:
+		req.Done(reply)
+	}
+}
+
+func (rt *route) lose() { rt.leader, rt.via = 0, 0 }
+
+// park holds a call until a ping finds the leader. The pings go out at once, but
+// then only once a tick, however often a leader is found and lost again.
+func (r *Router) park(route *route, req *Request) {
+	route.lose()
+	route.parked = append(route.parked, req)
+	if !route.searching {
+		route.searching, r.lost = true, append(r.lost, route)
+		r.ping(route)
+	}
+}
+
+func (r *Router) ping(route *route) {
+	for _, node := range r.Replicas(route.group) {
+		if !r.Mesh.Suspect(node) {
+			r.call(node, &wire.Call{Id: r.pingID, Group: route.group, Kind: wire.Call_PING, Relay: true})
+		}
+	}
+}
+
+func (r *Router) pinged(from uint64, reply *wire.Reply) {
+	route := r.routes[reply.Group]
+	if route == nil || reply.Status != wire.Reply_DONE {
+		return
+	}
+	if from == reply.Leader || route.via == 0 {
+		route.leader, route.via = reply.Leader, from
+	}
+	parked := route.parked
+	route.parked = nil
+	for _, req := range parked {
+		r.Send(req)
+	}
+}
+
+// keepTicking runs the tick only while there are calls, so an idle node sleeps.
+func (r *Router) keepTicking() {
+	if !r.ticking {
+		r.ticking = true
+		r.Loop.After(tick, r.tick)
+	}
+}
+
+func (r *Router) tick() {
+	r.ticking = false
+	r.reviewAttempts()
+	r.reviewRoutes()
+	if len(r.attempts) > 0 || len(r.lost) > 0 {
+		r.keepTicking()
+	}
+}
+
+// reviewAttempts gives up on the attempts that have had no answer in time.
+func (r *Router) reviewAttempts() {
+	now := r.Runtime.Now()
+	var overdue []*Request
+	for i, req := range r.attempts {
+		if req == nil || now-req.sentAt < tick {
+			continue
+		}
+		route := r.routes[req.Group]
+		lost := now-req.sentAt > resendAfter
+		if lost && route.via == req.via && route.via != route.leader {
+			route.lose()
+		}
+		// A leader that is merely slow answers in the end, and one that is replaced never may.
+		replaced := route.via != 0 && route.via != req.via && now-req.sentAt > 10*tick
+		if lost || replaced || now >= req.Deadline || r.Mesh.Suspect(req.via) {
+			r.attempts[i], overdue = nil, append(overdue, req)
+		}
+	}
+	ended := 0
+	for ended < len(r.attempts) && r.attempts[ended] == nil {
+		ended++
+	}
+	r.attempts, r.firstID = r.attempts[ended:], r.firstID+uint64(ended)
+
+	for _, req := range overdue {
+		req.InDoubt = true
+		// A lease cannot be repeated: each attempt takes other jobs.
+		if req.Kind == wire.Call_LEASE {
+			req.Done(nil)
+		} else {
+			r.Send(req)
+		}
+	}
+}
+
+func (r *Router) reviewRoutes() {
+	now := r.Runtime.Now()
+	var expired []*Request
+	r.lost = slices.DeleteFunc(r.lost, func(route *route) bool {
+		route.parked = slices.DeleteFunc(route.parked, func(req *Request) bool {
+			if now >= req.Deadline {
+				expired = append(expired, req)
+			}
+			return now >= req.Deadline
+		})
+		if route.searching = len(route.parked) > 0; route.searching {
+			r.ping(route)
+		}
+		return !route.searching
+	})
+	for _, req := range expired {
+		req.Done(nil)
+	}
+}
