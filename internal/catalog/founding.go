@@ -1,0 +1,179 @@
+package catalog
+
+import (
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/loop"
+	"github.com/millrace-io/millrace/internal/mesh"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+// GreetingFrame is the first byte of a frame that holds a greeting.
+const GreetingFrame = 0x80
+
+const (
+	helloEvery = 200 * time.Millisecond
+	// A node counts as blank for this long after it last said so.
+	blankFor = 2 * time.Second
+)
+
+// GreeterConfig is what a Greeter is handed.
+type GreeterConfig struct {
+	Runtime loop.Runtime
+	Loop    loop.Loop
+	Network mesh.Network
+	Rand    *rand.Rand
+	Logger  *slog.Logger
+	Copy    *Copy
+
+	// Self lacks an id.
+	Self *record.Member
+	// Join and Expect are the node's flags of those names.
+	Join   []string
+	Expect int
+	// Admit asks the catalog to take a node in. It is only called on a member.
+	Admit func(*record.Member)
+}
+
+// A Greeter brings a node into its cluster, and later welcomes others.
+//
+// A node that is not in its own copy of the catalog says hello to the addresses
+// that it was given. A member answers with the catalog. If all of them answer as
+// blank, the first of them founds a cluster once it has met enough nodes. So a
+// wiped node can never found a second cluster beside the one that it belongs to.
+type Greeter struct {
+	GreeterConfig
+	// On a blank node: who has said hello, and who answered at each address.
+	met, answered map[string]sighting
+	// host is a member that has been heard from.
+	host     string
+	founding bool
+	nextLog  time.Duration
+}
+
+type sighting struct {
+	member *record.Member
+	at     time.Duration
+}
+
+// NewGreeter returns a greeter that says hello until the node is a member.
+func NewGreeter(config GreeterConfig) *Greeter {
+	g := &Greeter{GreeterConfig: config, met: map[string]sighting{}, answered: map[string]sighting{}}
+	if g.Join = slices.Compact(slices.Sorted(slices.Values(g.Join))); len(g.Join) == 0 {
+		g.Join = []string{g.Self.PeerAddress}
+	}
+	g.nextLog = g.Runtime.Now() + 3*time.Second
+	g.Loop.Post(g.sayHello)
+	return g
+}
+
+func (g *Greeter) member() bool { return g.Copy.Map().MemberAt(g.Self.PeerAddress) != nil }
+
+func (g *Greeter) send(to string, kind wire.Greeting_Kind, dialed string, news *wire.News) {
+	body, _ := (&wire.Greeting{Kind: kind, From: g.Self, Dialed: dialed, News: news}).MarshalVT()
+	frame := append([]byte{GreetingFrame}, body...)
+	if to == g.Self.PeerAddress {
+		g.Loop.Post(func() { g.Receive(frame) })
+	} else {
+		g.Network.Send(to, frame)
+	}
+}
+
+func (g *Greeter) sayHello() {
+	if g.member() {
+		return
+	}
+	m := g.Copy.Map()
+	for _, address := range append(slices.Clip(g.Join), g.host) {
+		if address != "" {
+			g.send(address, wire.Greeting_HELLO, address, &wire.News{Version: m.Version(), Cluster: m.Cluster})
+		}
+	}
+	if now := g.Runtime.Now(); now >= g.nextLog {
+		g.nextLog = now + 10*time.Second
+		g.Logger.Info("waiting for a cluster", "silent addresses", g.silent(), "nodes met", len(g.fresh()), "expected", g.Expect)
+	}
+	g.Loop.After(helloEvery, g.sayHello)
+}
+
+// Invite tells a member that does not answer where its cluster is. It may have
+// been wiped, and have only its own address to join.
+func (g *Greeter) Invite(address string) {
+	g.send(address, wire.Greeting_WELCOME, "", &wire.News{Cluster: g.Copy.Map().Cluster})
+}
+
+// Receive takes a frame that begins with GreetingFrame.
+func (g *Greeter) Receive(frame []byte) {
+	var greeting wire.Greeting
+	if greeting.UnmarshalVT(frame[1:]) != nil || greeting.From.GetPeerAddress() == "" {
+		return
+	}
+	from, news, m := greeting.From, greeting.News, g.Copy.Map()
+	if theirs := news.GetCluster(); theirs != 0 && m.Cluster != 0 && theirs != m.Cluster {
+		return
+	}
+	switch seen := (sighting{from, g.Runtime.Now()}); {
+	case greeting.Kind == wire.Greeting_HELLO && g.member():
+		g.welcome(from, news.GetVersion())
+	case g.member() || g.founding:
+	case greeting.Kind == wire.Greeting_WELCOME:
+		g.host = from.PeerAddress
+		g.Copy.Add(news.GetAfter(), news.GetChanges())
+	case g.host != "" || m.Version() > 0 || news.GetVersion() > 0:
+		// There is a cluster, and this node has nothing to say of it yet.
+	case greeting.Kind == wire.Greeting_HELLO:
+		g.met[from.PeerAddress] = seen
+		g.send(from.PeerAddress, wire.Greeting_BLANK, greeting.Dialed, nil)
+		g.maybeFound()
+	default:
+		g.answered[greeting.Dialed] = seen
+		g.maybeFound()
+	}
+}
+
+func (g *Greeter) welcome(newcomer *record.Member, has uint64) {
+	if g.Copy.Map().MemberAt(newcomer.PeerAddress) == nil {
+		g.Admit(newcomer)
+	}
+	news := g.Copy.news(has)
+	news.Cluster = g.Copy.Map().Cluster
+	g.send(newcomer.PeerAddress, wire.Greeting_WELCOME, "", news)
+}
+
+func (g *Greeter) recent(s sighting) bool { return s.member != nil && g.Runtime.Now()-s.at < blankFor }
+
+func (g *Greeter) silent() []string {
+	return slices.DeleteFunc(slices.Clone(g.Join), func(address string) bool { return g.recent(g.answered[address]) })
+}
+
+func (g *Greeter) fresh() (members []*record.Member) {
+	for _, address := range slices.Sorted(maps.Keys(g.met)) {
+		if g.recent(g.met[address]) {
+			members = append(members, g.met[address].member)
+		}
+	}
+	return members
+}
+
+func (g *Greeter) maybeFound() {
+	if len(g.met) < g.Expect || len(g.silent()) > 0 {
+		return
+	}
+	// Nodes may spell the same addresses differently, so they go by who answered.
+	for _, address := range g.Join {
+		if g.answered[address].member.PeerAddress < g.Self.PeerAddress {
+			return
+		}
+	}
+	onList := slices.ContainsFunc(g.Join, func(a string) bool { return g.answered[a].member.PeerAddress == g.Self.PeerAddress })
+	if founders := g.fresh(); onList && len(founders) >= g.Expect {
+		g.founding = true
+		g.Logger.Info("founding a cluster", "nodes", len(founders))
+		g.Copy.Add(0, []*record.Change{Found(g.Rand.Uint64()|1, founders)})
+	}
+}

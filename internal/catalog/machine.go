@@ -1,0 +1,140 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+const (
+	tableAnswer = 1                 // request id
+	tableChange = store.Ordered | 1 // version
+)
+
+// Machine is the catalog's replicated state. The key of each of its responses is
+// the version that a node needs in order to have seen the outcome.
+type Machine struct {
+	rows    *store.Store
+	current *Map
+	changed func(*Map)
+}
+
+// OpenMachine returns the catalog in a seat's store. The founding change is not
+// logged: every replica is created from it. changed hears of each new version.
+func OpenMachine(seat replica.Seat, founding *record.Change, changed func(*Map)) *Machine {
+	changes := []*record.Change{founding}
+	seat.Store().Scan([]byte{tableChange}, []byte{tableChange, 0xFF}, func(_, value []byte) bool {
+		change := new(record.Change)
+		decode(value, change)
+		changes = append(changes, change)
+		return true
+	})
+	m := &Machine{rows: seat.Store(), current: new(Map).With(changes...), changed: changed}
+	changed(m.current)
+	return m
+}
+
+func decode(value []byte, into interface{ UnmarshalVT([]byte) error }) {
+	if err := into.UnmarshalVT(value); err != nil {
+		panic(store.Failure{Err: fmt.Errorf("catalog: unreadable row: %w", err)})
+	}
+}
+
+// Apply implements replica.Machine.
+func (m *Machine) Apply(_ replica.Stamp, commands [][]byte, replies []replica.Reply) {
+	for i, command := range commands {
+		var cmd record.CatalogCommand
+		var response *api.Response
+		switch err := cmd.UnmarshalVT(command); {
+		case err != nil:
+			response = api.Failure(api.Code_INVALID_ARGUMENT, "unreadable command: %v", err)
+		case cmd.Join != nil:
+			response = m.join(cmd.Join)
+		default:
+			response = m.deploy(&cmd)
+		}
+		if len(replies) > 0 {
+			replies[i](&wire.Reply{Response: response})
+		}
+	}
+}
+
+// Query implements replica.Machine. The only question is the version.
+func (m *Machine) Query(_ *wire.Call, reply replica.Reply) {
+	reply(&wire.Reply{Response: &api.Response{Key: m.current.Version()}})
+}
+
+// Lead implements replica.Machine. The catalog's leader has no duties.
+func (m *Machine) Lead() {}
+
+// Follow implements replica.Machine.
+func (m *Machine) Follow() {}
+
+func (m *Machine) commit(change *record.Change) {
+	m.current = m.current.With(change)
+	value, _ := change.MarshalVT()
+	m.rows.Insert(binary.BigEndian.AppendUint64([]byte{tableChange}, m.current.Version()), value)
+	m.changed(m.current)
+}
+
+func (m *Machine) join(member *record.Member) *api.Response {
+	known := m.current.MemberAt(member.PeerAddress)
+	if member.Id = known.GetId(); known == nil {
+		member.Id = uint64(len(m.current.Members) + 1)
+	}
+	if !proto.Equal(member, known) {
+		m.commit(&record.Change{Members: []*record.Member{member}})
+	}
+	return &api.Response{Key: m.current.Version()}
+}
+
+// deploy gives a new version to each process whose file differs from its latest.
+func (m *Machine) deploy(cmd *record.CatalogCommand) *api.Response {
+	answerKey := append([]byte{tableAnswer}, cmd.RequestId...)
+	answer := new(record.DeployAnswer)
+	if row := m.rows.Get(answerKey); row != nil {
+		if decode(row, answer); answer.Fingerprint != cmd.Fingerprint {
+			return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment: give this one a new id", cmd.RequestId)
+		}
+	} else {
+		answer.Fingerprint, answer.Deployment = cmd.Fingerprint, m.addVersions(cmd.Deploy)
+		row, _ = answer.MarshalVT()
+		m.rows.Insert(answerKey, row)
+	}
+	return &api.Response{Key: answer.Deployment.Key, Result: &api.Response_Deployment{Deployment: answer.Deployment}}
+}
+
+func (m *Machine) addVersions(sources []*record.Source) *api.Deployment {
+	deployment, change := new(api.Deployment), new(record.Change)
+	lastKey := uint64(len(m.current.definitions))
+	for _, source := range sources {
+		added := &record.Source{Xml: source.Xml}
+		for _, p := range source.Processes {
+			d := p.Definition
+			if latest := m.current.Process(d.ProcessId, 0); latest != nil && bytes.Equal(latest.XML, source.Xml) {
+				d = latest.Definition
+			} else {
+				lastKey++
+				d.Key, d.Version = lastKey, int32(len(m.current.versions[d.ProcessId])+1)
+				added.Processes = append(added.Processes, p)
+			}
+			deployment.Definitions = append(deployment.Definitions, d)
+		}
+		if len(added.Processes) > 0 {
+			change.Sources = append(change.Sources, added)
+		}
+	}
+	if len(change.Sources) > 0 {
+		m.commit(change)
+	}
+	deployment.Key = m.current.Version()
+	return deployment
+}

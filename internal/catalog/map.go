@@ -1,0 +1,158 @@
+// Package catalog knows the cluster: its members, where its shards are, and what
+// is deployed.
+//
+// One small Raft group decides changes to these, and hears of nothing else. Every
+// node keeps a copy on its own disk and works from that, so requests never wait
+// for the catalog, and shards go on while it is down.
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// Group is the id of the catalog's Raft group. Shards have the ids from 1 up.
+const Group = 0
+
+// A Map is the catalog at one version. It never changes, so any goroutine may read it.
+type Map struct {
+	// Changes is the history that led here. Its length is the version.
+	Changes []*record.Change
+	// Cluster is the cluster's id, and the salt of its slots.
+	Cluster uint64
+	// Members are in order of id, from 1, and Shards in order of slot.
+	Members []*record.Member
+	Shards  []*record.Placement
+	Catalog *record.Placement
+
+	groups map[uint64]*record.Placement
+	// definitions are in order of key, from 1, and each process's in order of version.
+	definitions []*Definition
+	versions    map[string][]*Definition
+	// starts has the latest definitions that each message name starts.
+	starts map[string][]uint64
+}
+
+// A Definition is one version of a process.
+type Definition struct {
+	*record.Deployed
+	XML []byte
+}
+
+// Version returns the number of changes in m.
+func (m *Map) Version() uint64 { return uint64(len(m.Changes)) }
+
+// With returns m after some more changes.
+func (m *Map) With(changes ...*record.Change) *Map {
+	next := *m
+	next.Changes = append(slices.Clip(m.Changes), changes...)
+	next.Members, next.definitions = slices.Clone(m.Members), slices.Clip(m.definitions)
+	next.versions = map[string][]*Definition{}
+	maps.Copy(next.versions, m.versions)
+	for _, c := range changes {
+		next.apply(c)
+	}
+	next.indexStarts()
+	return &next
+}
+
+func (m *Map) apply(c *record.Change) {
+	if c.Cluster != 0 {
+		m.Cluster, m.Shards, m.Catalog = c.Cluster, c.Shards, c.Catalog
+		m.groups = map[uint64]*record.Placement{Group: c.Catalog}
+		for _, s := range c.Shards {
+			m.groups[s.Id] = s
+		}
+	}
+	for _, member := range c.Members {
+		if m.Member(member.Id) != nil {
+			m.Members[member.Id-1] = member
+		} else {
+			m.Members = append(m.Members, member)
+		}
+	}
+	for _, source := range c.Sources {
+		for _, p := range source.Processes {
+			d, id := &Definition{p, source.Xml}, p.Definition.GetProcessId()
+			m.definitions, m.versions[id] = append(m.definitions, d), append(slices.Clip(m.versions[id]), d)
+		}
+	}
+}
+
+func (m *Map) indexStarts() {
+	m.starts = map[string][]uint64{}
+	for _, d := range m.definitions {
+		if m.Process(d.Definition.GetProcessId(), 0) == d {
+			for _, name := range d.MessageStarts {
+				m.starts[name] = append(m.starts[name], d.Definition.GetKey())
+			}
+		}
+	}
+}
+
+// Member returns the node with an id, or nil.
+func (m *Map) Member(id uint64) *record.Member {
+	if id == 0 || id > uint64(len(m.Members)) {
+		return nil
+	}
+	return m.Members[id-1]
+}
+
+// MemberAt returns the node with a peer address, or nil.
+func (m *Map) MemberAt(address string) *record.Member {
+	for _, member := range m.Members {
+		if member.PeerAddress == address {
+			return member
+		}
+	}
+	return nil
+}
+
+// Placement returns where a group is, or nil.
+func (m *Map) Placement(group uint64) *record.Placement { return m.groups[group] }
+
+// Owner returns the shard that owns a slot.
+func (m *Map) Owner(slot uint32) *record.Placement {
+	return m.Shards[sort.Search(len(m.Shards)-1, func(i int) bool { return m.Shards[i].LastSlot >= slot })]
+}
+
+// Slots returns the slots of a shard.
+func Slots(shard *record.Placement) keys.Range {
+	return keys.Range{First: shard.FirstSlot, Last: shard.LastSlot}
+}
+
+// Definition returns the definition with a key, or nil.
+func (m *Map) Definition(key uint64) *Definition {
+	if key == 0 || key > uint64(len(m.definitions)) {
+		return nil
+	}
+	return m.definitions[key-1]
+}
+
+// Process returns a version of a process, the latest for version zero, or nil.
+func (m *Map) Process(id string, version int32) *Definition {
+	versions := m.versions[id]
+	if at := cmp.Or(int(version), len(versions)); at > 0 && at <= len(versions) {
+		return versions[at-1]
+	}
+	return nil
+}
+
+// StartedBy returns the keys of the definitions that a message name starts.
+func (m *Map) StartedBy(name string) []uint64 { return m.starts[name] }
+
+// Neighbours returns the few nodes that a node passes news to: those 1, 2, 4, 16,
+// 64, … places before it on the ring of ids. News gets anywhere in a few hops.
+func (m *Map) Neighbours(self uint64) []uint64 {
+	var neighbours []uint64
+	n := uint64(len(m.Members))
+	for step := uint64(1); step < n; step *= min(4, max(2, step)) {
+		neighbours = append(neighbours, (self-1+n-step)%n+1)
+	}
+	return neighbours
+}

@@ -1,0 +1,161 @@
+package steward
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+const (
+	// These keep a midnight storm or a port closure from starving requests on the
+	// same shard: those get their turn between one batch and the next.
+	timersPerWork, deliveriesPerWork, sweepsPerWork = 512, 512, 256
+
+	tick = 250 * time.Millisecond
+	// holdFor is how long one attempt waits. A router that still wants the answer asks again.
+	holdFor = 2 * time.Second
+)
+
+// lead is a steward's state during one term as leader.
+type lead struct {
+	*Steward
+	ended bool
+
+	// held has the replies that wait for a key to be released.
+	held map[uint64][]heldReply
+	// working says that a Work command is under way, and alarm when one is next due.
+	working bool
+	alarm   int64
+
+	postman *postman
+	jobs    *jobs
+	readers *readers
+}
+
+type heldReply struct {
+	reply replica.Reply
+	with  *wire.Reply
+	since time.Duration
+}
+
+func newLead(s *Steward) *lead {
+	l := &lead{Steward: s, held: map[uint64][]heldReply{}, alarm: shard.Never}
+	l.postman, l.jobs, l.readers = newPostman(l), newJobs(l), &readers{lead: l, from: s.shard.LastChange()}
+	l.tick()
+	return l
+}
+
+func (l *lead) end() {
+	l.ended = true
+	l.dropHeld(func(heldReply) bool { return true })
+	l.jobs.end()
+	l.readers.end()
+}
+
+// after runs f on the loop, unless the term has ended by then.
+func (l *lead) after(d time.Duration, f func()) {
+	l.loop.After(d, func() {
+		if !l.ended {
+			f()
+		}
+	})
+}
+
+// propose logs a command, and says whether it was applied, unless the term has ended.
+func (l *lead) propose(cmd *record.Command, done func(ok bool)) {
+	command, _ := cmd.MarshalVT()
+	l.seat.Propose(command, func(r *wire.Reply) {
+		if !l.ended {
+			done(r.Status == wire.Reply_DONE)
+		}
+	})
+}
+
+func (l *lead) tick() {
+	now := l.Runtime.Now()
+	l.dropHeld(func(h heldReply) bool { return now-h.since > holdFor })
+	l.work()
+	l.postman.tick()
+	l.jobs.expire(now)
+	l.readers.retry()
+	l.after(tick, l.tick)
+}
+
+func (l *lead) committed(at replica.Stamp, results []shard.Result, replies []replica.Reply, effects *shard.Effects) {
+	for i, reply := range replies {
+		// A hold can begin and end within one commit.
+		if r := results[i]; r.Hold != 0 && l.shard.Holds(r.Hold) {
+			l.held[r.Hold] = append(l.held[r.Hold], heldReply{reply, replyTo(r), l.Runtime.Now()})
+		} else {
+			reply(replyTo(r))
+		}
+	}
+	for _, key := range effects.Released {
+		if held := l.held[key]; held != nil && !l.shard.Holds(key) {
+			delete(l.held, key)
+			for _, h := range held {
+				h.reply(h.with)
+			}
+		}
+	}
+	l.postman.send(effects.Mail)
+	l.jobs.changed(effects.Jobs)
+	l.seat.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.Backlog().NextTimer)) * time.Millisecond)
+	l.work()
+}
+
+func replyTo(r shard.Result) *wire.Reply {
+	if r.NeedsModel {
+		return &wire.Reply{Status: wire.Reply_NEEDS_MODEL}
+	}
+	response := &api.Response{Code: r.Code, Detail: r.Detail, Key: r.Key}
+	if r.Definition != nil {
+		response.Result = &api.Response_Definition{Definition: r.Definition}
+	}
+	return &wire.Reply{Response: response}
+}
+
+func (l *lead) dropHeld(which func(heldReply) bool) {
+	for _, key := range slices.Sorted(maps.Keys(l.held)) {
+		held := l.held[key]
+		for ; len(held) > 0 && which(held[0]); held = held[1:] {
+			held[0].reply(&wire.Reply{Status: wire.Reply_NOT_YET})
+		}
+		if l.held[key] = held; len(held) == 0 {
+			delete(l.held, key)
+		}
+	}
+}
+
+// work proposes the shard's own next batch if one is due, or sets an alarm for it.
+func (l *lead) work() {
+	if l.working {
+		return
+	}
+	backlog, now := l.shard.Backlog(), l.seat.Now()
+	due := min(backlog.NextTimer, backlog.NextSweep)
+	if !backlog.Delivering && due > now {
+		// What is further off, a tick will see.
+		if due < l.alarm && due-now <= tick.Milliseconds() {
+			l.alarm = due
+			l.after(time.Duration(due-now)*time.Millisecond, func() {
+				l.alarm = shard.Never
+				l.work()
+			})
+		}
+		return
+	}
+	l.working = true
+	batch := &record.Work{Timers: timersPerWork, Deliveries: deliveriesPerWork, Sweeps: sweepsPerWork}
+	l.propose(&record.Command{Work: batch}, func(ok bool) {
+		if l.working = false; ok {
+			l.work()
+		}
+	})
+}

@@ -1,0 +1,147 @@
+package steward
+
+import (
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+// window bounds the mail under way to one shard, in units of a small mail. What
+// does not fit stays in the outbox, so a shard that is down costs little memory
+// and holds up no other's mail.
+const window = 2048
+
+// The postman sends the outbox and logs the confirmations.
+type postman struct {
+	*lead
+	// rounds has a round for each shard written to, by its first slot.
+	rounds map[uint32]*round
+	all    []*round
+	// underWay has the serials of the mail that is sent and not yet confirmed in the log.
+	underWay map[uint64]struct{}
+
+	confirmations []*record.Confirmation
+	confirming    []parcel
+}
+
+type round struct {
+	slots keys.Range
+	load  int
+	// missed says that the outbox has mail for these slots which is not under way.
+	// It is then read from the start, as far as cursor so far.
+	missed, reading bool
+	cursor          []byte
+}
+
+type parcel struct {
+	round  *round
+	serial uint64
+	weight int
+}
+
+func newPostman(l *lead) *postman {
+	p := &postman{lead: l, rounds: map[uint32]*round{}, underWay: map[uint64]struct{}{}}
+	// One seek for each shard that earlier leaders left mail for.
+	for slot := uint32(0); slot < keys.Slots; {
+		rest := keys.Range{First: slot, Last: keys.Slots - 1}
+		slot = keys.Slots
+		l.shard.Outbox(rest, nil, func(m *record.Mail) bool {
+			r := p.round(m.Slot)
+			r.missed, slot = true, r.slots.Last+1
+			return false
+		})
+	}
+	return p
+}
+
+func (p *postman) round(slot uint32) *round {
+	slots := p.Node.Owner(slot)
+	r := p.rounds[slots.First]
+	if r == nil {
+		r = &round{slots: slots}
+		p.rounds[slots.First], p.all = r, append(p.all, r)
+	}
+	return r
+}
+
+// send takes mail as it is committed. It leaves half of the window to the outbox's backlog.
+func (p *postman) send(mail []*record.Mail) {
+	for _, m := range mail {
+		if r := p.round(m.Slot); r.load < window/2 {
+			p.dispatch(r, m)
+		} else {
+			r.missed = true
+		}
+	}
+}
+
+func (p *postman) dispatch(r *round, m *record.Mail) {
+	command, _ := (&record.Command{Mail: m}).MarshalVT()
+	sent := parcel{r, m.Serial, 1 + len(command)/1024}
+	r.load += sent.weight
+	p.underWay[m.Serial] = struct{}{}
+	p.Node.Deliver(m.Slot, command, func(ok bool) {
+		p.after(0, func() {
+			if ok {
+				p.confirm(sent, m)
+			} else {
+				p.settle(sent, false)
+			}
+		})
+	})
+}
+
+func (p *postman) confirm(sent parcel, m *record.Mail) {
+	if len(p.confirming) == 0 {
+		p.after(0, p.logConfirmations)
+	}
+	p.confirming = append(p.confirming, sent)
+	p.confirmations = append(p.confirmations, &record.Confirmation{OutboxKey: shard.OutboxKey(m), Serial: m.Serial})
+}
+
+func (p *postman) logConfirmations() {
+	parcels := p.confirming
+	p.propose(&record.Command{Confirmations: p.confirmations}, func(ok bool) {
+		for _, sent := range parcels {
+			p.settle(sent, ok)
+		}
+		if ok {
+			for _, sent := range parcels {
+				p.catchUp(sent.round)
+			}
+		}
+	})
+	p.confirming, p.confirmations = nil, p.confirmations[:0]
+}
+
+func (p *postman) settle(sent parcel, confirmed bool) {
+	delete(p.underWay, sent.serial)
+	sent.round.load -= sent.weight
+	sent.round.missed = sent.round.missed || !confirmed
+}
+
+func (p *postman) tick() {
+	for _, r := range p.all {
+		p.catchUp(r)
+	}
+}
+
+// catchUp sends what the outbox holds for a round, as far as the window allows.
+func (p *postman) catchUp(r *round) {
+	if !r.missed && !r.reading || r.load > window*3/4 {
+		return
+	}
+	if !r.reading {
+		r.missed, r.cursor = false, nil
+	}
+	r.reading = false
+	p.shard.Outbox(r.slots, r.cursor, func(m *record.Mail) bool {
+		if _, sent := p.underWay[m.Serial]; !sent {
+			p.dispatch(r, m)
+		}
+		if r.load >= window {
+			r.reading, r.cursor = true, shard.OutboxKey(m)
+		}
+		return !r.reading
+	})
+}

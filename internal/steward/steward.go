@@ -1,0 +1,140 @@
+// Package steward runs one shard on its replica. On every replica it applies
+// commands and keeps the view going. On the leader it also does what the shard's
+// effects ask: it answers callers, sends mail, leases jobs and wakes for timers.
+//
+// All that a leader keeps here can be lost. The next one finds it again in the rows.
+package steward
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/loop"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/view"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+const (
+	// The view is advanced in slices, between which writes get their turn.
+	viewEvery, viewSlice = 50 * time.Millisecond, 512
+	// maxViewLag is in shard time, which races ahead while a replica catches up.
+	maxViewLag = shard.MinChangeLife / 2
+)
+
+// A Node is what a steward needs of the node around it. Its methods are safe on any loop.
+type Node interface {
+	// Owner returns the slots of the shard that owns a slot.
+	Owner(slot uint32) keys.Range
+	// Deliver has the owner of a slot log a command, and says on some loop whether it surely did.
+	Deliver(slot uint32, command []byte, done func(ok bool))
+	// Supply says whether a shard that this node leads has jobs of a type to hand out.
+	Supply(shard uint64, jobType string, available bool)
+}
+
+// Config describes a shard to its steward.
+type Config struct {
+	ID      uint64
+	Shard   shard.Config
+	Node    Node
+	Runtime loop.Runtime
+}
+
+// A Steward is a replica.Machine.
+type Steward struct {
+	Config
+	seat  replica.Seat
+	loop  loop.Loop
+	shard *shard.Shard
+	view  *view.View
+
+	viewPosted bool
+	// viewBehindAt is the shard time at which the view last fell behind.
+	viewBehindAt int64
+	results      []shard.Result
+
+	// lead is nil on a follower.
+	lead *lead
+}
+
+// Open returns the steward of the shard in a seat's store.
+func Open(seat replica.Seat, config Config) (*Steward, error) {
+	state, err := shard.Open(seat.Store(), config.Shard)
+	if err != nil {
+		return nil, err
+	}
+	s := &Steward{Config: config, seat: seat, loop: seat.Loop(), shard: state, view: view.Open(state, seat.Store())}
+	s.followJournals(viewEvery)
+	return s, nil
+}
+
+// Apply implements replica.Machine.
+func (s *Steward) Apply(at replica.Stamp, commands [][]byte, replies []replica.Reply) {
+	// The shard may be about to trim changes that the view has not seen.
+	for s.view.Behind() && at.Latest-s.viewBehindAt > maxViewLag {
+		s.view.Advance(viewSlice)
+	}
+	if !s.view.Behind() {
+		s.viewBehindAt = at.Latest
+	}
+
+	s.shard.Begin(at.Earliest, at.Latest)
+	s.results = s.results[:0]
+	for _, command := range commands {
+		var cmd record.Command
+		if err := cmd.UnmarshalVT(command); err != nil {
+			s.results = append(s.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
+		} else {
+			s.results = append(s.results, s.shard.Apply(&cmd))
+		}
+	}
+	effects := s.shard.Commit()
+	if s.lead != nil {
+		s.lead.committed(at, s.results, replies, effects)
+	}
+	s.followJournals(viewEvery)
+}
+
+func (s *Steward) followJournals(after time.Duration) {
+	if s.viewPosted || !s.view.Behind() {
+		return
+	}
+	s.viewPosted = true
+	s.loop.After(after, func() {
+		s.viewPosted = false
+		s.view.Advance(viewSlice)
+		if s.lead != nil {
+			s.lead.readers.retry()
+		}
+		s.followJournals(0)
+	})
+}
+
+// Query implements replica.Machine.
+func (s *Steward) Query(call *wire.Call, reply replica.Reply) {
+	var req api.Request
+	var lease wire.Lease
+	switch {
+	case call.Kind == wire.Call_LEASE && lease.UnmarshalVT(call.Body) == nil:
+		reply(s.lead.jobs.lease(&lease))
+	case req.UnmarshalVT(call.Body) != nil:
+		reply(&wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")})
+	case req.GetGetView() != nil:
+		s.lead.readers.read(req.GetGetView(), reply)
+	default:
+		reply(&wire.Reply{Response: s.shard.Read(&req, s.seat.Now())})
+	}
+}
+
+// Lead implements replica.Machine.
+func (s *Steward) Lead() { s.lead = newLead(s) }
+
+// Follow implements replica.Machine.
+func (s *Steward) Follow() {
+	s.lead.end()
+	s.lead = nil
+}
