@@ -1,0 +1,49 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/node"
+)
+
+func init() {
+	var c node.Config
+	cmd := &cobra.Command{
+		Use:   "node --data DIR",
+		Short: "Run one node",
+		Long: `Run one node of a cluster.
+
+Give every node the same --join list of a few peer addresses, and the same --expect.
+The same line founds the cluster, joins it, and restarts a node, even a wiped one.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+			return node.Run(cmd.Context(), c)
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&c.Data, "data", "", "the node's own folder")
+	f.StringVar(&c.Listen, "listen", "127.0.0.1:8080", "where to serve HTTP")
+	f.StringVar(&c.GRPCListen, "grpc-listen", "127.0.0.1:26500", "where to serve gRPC")
+	f.StringVar(&c.PeerListen, "peer-listen", "127.0.0.1:7400", "where to listen for other nodes")
+	f.StringVar(&c.Advertise, "advertise", "", "the peer address that other nodes dial, which identifies this node (default: --peer-listen, or the host's name)")
+	f.StringSliceVar(&c.Join, "join", nil, "a few peer addresses, the same on every node")
+	f.IntVar(&c.Expect, "expect", 1, "how many nodes must meet to found the cluster")
+	f.StringVar(&c.Machine, "machine", "", "nodes with the same machine fail together (default: the host's name)")
+	f.StringVar(&c.Zone, "zone", "", "the node's zone, to keep a shard's majority out of any one")
+	f.DurationVar(&c.DedupWindow, "dedup-window", 24*time.Hour, "how long request ids are remembered")
+	f.DurationVar(&c.Retention, "retention", 7*24*time.Hour, "how long ended instances are kept")
+	f.BoolVar(&c.Insecure, "insecure", false, "listen off loopback without credentials")
+	f.BoolVar(&c.TrustDisks, "trust-disks", false, "declare that disks are never restored from older copies, so that a rebooted node need not hear from all the others")
+	f.StringVar(&c.MarkDir, "mark-dir", "/dev/shm/millrace", "a folder that outlives the process but not a reboot, and is never restored with --data")
+	f.Int64Var(&c.LogSpare, "test-log-spare", engine.DefaultSizes.LogSpare, "for tests: bytes of log kept for replicas that lag")
+	f.StringVar(&c.TestClockFile, "test-clock-file", "", "for tests: a file with a duration to add to the clock")
+	_ = f.MarkHidden("test-log-spare")
+	_ = f.MarkHidden("test-clock-file")
+	root.AddCommand(cmd)
+}

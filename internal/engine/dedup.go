@@ -1,0 +1,5 @@
+//go:build !forgetful
+
+package engine
+
+const forgetRequestIDs = false

@@ -1,0 +1,283 @@
+// Package engine is one node without its sockets: it wires replicas, routing, job
+// dispatch and the catalog together, and answers requests.
+//
+// It is handed its clocks, loops, network, files and randomness, so that a
+// simulation can run a whole cluster of engines from one seed.
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/dispatch"
+	"github.com/millrace-io/millrace/internal/loop"
+	"github.com/millrace-io/millrace/internal/mesh"
+	"github.com/millrace-io/millrace/internal/raftlog"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/router"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/steward"
+	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+// Config is all that an engine has of the world.
+type Config struct {
+	Runtime loop.Runtime
+	Network mesh.Network
+	// Seed must differ at each start.
+	Seed   [32]byte
+	Logger *slog.Logger
+	// Fatal stops the node. It may be called on any loop, and more than once.
+	Fatal func(error)
+
+	FS  vfs.FS
+	Dir string
+	// MarkDir holds the log's high-water mark, apart from Dir; see raftlog.
+	MarkFS     vfs.FS
+	MarkDir    string
+	TrustDisks bool
+
+	// Self describes the node, without an id.
+	Self   *record.Member
+	Join   []string
+	Expect int
+
+	DedupWindow, Retention time.Duration
+	Sizes                  Sizes
+}
+
+// Sizes trade memory and disk for speed, and never change an answer. A simulation
+// makes them small, so that checkpoints and snapshots happen all the time.
+type Sizes struct {
+	// BlockCache and InstanceCache are for the whole node, as is CheckpointBytes.
+	BlockCache, InstanceCache, CheckpointBytes int
+	CheckpointEvery                            time.Duration
+	LogSegment, LogSpare                       int64
+}
+
+// DefaultSizes keep a node under 2 GiB.
+var DefaultSizes = Sizes{
+	BlockCache: 256 << 20, InstanceCache: 192 << 20, CheckpointBytes: 144 << 20, CheckpointEvery: 15 * time.Second,
+	LogSegment: 16 << 20, LogSpare: 256 << 20,
+}
+
+// An Engine is an api.Backend, for requests that gateway.Checked has passed.
+type Engine struct {
+	Config
+	loop    loop.Loop
+	rand    *rand.Rand
+	copy    *catalog.Copy
+	greeter *catalog.Greeter
+	cache   *store.Cache
+
+	// These are set once the node is a member.
+	self       uint64
+	log        *raftlog.Log
+	mesh       *mesh.Mesh
+	host       *replica.Host
+	router     *router.Router
+	newsroom   *catalog.Newsroom
+	dispatcher *dispatch.Dispatcher
+	member     atomic.Bool
+	// settled says that the copy of the catalog can be trusted for starts. Until then
+	// they wait in unsettled.
+	settled   atomic.Bool
+	unsettled []func()
+
+	requests
+	surveys
+	admitting map[string]bool
+}
+
+// Start reads what is on disk and starts the engine's loops.
+func Start(config Config) (*Engine, error) {
+	e := &Engine{
+		Config:    config,
+		loop:      config.Runtime.NewLoop(loop.Control),
+		rand:      rand.New(rand.NewChaCha8(config.Seed)),
+		admitting: map[string]bool{},
+	}
+	e.requests.init(e.rand)
+	var err error
+	if e.copy, err = catalog.OpenCopy(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger); err != nil {
+		return nil, err
+	}
+	e.cache = store.NewCache(int64(e.Sizes.BlockCache))
+	e.loop.Post(func() {
+		e.greeter = catalog.NewGreeter(catalog.GreeterConfig{
+			Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Rand: e.rand, Logger: e.Logger, Copy: e.copy,
+			Self: e.Self, Join: e.Join, Expect: e.Expect, Admit: e.admit,
+		})
+		e.copy.Watch(e.joinIfMember)
+		e.joinIfMember()
+	})
+	return e, nil
+}
+
+// Receive takes a frame from the network. It is safe on any goroutine, and calls
+// done once the frame has been handled.
+func (e *Engine) Receive(frame []byte, done func()) {
+	e.loop.Post(func() {
+		if len(frame) > 0 && frame[0] == catalog.GreetingFrame {
+			e.greeter.Receive(frame)
+		} else if e.mesh != nil {
+			e.mesh.Receive(frame)
+		}
+		done()
+	})
+}
+
+// Close releases the engine's files. Its loops must have stopped.
+func (e *Engine) Close() error {
+	defer e.cache.Close()
+	if e.host == nil {
+		return nil
+	}
+	e.host.Close()
+	return e.log.Close()
+}
+
+func (e *Engine) joinIfMember() {
+	m := e.copy.Map()
+	listed := m.MemberAt(e.Self.PeerAddress)
+	if listed == nil || e.self != 0 {
+		return
+	}
+	e.self = listed.Id
+	e.Logger = e.Logger.With("node", e.self)
+	if err := e.join(m); err != nil {
+		e.Fatal(err)
+		return
+	}
+	e.Logger.Info("member of a cluster", "cluster", clusterName(m), "nodes", len(m.Members), "shards", len(m.Shards))
+	e.member.Store(true)
+	e.newsroom.Settle(func() {
+		e.settled.Store(true)
+		for _, start := range e.unsettled {
+			start()
+		}
+		e.unsettled = nil
+	})
+	e.correctListing()
+}
+
+func clusterName(m *catalog.Map) string { return fmt.Sprintf("%016x", m.Cluster) }
+
+func (e *Engine) join(m *catalog.Map) error {
+	// Logs and stores are filed under who wrote them, so that they cannot be taken
+	// for another node's, or another cluster's.
+	name := fmt.Sprintf("%s-node-%d", clusterName(m), e.self)
+	dir := e.FS.PathJoin(e.Dir, name)
+	err := errors.Join(makeDir(e.FS, dir), makeDir(e.FS, e.FS.PathJoin(dir, "groups")))
+	if err != nil {
+		return err
+	}
+	if e.log, err = raftlog.Open(raftlog.Options{
+		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.MarkFS.PathJoin(e.MarkDir, name),
+		Nonce: e.rand.Uint64(), SegmentBytes: e.Sizes.LogSegment, SpareBytes: e.Sizes.LogSpare, Logger: e.Logger,
+	}); err != nil {
+		return err
+	}
+
+	held := slices.DeleteFunc(slices.Clone(m.Shards), func(p *record.Placement) bool { return !slices.Contains(p.Replicas, e.self) })
+	e.mesh = mesh.New(mesh.Config{
+		Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Logger: e.Logger,
+		Cluster: m.Cluster, Self: e.self, Boot: e.rand.Uint64(),
+		Address: func(node uint64) string { return e.copy.Map().Member(node).GetPeerAddress() },
+	})
+	e.host = replica.NewHost(replica.Config{
+		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
+		Log: e.log, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger},
+		CheckpointBytes: e.Sizes.CheckpointBytes / max(1, len(held)), CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
+	})
+	e.router = router.New(router.Config{
+		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Host: e.host, Rand: e.rand,
+		Replicas: func(group uint64) []uint64 { return e.copy.Map().Placement(group).GetReplicas() },
+	})
+	e.newsroom = catalog.NewNewsroom(catalog.NewsroomConfig{
+		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Copy: e.copy, Greeter: e.greeter,
+	})
+	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.copy.Map})
+	mesh.Handle(e.mesh, mesh.Report, e.receiveReport)
+
+	for _, p := range held {
+		e.addShard(m, p, e.Sizes.InstanceCache/len(held))
+	}
+	if slices.Contains(m.Catalog.Replicas, e.self) {
+		e.addCatalog(m)
+	}
+	return nil
+}
+
+func makeDir(fs vfs.FS, path string) error {
+	if err := fs.MkdirAll(path, 0o755); err != nil {
+		return err
+	}
+	parent, err := fs.OpenDir(fs.PathDir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+func (e *Engine) addShard(m *catalog.Map, p *record.Placement, cacheBytes int) {
+	// Replicas must act alike, so they go by the settings that their leader logs.
+	settings := &record.Settings{DedupWindow: e.DedupWindow.Milliseconds(), Retention: e.Retention.Milliseconds()}
+	e.host.Add(replica.GroupConfig{
+		ID: p.Id, Replicas: p.Replicas, Preamble: marshal(&record.Command{Settings: settings}),
+		Open: func(seat replica.Seat) (replica.Machine, error) {
+			return steward.Open(seat, steward.Config{
+				ID: p.Id, Node: (*stewardsNode)(e), Runtime: e.Runtime,
+				Shard: shard.Config{Slots: catalog.Slots(p), Salt: m.Cluster, CacheBytes: cacheBytes},
+			})
+		},
+	})
+}
+
+func (e *Engine) addCatalog(m *catalog.Map) {
+	e.host.Add(replica.GroupConfig{
+		ID: catalog.Group, Replicas: m.Catalog.Replicas,
+		Open: func(seat replica.Seat) (replica.Machine, error) {
+			return catalog.OpenMachine(seat, m.Changes[0], func(latest *catalog.Map) {
+				e.loop.Post(func() { e.copy.Add(0, latest.Changes) })
+			}), nil
+		},
+	})
+}
+
+// admit asks the catalog to list a node. The node asks again if this fails.
+func (e *Engine) admit(node *record.Member) {
+	if !e.member.Load() || e.admitting[node.PeerAddress] {
+		return
+	}
+	e.admitting[node.PeerAddress] = true
+	e.router.Send(&router.Request{
+		Group: catalog.Group, Body: marshal(&record.CatalogCommand{Join: node}),
+		Done: func(*wire.Reply) { delete(e.admitting, node.PeerAddress) },
+	})
+}
+
+// correctListing tells the catalog if this node was restarted with other flags.
+func (e *Engine) correctListing() {
+	self := proto.CloneOf(e.Self)
+	if self.Id = e.self; !proto.Equal(self, e.copy.Map().Member(e.self)) {
+		e.admit(self)
+		e.loop.After(router.Patience, e.correctListing)
+	}
+}
+
+func marshal(m interface{ MarshalVT() ([]byte, error) }) []byte {
+	b, _ := m.MarshalVT() // Generated code has no error to give.
+	return b
+}

@@ -1,0 +1,156 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/router"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+// The most that a node holds for its clients, in units of a small request. Starts
+// get only a part of it, so that live instances can go on when that is full.
+const maxLoad, maxLoadForStarts = 100_000, 40_000
+
+type requests struct {
+	// A request without an id gets this prefix and the next number.
+	idPrefix string
+	lastID   atomic.Uint64
+	load     atomic.Int64
+	// installing has the calls that wait for a shard to log a model.
+	installing map[installation][]*call
+}
+
+func (r *requests) init(random *rand.Rand) {
+	r.idPrefix = "~" + strconv.FormatUint(random.Uint64(), 36) + "-"
+	r.installing = map[installation][]*call{}
+}
+
+// A call is a client's request on its way to a shard.
+type call struct {
+	router.Request
+	engine      *Engine
+	definitions []uint64
+	weight      int64
+	done        func(*api.Response)
+}
+
+// Submit implements api.Backend. What it can, it does on the caller's goroutine.
+func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	if !e.member.Load() {
+		done(api.Failure(api.Code_UNAVAILABLE, "this node has not joined a cluster yet: try another, or check its --join and --expect"))
+		return
+	}
+	m := e.copy.Map()
+	switch op := req.Op.(type) {
+	case *api.Request_ActivateJobs:
+		e.loop.Post(func() { e.dispatcher.Activate(ctx, op.ActivateJobs, done) })
+	case *api.Request_GetCluster:
+		e.loop.Post(func() { e.survey(done) })
+	case *api.Request_ListInstances:
+		if id := op.ListInstances.Shard; id == catalog.Group || m.Placement(id) == nil {
+			done(api.Failure(api.Code_NOT_FOUND, "there is no shard %d: /api/v1/cluster lists them", id))
+		} else {
+			e.send(id, wire.Call_READ, marshal(req), nil, done)
+		}
+	case *api.Request_GetView, *api.Request_GetInstance, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
+		key, _ := req.Target()
+		e.send(m.Owner(keys.Slot(key)).Id, wire.Call_READ, marshal(req), nil, done)
+	default:
+		if req.RequestId == "" || forgetRequestIDs {
+			req.RequestId = e.idPrefix + strconv.FormatUint(e.lastID.Add(1), 36)
+		}
+		e.write(req, done)
+	}
+}
+
+func (e *Engine) write(req *api.Request, done func(*api.Response)) {
+	m, kind := e.copy.Map(), wire.Call_WRITE
+	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req)}
+	switch op := req.Op.(type) {
+	case *api.Request_Deploy:
+		e.deploy(cmd, op.Deploy, done)
+		return
+	case *api.Request_Start:
+		d := definitionFor(m, op.Start)
+		if d == nil || !e.settled.Load() {
+			e.loop.Post(func() { e.startUnknown(req, done) })
+			return
+		}
+		kind, cmd.Definitions = wire.Call_START, []uint64{d.Definition.Key}
+		cmd.Slot = keys.SlotOf(m.Cluster, cmp.Or(op.Start.BusinessId, req.RequestId))
+	case *api.Request_Publish:
+		if !e.settled.Load() {
+			e.loop.Post(func() { e.whenSettled(func() { e.write(req, done) }, done) })
+			return
+		}
+		cmd.Slot, cmd.Definitions = keys.SlotOf(m.Cluster, cmp.Or(op.Publish.CorrelationKey, req.RequestId)), m.StartedBy(op.Publish.Name)
+		if op.Publish.CorrelationKey == "" && len(cmd.Definitions) > 0 {
+			kind = wire.Call_START // No live instance can be waiting for it.
+		}
+	case *api.Request_Broadcast:
+		cmd.Slot = keys.SlotOf(m.Cluster, op.Broadcast.Name)
+	default:
+		key, _ := req.Target()
+		cmd.Slot = keys.Slot(key)
+	}
+	e.send(m.Owner(cmd.Slot).Id, kind, marshal(cmd), cmd.Definitions, done)
+}
+
+func (e *Engine) send(group uint64, kind wire.Call_Kind, body []byte, definitions []uint64, done func(*api.Response)) {
+	c := &call{engine: e, definitions: definitions, weight: 1 + int64(len(body))/1024, done: done}
+	c.Request = router.Request{Group: group, Kind: kind, Body: body, Done: c.replied}
+	if load := e.load.Add(c.weight); load > maxLoad || kind == wire.Call_START && load > maxLoadForStarts {
+		c.finish(api.Failure(api.Code_RESOURCE_EXHAUSTED, "this node has too many requests under way; nothing was stored, try again later"))
+		return
+	}
+	e.loop.Post(c.attempt)
+}
+
+func (c *call) attempt() { c.engine.router.Send(&c.Request) }
+
+func (c *call) finish(response *api.Response) {
+	c.engine.load.Add(-c.weight)
+	c.done(response)
+}
+
+// replied turns the router's outcome into one of the contract's three.
+func (c *call) replied(reply *wire.Reply) {
+	response := reply.GetResponse()
+	switch {
+	case reply.GetStatus() == wire.Reply_NEEDS_MODEL:
+		c.engine.install(c)
+		return
+	case reply.GetStatus() == wire.Reply_OVERLOADED:
+		response = api.Failure(api.Code_RESOURCE_EXHAUSTED, "%s refuses this because %s; nothing was stored, try again later", groupName(c.Group), reply.Reason)
+	case response == nil && c.Kind == wire.Call_READ:
+		response = api.Failure(api.Code_UNAVAILABLE, "%s had no answer in time: it has no leader, or has not reached the version asked for; try again", groupName(c.Group))
+	case response == nil:
+		response = api.Failure(api.Code_UNAVAILABLE, "%s has no leader that this node can reach; nothing was stored, try again later", groupName(c.Group))
+	}
+	if c.InDoubt && c.Kind != wire.Call_READ && !holdsForEveryAttempt(response.Code) {
+		response = api.Failure(api.Code_UNKNOWN, "%s did not confirm this in time, and it may still take effect: repeat it with the same request id", groupName(c.Group))
+	}
+	c.finish(response)
+}
+
+// holdsForEveryAttempt reports whether an answer to one attempt would also be the
+// answer to any other that is still under way. What is gone stays gone, and a used
+// id stays used; but a business id, say, may fall free just before a late attempt arrives.
+func holdsForEveryAttempt(code api.Code) bool {
+	return code == api.Code_OK || code == api.Code_NOT_FOUND || code == api.Code_REQUEST_ID_REUSED
+}
+
+func groupName(group uint64) string {
+	if group == catalog.Group {
+		return "the catalog"
+	}
+	return "shard " + strconv.FormatUint(group, 10)
+}

@@ -1,0 +1,119 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/mesh"
+	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+// surveyPatience is how long a node has to report before it counts as unreachable.
+const surveyPatience = 600 * time.Millisecond
+
+// No node keeps track of all the others. One that is asked about the cluster asks
+// them, once for all who are waiting.
+type surveys struct {
+	surveyID uint64
+	// reports is nil between surveys.
+	reports          map[uint64]*wire.Report
+	expected         int
+	asking, askAfter []func(*api.Response)
+}
+
+func (e *Engine) survey(done func(*api.Response)) {
+	if e.askAfter = append(e.askAfter, done); e.reports == nil {
+		e.beginSurvey()
+	}
+}
+
+func (e *Engine) beginSurvey() {
+	id := e.rand.Uint64()
+	e.surveyID, e.reports, e.expected = id, map[uint64]*wire.Report{}, 1
+	e.asking, e.askAfter = e.askAfter, nil
+	for _, member := range e.copy.Map().Members {
+		if member.Id != e.self && !e.mesh.Suspect(member.Id) {
+			e.expected++
+			e.mesh.Send(member.Id, mesh.Report, mesh.Soon, &wire.Report{Survey: id})
+		}
+	}
+	e.loop.After(surveyPatience, func() {
+		if e.surveyID == id && e.reports != nil {
+			e.endSurvey()
+		}
+	})
+	e.receiveReport(e.self, e.report(id))
+}
+
+func (e *Engine) report(survey uint64) *wire.Report {
+	replicas := e.host.Status()
+	report := &wire.Report{Survey: survey, Answer: true, Trouble: e.trouble(replicas)}
+	for _, r := range replicas {
+		if r.Leading {
+			report.Leads = append(report.Leads, &wire.Leadership{Group: r.Group, Term: r.Term})
+		}
+	}
+	return report
+}
+
+func (e *Engine) trouble(replicas []replica.Status) string {
+	for _, r := range replicas {
+		if r.Trouble != "" {
+			return fmt.Sprintf("its replica of %s: %s", groupName(r.Group), r.Trouble)
+		}
+	}
+	if !e.settled.Load() {
+		return "checking what is deployed"
+	}
+	return ""
+}
+
+func (e *Engine) receiveReport(from uint64, report *wire.Report) {
+	if !report.Answer {
+		e.mesh.Send(from, mesh.Report, mesh.Soon, e.report(report.Survey))
+	} else if report.Survey == e.surveyID && e.reports != nil {
+		if e.reports[from] = report; len(e.reports) == e.expected {
+			e.endSurvey()
+		}
+	}
+}
+
+func (e *Engine) endSurvey() {
+	cluster := e.describeCluster(e.copy.Map())
+	for _, done := range e.asking {
+		done(&api.Response{Result: &api.Response_Cluster{Cluster: cluster}})
+	}
+	if e.reports, e.asking = nil, nil; len(e.askAfter) > 0 {
+		e.beginSurvey()
+	}
+}
+
+func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
+	cluster := &api.Cluster{Id: clusterName(m), Self: e.self, CatalogReplicas: m.Catalog.Replicas}
+	leaders, terms := map[uint64]uint64{}, map[uint64]uint64{}
+	for _, member := range m.Members {
+		report, state := e.reports[member.Id], "READY"
+		if report == nil {
+			state = "UNREACHABLE"
+		} else if report.Trouble != "" {
+			state = "RECOVERING"
+		}
+		cluster.Nodes = append(cluster.Nodes, &api.Node{
+			Id: member.Id, Address: member.HttpAddress, GrpcAddress: member.GrpcAddress, PeerAddress: member.PeerAddress,
+			Machine: member.Machine, Zone: member.Zone, State: state, Detail: report.GetTrouble(),
+		})
+		for _, lead := range report.GetLeads() {
+			if lead.Term > terms[lead.Group] {
+				leaders[lead.Group], terms[lead.Group] = member.Id, lead.Term
+			}
+		}
+	}
+	for _, p := range m.Shards {
+		first, last := catalog.Slots(p).Keys()
+		cluster.Shards = append(cluster.Shards, &api.Shard{Id: p.Id, Leader: leaders[p.Id], Replicas: p.Replicas, FirstKey: first, LastKey: last})
+	}
+	return cluster
+}

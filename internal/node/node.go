@@ -1,0 +1,219 @@
+// Package node runs an engine as a real process: on the machine's clocks and
+// disk, behind its three sockets.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/gateway/stream"
+	"github.com/millrace-io/millrace/internal/link"
+	"github.com/millrace-io/millrace/internal/loop"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// Config holds the flags of `millrace node`.
+type Config struct {
+	Data, MarkDir                  string
+	Listen, GRPCListen, PeerListen string
+	Advertise, Machine, Zone       string
+	Join                           []string
+	Expect                         int
+	DedupWindow, Retention         time.Duration
+	Insecure, TrustDisks           bool
+	// LogSpare is how much of the Raft log is kept for replicas that lag.
+	LogSpare int64
+	// TestClockFile holds a duration by which to falsify the wall clock.
+	TestClockFile string
+	Logger        *slog.Logger
+}
+
+// Run runs a node until ctx ends or the node cannot go on.
+func Run(ctx context.Context, c Config) error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	tuneRuntime()
+	unlock, err := lockFolder(c.Data)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+
+	httpListener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer httpListener.Close()
+	grpcListener, err := net.Listen("tcp", c.GRPCListen)
+	if err != nil {
+		return fmt.Errorf("--grpc-listen: %w", err)
+	}
+	defer grpcListener.Close()
+	inbox := newInbox()
+	network, err := link.Listen(c.PeerListen, inbox.receive, c.Logger)
+	if err != nil {
+		return fmt.Errorf("--peer-listen: %w", err)
+	}
+	defer network.Close()
+	defer inbox.close()
+
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	system := loop.NewSystem()
+	if c.TestClockFile != "" {
+		followClockFile(ctx, c.TestClockFile, system)
+	}
+	self := c.member(network.Address(), httpListener.Addr().String(), grpcListener.Addr().String())
+	e, err := engine.Start(c.engine(system, network, self, stop))
+	if err != nil {
+		system.Stop()
+		return err
+	}
+	inbox.open(e)
+
+	meter := newMetrics(e, network)
+	backend := meter.measure(e)
+	grpcServer := grpc.NewServer(stream.ServerOptions()...)
+	stream.Register(grpcServer, backend)
+	httpServer := &http.Server{Handler: routes(e, backend, meter), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
+	go func() { stop(grpcServer.Serve(grpcListener)) }()
+	go func() { stop(httpServer.Serve(httpListener)) }()
+	c.Logger.Info("listening", "http", self.HttpAddress, "grpc", self.GrpcAddress, "peers", self.PeerAddress)
+
+	<-ctx.Done()
+	_ = httpServer.Close()
+	go grpcServer.Stop()
+	system.Stop()
+	return errors.Join(failure(ctx), e.Close())
+}
+
+// failure returns why the node stopped, unless it was asked to.
+func failure(ctx context.Context) error {
+	var fatal fatalError
+	if errors.As(context.Cause(ctx), &fatal) {
+		return fatal.error
+	}
+	return nil
+}
+
+type fatalError struct{ error }
+
+func (c *Config) check() error {
+	switch {
+	case c.Data == "":
+		return errors.New("--data is required: name a folder for this node alone")
+	case c.Expect < 1:
+		return errors.New("--expect must be at least 1: give the number of nodes that found the cluster")
+	case c.Expect > 1 && len(c.Join) == 0:
+		return errors.New("--expect above 1 needs --join: give every node the same few peer addresses")
+	case c.DedupWindow < time.Second || c.Retention < 0:
+		return errors.New("--dedup-window must be at least 1s, and --retention cannot be negative")
+	}
+	for _, address := range []string{c.Listen, c.GRPCListen, c.PeerListen} {
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return fmt.Errorf("%q is not HOST:PORT", address)
+		}
+		if !c.Insecure && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			return fmt.Errorf("%s is reachable from other machines, and this node has no credentials: listen on 127.0.0.1, or pass --insecure on a network that you trust", address)
+		}
+	}
+	return nil
+}
+
+func (c *Config) engine(system *loop.System, network *link.Network, self *record.Member, stop func(error)) engine.Config {
+	config := engine.Config{
+		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
+		FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
+		Self: self, Join: c.Join, Expect: c.Expect,
+		DedupWindow: c.DedupWindow, Retention: c.Retention, Sizes: engine.DefaultSizes,
+	}
+	config.Sizes.LogSpare, config.Sizes.LogSegment = c.LogSpare, min(config.Sizes.LogSegment, c.LogSpare/4)
+	_, _ = rand.Read(config.Seed[:]) // It never fails.
+	return config
+}
+
+// member describes the node as others will reach it.
+func (c *Config) member(peer, rest, rpc string) *record.Member {
+	hostname, _ := os.Hostname()
+	m := &record.Member{PeerAddress: c.Advertise, Machine: c.Machine, Zone: c.Zone, Cores: uint32(runtime.NumCPU())}
+	if m.Machine == "" {
+		m.Machine = hostname
+	}
+	if m.PeerAddress == "" {
+		m.PeerAddress = reachable(peer, hostname)
+	} else if _, _, err := net.SplitHostPort(m.PeerAddress); err != nil {
+		_, port, _ := net.SplitHostPort(peer)
+		m.PeerAddress = net.JoinHostPort(m.PeerAddress, port)
+	}
+	host, _, _ := net.SplitHostPort(m.PeerAddress)
+	m.HttpAddress, m.GrpcAddress = reachable(rest, host), reachable(rpc, host)
+	return m
+}
+
+// reachable puts a host's name in place of "any address".
+func reachable(listening, host string) string {
+	ip, port, _ := net.SplitHostPort(listening)
+	if net.ParseIP(ip).IsUnspecified() {
+		return net.JoinHostPort(host, port)
+	}
+	return listening
+}
+
+func lockFolder(dir string) (unlock func(), err error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, fmt.Errorf("--data: %w", err)
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(dir, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("--data %s is in use by another node: %w", dir, err)
+	}
+	return func() { _ = lock.Close() }, nil
+}
+
+// tuneRuntime sets what the environment has not.
+func tuneRuntime() {
+	// With one thread, a commit queues behind a whole compaction. With a few, the
+	// kernel shares even a single core fairly between them.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(max(4, runtime.GOMAXPROCS(0)))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(300)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(1500 << 20)
+	}
+}
+
+func followClockFile(ctx context.Context, path string, system *loop.System) {
+	read := func() {
+		text, _ := os.ReadFile(path)
+		if offset, err := time.ParseDuration(strings.TrimSpace(string(text))); err == nil {
+			system.SetWallOffset(offset)
+		}
+	}
+	read()
+	go func() {
+		for ctx.Err() == nil {
+			time.Sleep(50 * time.Millisecond)
+			read()
+		}
+	}()
+}
