@@ -1,0 +1,57 @@
+# Everything here needs only Go. The tools are fetched by `go run`.
+STATICCHECK := go run honnef.co/go/tools/cmd/staticcheck@v0.8.2
+BUF         := go run github.com/bufbuild/buf/cmd/buf@v1.76.0
+MODULE      := github.com/millrace-io/millrace
+
+# These start real nodes, which take a starved core for a fault. So they run
+# after the others, one package at a time.
+CLUSTER_TESTS := $(addprefix $(MODULE)/,internal/localcluster internal/verify/faults internal/verify e2e)
+UNIT_TESTS     = $(filter-out $(CLUSTER_TESTS),$(shell go list ./...))
+# These share memory between goroutines. The engine itself runs on serial loops.
+RACE_TESTS    := ./client ./internal/bench ./internal/gateway/... ./internal/link ./internal/loop
+
+FUZZ_TIME   ?= 2m
+BENCH_FLAGS ?= --nodes 3
+
+.PHONY: build demo test test-unit test-race test-cluster lint generate soak fuzz bench
+.NOTPARALLEL:
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/millrace ./cmd/millrace
+
+demo: build
+	bin/millrace demo
+
+test: lint test-unit test-race test-cluster
+
+test-unit:
+	go test $(UNIT_TESTS)
+
+test-race:
+	@if [ "$$(go env CGO_ENABLED)" = 1 ]; then set -x; go test -race $(RACE_TESTS); \
+	else echo "The race detector needs a C compiler. Its packages have been tested without it."; fi
+
+# The binary under test is built by the tests, so Go's cache cannot tell when it changes.
+test-cluster:
+	go test -count 1 -p 1 -timeout 20m $(CLUSTER_TESTS)
+
+lint:
+	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l .) && [ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
+	go vet ./...
+	$(STATICCHECK) ./...
+
+generate:
+	$(BUF) generate
+
+soak: build
+	bin/millrace verify --nodes 5 --duration 1h
+	go test ./internal/sim -timeout 0 -seeds 5000
+	$(MAKE) fuzz
+
+fuzz:
+	@grep -r --include '*_test.go' -o '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | while read -r package target; do \
+		(set -x; go test "$$package" -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ_TIME)) || exit 1; \
+	done
+
+bench: build
+	bin/millrace bench shipments $(BENCH_FLAGS)
