@@ -59,6 +59,9 @@ Failing each write in turn showed that Pebble, left alone, does not survive a ba
 Its source shows that it also retries a failed compaction at once, so our scheduler waits for the
 next `Health` call.
 
+One hang in the tests was not the store's: the in-memory file system's `Link`, which ingestion uses,
+can deadlock with a concurrent `CrashClone`. A test that crashes a busy store must keep the two apart.
+
 ## Limit
 
 Pebble takes a damaged manifest record for the end of the manifest. The store may then open without

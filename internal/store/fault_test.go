@@ -52,7 +52,7 @@ func writes(op errorfs.Op) bool { return op.Kind.ReadOrWrite() == errorfs.OpIsWr
 func crashesDuring(fs *vfs.MemFS, work func(vfs.FS)) (clones []*vfs.MemFS) {
 	var mu sync.Mutex
 	rng := rand.New(rand.NewPCG(1, 1))
-	work(beforeEachOp(fs, func(op errorfs.Op) error {
+	work(beforeEachOp(crashSafe{fs}, func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if writes(op) {
@@ -217,7 +217,11 @@ func TestPassingWriteErrorsLoseNoCheckpoint(t *testing.T) {
 			for i := 1; i < len(states) && s.Health().Err == nil; i++ {
 				states[i].putInto(s)
 				c := s.Freeze(Position{uint64(i), 1})
-				if c.Write() == nil || c.Write() == nil {
+				err := c.Write()
+				if err != nil {
+					err = c.Write()
+				}
+				if err == nil {
 					s.Finish(c)
 				}
 				synctest.Wait()

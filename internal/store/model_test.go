@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,7 +66,22 @@ func checkpoint(t testing.TB, s *Store) {
 	s.Finish(c)
 }
 
+// linking keeps crash from deadlocking with MemFS.Link, which takes the read
+// side of CrashClone's lock twice.
+var linking sync.Mutex
+
+type crashSafe struct{ vfs.FS }
+
+func (fs crashSafe) Link(from, to string) error {
+	linking.Lock()
+	defer linking.Unlock()
+	return fs.FS.Link(from, to)
+}
+
+// crash may run while a store is at work on crashSafe{fs}.
 func crash(fs *vfs.MemFS, rng *rand.Rand) *vfs.MemFS {
+	linking.Lock()
+	defer linking.Unlock()
 	return fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(3), RNG: rng})
 }
 
@@ -101,7 +117,7 @@ func TestStoreAgreesWithAMap(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := &walk{T: t, rng: rand.New(rand.NewPCG(seed, 0)), keys: 8 << (seed % 8), fs: vfs.NewCrashableMem()}
-			w.store, w.model, w.history = open(t, w.fs), rows{}, map[Position]rows{{}: {}}
+			w.store, w.model, w.history = open(t, crashSafe{w.fs}), rows{}, map[Position]rows{{}: {}}
 			for range 12_000 {
 				w.step()
 			}
@@ -247,7 +263,7 @@ func (w *walk) crash() {
 	w.runDeferred()
 	promised := w.store.Durable()
 	require.NoError(w, w.store.Close())
-	w.store, w.checkpoint = open(w, w.fs), nil
+	w.store, w.checkpoint = open(w, crashSafe{w.fs}), nil
 	require.GreaterOrEqual(w, w.store.Durable().Index, promised.Index)
 	w.model = maps.Clone(w.history[w.store.Durable()])
 	require.Equal(w, w.model, contents(w.store))
