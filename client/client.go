@@ -26,7 +26,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/gateway/wire"
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
 )
 
 // The pause between attempts doubles from the first to the last.
@@ -82,7 +82,7 @@ func Dial(addresses []string, opts ...Option) (*Client, error) {
 		return nil, errors.New("no addresses: give at least one node's gRPC address, such as 127.0.0.1:26500")
 	}
 	c := &Client{
-		options:  options{linger: wire.Linger, attemptTimeout: 10 * time.Second},
+		options:  options{linger: exchange.Linger, attemptTimeout: 10 * time.Second},
 		idPrefix: rand.Text()[:16],
 	}
 	for _, opt := range opts {
@@ -124,7 +124,7 @@ func (c *Client) call(ctx context.Context, req *api.Request, wait time.Duration)
 	if err != nil {
 		return nil, invalid(err)
 	}
-	if len(body) > wire.MaxItem {
+	if len(body) > exchange.MaxItem {
 		return nil, newError(req, api.Failure(api.Code_TOO_LARGE, "the request is %d bytes: send less", len(body)), false, nil)
 	}
 	var (

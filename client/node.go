@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/gateway/wire"
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
 )
 
 const probeInterval = 100 * time.Millisecond
@@ -36,9 +36,9 @@ type node struct {
 func newNode(open context.Context, address string, o options) (*node, error) {
 	conn, err := grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wire.Codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
-		grpc.WithStaticStreamWindowSize(wire.Window),
-		grpc.WithStaticConnWindowSize(wire.Window),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(exchange.Codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+		grpc.WithStaticStreamWindowSize(exchange.Window),
+		grpc.WithStaticConnWindowSize(exchange.Window),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 15 * time.Second, Timeout: 10 * time.Second}),
 		// gRPC's own back-off grows to two minutes, long after a node has come back.
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -51,7 +51,7 @@ func newNode(open context.Context, address string, o options) (*node, error) {
 
 // attempt sends an encoded request once. If the node gives no answer it makes
 // one up: UNAVAILABLE if the request never left, or else UNKNOWN.
-func (n *node) attempt(ctx context.Context, body wire.Raw, timeout time.Duration) *api.Response {
+func (n *node) attempt(ctx context.Context, body exchange.Raw, timeout time.Duration) *api.Response {
 	resp, answered := n.stream().exchange(ctx, body, timeout)
 	// A deadline counts against the node, or callers with short ones would never leave it.
 	if !answered && ctx.Err() != context.Canceled && n.down.CompareAndSwap(false, true) {

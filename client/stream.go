@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/gateway/wire"
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
 )
 
 // A stream is one Exchange call and the attempts that wait on it.
@@ -16,7 +16,7 @@ type stream struct {
 	address string
 	alive   context.Context
 	fail    context.CancelCauseFunc
-	outbox  *wire.Outbox[uint64]
+	outbox  *exchange.Outbox[uint64]
 
 	mu      sync.Mutex
 	lastTag uint64
@@ -26,7 +26,7 @@ type stream struct {
 
 // An attempt belongs to whoever removes it from pending, and that one answers it.
 type attempt struct {
-	body wire.Raw
+	body exchange.Raw
 	// sent is set before the first byte can leave, so without it the attempt is surely refused.
 	sent bool
 	// reply takes the response, or nil if the stream broke.
@@ -34,7 +34,7 @@ type attempt struct {
 }
 
 func openStream(n *node) *stream {
-	s := &stream{address: n.address, outbox: wire.NewOutbox[uint64](), pending: map[uint64]*attempt{}}
+	s := &stream{address: n.address, outbox: exchange.NewOutbox[uint64](), pending: map[uint64]*attempt{}}
 	s.alive, s.fail = context.WithCancelCause(n.open)
 	context.AfterFunc(s.alive, s.releaseAll)
 	go func() {
@@ -44,7 +44,7 @@ func openStream(n *node) *stream {
 			return
 		}
 		go func() { s.fail(s.receive(rpc)) }()
-		w := &wire.Writer{Stream: rpc}
+		w := &exchange.Writer{Stream: rpc}
 		err = s.outbox.Drain(s.alive, n.linger, func(tags []uint64) error { return s.send(w, tags) })
 		if err != io.EOF { // After EOF the receiver has the real reason.
 			s.fail(err)
@@ -54,7 +54,7 @@ func openStream(n *node) *stream {
 }
 
 // exchange sends body and reports whether the response is the node's own.
-func (s *stream) exchange(ctx context.Context, body wire.Raw, timeout time.Duration) (*api.Response, bool) {
+func (s *stream) exchange(ctx context.Context, body exchange.Raw, timeout time.Duration) (*api.Response, bool) {
 	a := &attempt{body: body, reply: make(chan *api.Response, 1)}
 	tag, ok := s.register(a)
 	if !ok {
@@ -120,7 +120,7 @@ func (s *stream) releaseAll() {
 }
 
 // send writes the attempts whose callers still wait.
-func (s *stream) send(w *wire.Writer, tags []uint64) error {
+func (s *stream) send(w *exchange.Writer, tags []uint64) error {
 	for _, tag := range tags {
 		s.mu.Lock()
 		a := s.pending[tag]

@@ -18,7 +18,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/gateway"
-	"github.com/millrace-io/millrace/internal/gateway/wire"
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
 )
 
 // A stream is not read while it has this much unanswered or unsent. The bounds
@@ -32,10 +32,10 @@ const (
 // ServerOptions returns the options of a server that this door is registered on.
 func ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.ForceServerCodecV2(wire.Codec{}),
-		grpc.MaxRecvMsgSize(wire.MaxMessage),
-		grpc.StaticStreamWindowSize(wire.Window),
-		grpc.StaticConnWindowSize(wire.Window),
+		grpc.ForceServerCodecV2(exchange.Codec{}),
+		grpc.MaxRecvMsgSize(exchange.MaxMessage),
+		grpc.StaticStreamWindowSize(exchange.Window),
+		grpc.StaticConnWindowSize(exchange.Window),
 		// gRPC's default hangs up on stock clients, which ping every 45 s.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 10 * time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
@@ -56,10 +56,10 @@ type server struct {
 	backend api.Backend
 }
 
-// An exchange is one stream: a goroutine that reads, and one that writes.
-type exchange struct {
+// A conversation is one stream: a goroutine that reads, and one that writes.
+type conversation struct {
 	backend api.Backend
-	outbox  *wire.Outbox[answer]
+	outbox  *exchange.Outbox[answer]
 
 	// requests and bytes count what has been read and whose answer is not yet sent.
 	requests, bytes atomic.Int64
@@ -75,32 +75,32 @@ type answer struct {
 }
 
 func (s *server) Exchange(rpc api.Millrace_ExchangeServer) error {
-	x := &exchange{backend: s.backend, outbox: wire.NewOutbox[answer](), sent: make(chan struct{}, 1)}
+	c := &conversation{backend: s.backend, outbox: exchange.NewOutbox[answer](), sent: make(chan struct{}, 1)}
 	ctx, end := context.WithCancelCause(rpc.Context())
 	defer end(nil)
-	go func() { end(x.read(ctx, rpc)) }()
+	go func() { end(c.read(ctx, rpc)) }()
 
-	w := &wire.Writer{Stream: rpc}
-	err := x.outbox.Drain(ctx, wire.Linger, func(answers []answer) error { return x.write(w, answers) })
+	w := &exchange.Writer{Stream: rpc}
+	err := c.outbox.Drain(ctx, exchange.Linger, func(answers []answer) error { return c.write(w, answers) })
 	switch {
 	case errors.Is(err, io.EOF):
 		return nil
-	case errors.Is(err, wire.ErrMalformed):
+	case errors.Is(err, exchange.ErrMalformed):
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	return err
 }
 
 // read returns io.EOF once the client has closed its side and has all its answers.
-func (x *exchange) read(ctx context.Context, rpc grpc.ServerStream) error {
-	submit := func(item []byte) error { return x.submit(ctx, item) }
+func (c *conversation) read(ctx context.Context, rpc grpc.ServerStream) error {
+	submit := func(item []byte) error { return c.submit(ctx, item) }
 	for {
-		var batch wire.Raw
+		var batch exchange.Raw
 		err := rpc.RecvMsg(&batch)
 		if err == nil {
 			err = batch.Items(submit)
 		}
-		if err == io.EOF && !x.waitUntilBelow(ctx, 1) {
+		if err == io.EOF && !c.waitUntilBelow(ctx, 1) {
 			return ctx.Err()
 		}
 		if err != nil {
@@ -109,30 +109,30 @@ func (x *exchange) read(ctx context.Context, rpc grpc.ServerStream) error {
 	}
 }
 
-func (x *exchange) submit(ctx context.Context, item []byte) error {
-	if !x.waitUntilBelow(ctx, maxRequests) {
+func (c *conversation) submit(ctx context.Context, item []byte) error {
+	if !c.waitUntilBelow(ctx, maxRequests) {
 		return ctx.Err()
 	}
 	req := new(api.Request)
 	if err := req.UnmarshalVT(item); err != nil {
-		return errors.Join(wire.ErrMalformed, err)
+		return errors.Join(exchange.ErrMalformed, err)
 	}
 	tag, in := req.Tag, int64(len(item))
-	x.requests.Add(1)
-	x.bytes.Add(in)
-	x.backend.Submit(ctx, req, func(resp *api.Response) {
+	c.requests.Add(1)
+	c.bytes.Add(in)
+	c.backend.Submit(ctx, req, func(resp *api.Response) {
 		out := int64(resp.SizeVT())
-		x.bytes.Add(out)
-		x.outbox.Put(answer{tag: tag, resp: resp, bytes: in + out})
+		c.bytes.Add(out)
+		c.outbox.Put(answer{tag: tag, resp: resp, bytes: in + out})
 	})
 	return nil
 }
 
 // waitUntilBelow reports false if ctx ends first.
-func (x *exchange) waitUntilBelow(ctx context.Context, requests int64) bool {
-	for x.requests.Load() >= requests || x.bytes.Load() >= maxBytes {
+func (c *conversation) waitUntilBelow(ctx context.Context, requests int64) bool {
+	for c.requests.Load() >= requests || c.bytes.Load() >= maxBytes {
 		select {
-		case <-x.sent:
+		case <-c.sent:
 		case <-ctx.Done():
 			return false
 		}
@@ -140,7 +140,7 @@ func (x *exchange) waitUntilBelow(ctx context.Context, requests int64) bool {
 	return true
 }
 
-func (x *exchange) write(w *wire.Writer, answers []answer) error {
+func (c *conversation) write(w *exchange.Writer, answers []answer) error {
 	var bytes int64
 	for _, a := range answers {
 		if err := w.Add(a.tag, a.resp); err != nil {
@@ -151,10 +151,10 @@ func (x *exchange) write(w *wire.Writer, answers []answer) error {
 	if err := w.Flush(); err != nil {
 		return err
 	}
-	x.bytes.Add(-bytes)
-	x.requests.Add(-int64(len(answers)))
+	c.bytes.Add(-bytes)
+	c.requests.Add(-int64(len(answers)))
 	select {
-	case x.sent <- struct{}{}:
+	case c.sent <- struct{}{}:
 	default:
 	}
 	return nil

@@ -17,8 +17,8 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
-	"github.com/millrace-io/millrace/internal/gateway/wire"
 )
 
 // connect serves backend in memory to a client that has none of our options.
@@ -33,7 +33,7 @@ func connect(t *testing.T, backend api.Backend) *grpc.ClientConn {
 	t.Cleanup(func() {
 		conn.Close()
 		server.Stop()
-		time.Sleep(wire.Linger)
+		time.Sleep(exchange.Linger)
 	})
 	return conn
 }
@@ -112,8 +112,8 @@ func TestTheBackendLearnsThatTheCallerHasLeft(t *testing.T) {
 }
 
 func TestGarbageEndsTheStream(t *testing.T) {
-	for _, garbage := range []wire.Raw{{0x0a, 0x05}, {0x0a, 0x01, 0xff}} {
-		rpc := open(t, new(gatewaytest.Script), grpc.ForceCodecV2(wire.Codec{}))
+	for _, garbage := range []exchange.Raw{{0x0a, 0x05}, {0x0a, 0x01, 0xff}} {
+		rpc := open(t, new(gatewaytest.Script), grpc.ForceCodecV2(exchange.Codec{}))
 		require.NoError(t, rpc.SendMsg(garbage))
 		_, err := rpc.Recv()
 		require.Equal(t, codes.InvalidArgument, status.Code(err))

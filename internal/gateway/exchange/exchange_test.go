@@ -1,4 +1,4 @@
-package wire_test
+package exchange_test
 
 import (
 	"context"
@@ -10,14 +10,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/gateway/wire"
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
 )
 
 func TestOutboxLingersOnlyWhenBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		sent := map[time.Duration][]string{}
-		outbox := wire.NewOutbox[string]()
+		outbox := exchange.NewOutbox[string]()
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() {
 			for _, item := range []string{"a", "b", "c"} {
@@ -44,12 +44,12 @@ type batches []*api.ResponseBatch
 func (b *batches) SendMsg(m any) error {
 	batch := new(api.ResponseBatch)
 	*b = append(*b, batch)
-	return proto.Unmarshal(m.(wire.Raw), batch)
+	return proto.Unmarshal(m.(exchange.Raw), batch)
 }
 
 func TestWriterTagsItemsAndCutsBatches(t *testing.T) {
 	var sent batches
-	w := wire.Writer{Stream: &sent}
+	w := exchange.Writer{Stream: &sent}
 	shared := &api.Response{Tag: 999, Detail: string(make([]byte, 100<<10))}
 	for tag := range uint64(4) {
 		require.NoError(t, w.Add(tag, shared))

@@ -1,6 +1,6 @@
-// Package wire holds what the two ends of an Exchange stream have in common:
+// Package exchange holds what the two ends of an Exchange stream have in common:
 // how batches are encoded, and when they are sent.
-package wire
+package exchange
 
 import (
 	"google.golang.org/grpc/encoding"
