@@ -67,13 +67,14 @@ func (r *run) newCohort(role role, size int) *cohort {
 
 // each calls do for every index below count, many at a time, and shows progress.
 func (r *run) each(doing string, count int, do func(i int)) {
-	var next atomic.Int64
-	defer every(progressInterval, func() { r.say("%s: %d of %d", doing, min(int(next.Load()), count), count) })()
+	var next, done atomic.Int64
+	defer every(progressInterval, func() { r.say("%s: %d of %d", doing, done.Load(), count) })()
 	var callers sync.WaitGroup
 	for range min(count, callsPerDoor*len(r.doors)) {
 		callers.Go(func() {
 			for i := int(next.Add(1)) - 1; i < count && r.ctx.Err() == nil; i = int(next.Add(1)) - 1 {
 				do(i)
+				done.Add(1)
 			}
 		})
 	}

@@ -19,6 +19,9 @@ const (
 	kindView      kind = "view"
 	kindBroadcast kind = "broadcast"
 	kindDuplicate kind = "duplicate"
+	// The results of the jobs that a storm or a closure creates are shown but not
+	// judged, since those scenarios ask what becomes of the shipments beside them.
+	kindBurst kind = "burstJob"
 )
 
 // A counter names something that is counted.

@@ -35,9 +35,11 @@ func (r *Report) printTotals(w io.Writer) {
 	if r.CostMicroseconds > 0 {
 		fmt.Fprintf(w, "cost\t%.0f µs of server CPU each\n", r.CostMicroseconds)
 	}
-	fmt.Fprintf(w, "timers\t%d early; up to %.0f ms late by journals, %.0f ms by %d looks from outside\n",
-		r.TimerEarlyCount, r.TimerLateJournalMaxMs, r.TimerLateSeenMaxMs, r.TimersSeen)
-	fmt.Fprintf(w, "views\tup to %.0f ms behind\n", r.ViewLagMaxMs)
+	if r.TimersSeen > 0 {
+		fmt.Fprintf(w, "timers\t%d early; up to %.0f ms late by journals, %.0f ms by %d looks from outside\n",
+			r.TimerEarlyCount, r.TimerLateJournalMaxMs, r.TimerLateSeenMaxMs, r.TimersSeen)
+		fmt.Fprintf(w, "views\tup to %.0f ms behind\n", r.ViewLagMaxMs)
+	}
 	fmt.Fprintf(w, "backlog\tgrew by %.0f ms; a job waited %.0f ms on average\n", r.BacklogGrowthMs, r.JobWaitMeanMs)
 	fmt.Fprintf(w, "checked\t%d journals; %d residents in place, of which %d then finished\n", r.JournalsRead, r.ResidentsChecked, r.ResidentsFinished)
 	if r.CensusTaken {

@@ -175,8 +175,10 @@ func (t *tally) figures() RequestFigures {
 }
 
 func (m *meter) worstP99() (worst float64) {
-	for _, t := range m.Requests {
-		worst = max(worst, t.Latency.percentile(99))
+	for k, t := range m.Requests {
+		if k != kindBurst {
+			worst = max(worst, t.Latency.percentile(99))
+		}
 	}
 	return worst
 }
@@ -229,7 +231,9 @@ func (f RequestFigures) missed(k kind) (missed []string) {
 
 func (r *Report) missedLimits() (missed []string) {
 	for _, k := range slices.Sorted(maps.Keys(r.Requests)) {
-		missed = append(missed, r.Requests[k].missed(k)...)
+		if k != kindBurst {
+			missed = append(missed, r.Requests[k].missed(k)...)
+		}
 	}
 	over := func(value float64, limit time.Duration, format string) {
 		if value > millis(limit) {

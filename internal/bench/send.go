@@ -76,9 +76,12 @@ func (r *run) send(m *meter, req request) (int64, error) {
 }
 
 func (r *run) duplicate(m *meter, req request, other door, first int64) {
-	sent := time.Now()
+	k, sent := kindDuplicate, time.Now()
+	if req.kind == kindBurst {
+		k = kindBurst
+	}
 	second, err := req.attempt(other)
-	m.firstAttempt(kindDuplicate, sent, err)
+	m.firstAttempt(k, sent, err)
 	switch {
 	case transient(err):
 	case err != nil:
@@ -86,7 +89,7 @@ func (r *run) duplicate(m *meter, req request, other door, first int64) {
 	case second != first:
 		r.wrong(req.about, "%s gave key %d, but its duplicate gave %d", req.kind, first, second)
 	default:
-		m.answered(kindDuplicate, sent)
+		m.answered(k, sent)
 	}
 }
 

@@ -106,7 +106,14 @@ func (r *run) signalTrial(rate float64, duration time.Duration) trial {
 		r.await(owed.tail(), finished)
 	}
 	audit := func(m *meter) {
-		r.audit(m, owed, finished, func(i int, got reading) { m.delivered(sent[i/each], got) })
+		r.audit(m, owed, finished, func(i int, got reading) {
+			m.delivered(sent[i/each], got)
+			if len(got.jobWaits) > 0 {
+				rerouting := got.jobWaits[len(got.jobWaits)-1]
+				m.time(jobWait, rerouting)
+				m.trend(transit, sent[i/each], rerouting)
+			}
+		})
 		r.each("reading signals", len(signals.keys), func(i int) {
 			if it, key := signals.item(i), signals.keys[i]; key > 0 && r.checkSignal(m, it, key, r.audience(it)) {
 				m.completed(acknowledged[i])

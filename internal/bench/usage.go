@@ -16,7 +16,8 @@ const scrapeInterval = 2 * time.Second
 type NodeLoad struct {
 	Address string `json:"address"`
 	// CPU is in cores.
-	CPU              float64 `json:"cpu"`
+	CPU float64 `json:"cpu"`
+	// A packet is a frame sent to another node.
 	PacketsPerSecond float64 `json:"packetsPerSecond"`
 	Peers            float64 `json:"peers"`
 	RSSBeforeBytes   int64   `json:"rssBeforeBytes"`
@@ -55,7 +56,7 @@ func (r *run) gauge(node int) gauge {
 	defer d.Close()
 	_, page, _ := d.exchange(r.ctx, "/metrics", "", nil) // A failure leaves every figure zero.
 	metrics := sumMetrics(string(page))
-	g := gauge{packets: metrics["millrace_mesh_packets_sent_total"], peers: metrics["millrace_mesh_peers"]}
+	g := gauge{packets: metrics["millrace_frames_sent_total"], peers: metrics["millrace_peers"]}
 	if own := r.servers.own; own != nil {
 		usage := own.Nodes[node].Usage()
 		g.cpu, g.rss, g.peakRSS = usage.CPU, usage.RSS, usage.PeakRSS

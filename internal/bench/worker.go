@@ -87,7 +87,11 @@ func (r *run) work(m *meter, job client.Job, received time.Time) {
 	result := r.result(it, job.Type)
 	result.JobKey = job.Key
 	complete := func(d door) (int64, error) { return 0, d.CompleteJob(r.ctx, result) }
-	if _, err := r.send(m, request{kindComplete, it, received, true, complete}); err != nil {
+	k := kindComplete
+	if it.role == stored || it.role == stranded {
+		k = kindBurst
+	}
+	if _, err := r.send(m, request{k, it, received, true, complete}); err != nil {
 		return
 	}
 	switch it.role {
