@@ -53,8 +53,8 @@ var plants = map[string]func(script){
 		s.recause(30, 5, "first")
 	},
 	"message-starts":          func(s script) { s.publish(45_000, "unheard", record.StartMessage, "key", 1<<50, 59, "BUFFERED") },
-	"message-start-exclusive": func(s script) { *s.readAt(40_600, 50) = *s.read(42_000, 50, record.FromJournal, 1) },
-	"direct-waits-for-catch":  func(s script) { s.send(25_000, "idle", record.Request{Op: record.Send, Target: 31}, 204, 0) },
+	"message-start-exclusive": func(s script) { *s.readAt(40_600, 50) = *s.read(42_000, 50, record.FromJournal, 2) },
+	"direct-waits-for-catch":  func(s script) { s.truncate(41, 4) },
 	"ended-refuses-message":   func(s script) { s.call("too late").Status = 204 },
 	"message-status":          func(s script) { s.status(79).State = "EXPIRED" },
 

@@ -39,7 +39,7 @@ func writesOutliveDisks(h *history, t *tally) {
 		}
 		key := max(r.Target, r.ack.Key)
 		if i := slices.IndexFunc(faults, func(f *record.Fault) bool { return r.acked < record.At(f.Until) && h.live.holds(f.Nodes, key) }); i >= 0 {
-			t.expect(h.survives(r), r.acked, "%s is in no journal after %s", r, faults[i])
+			t.expect(r.survives(), r.acked, "%s is in no journal after %s", r, faults[i])
 		}
 	}
 }

@@ -65,7 +65,7 @@ func exclusion(t *tally, what string, requests []*request) {
 	var ms moves
 	for _, r := range requests {
 		for _, s := range r.effects {
-			if s.Type == record.InstanceStarted {
+			if s.in.started() == r {
 				ms.addLife(s.in)
 			}
 		}

@@ -73,6 +73,9 @@ func newHistory(r *record.Record) *history {
 		for _, s := range in.steps {
 			h.attribute(s, byID)
 		}
+		if in.startedByMessage() {
+			in.steps[0].cause = in.steps[1].cause
+		}
 	}
 	for _, read := range r.Reads {
 		if in := h.byKey[read.Key]; in != nil && read.Answered() {
@@ -112,7 +115,7 @@ func (h *history) groupCalls() {
 // effectOf lists, for each type of event that only a request can cause, the
 // kinds of request that can.
 var effectOf = map[string][]record.Op{
-	record.InstanceStarted:    {record.Start, record.Publish},
+	record.InstanceStarted:    {record.Start},
 	record.MessageReceived:    {record.Publish, record.Send},
 	record.SignalReceived:     {record.Signal},
 	record.JobCompleted:       {record.Complete},
@@ -127,6 +130,9 @@ func (h *history) attribute(s *step, byID map[string]*request) {
 		s.cause = h.byToken[variables.Token]
 	}
 	ops, isEffect := effectOf[s.Type]
+	if s.Version == 1 && s.in.startedByMessage() {
+		return
+	}
 	if s.Type == record.JobFailed || s.Type == record.InstanceTerminated {
 		s.cause = byID[s.RequestID]
 	}

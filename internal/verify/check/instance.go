@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -27,6 +28,8 @@ type step struct {
 	in *instance
 	// cause is the request that the event carries, if any.
 	cause *request
+	// consumed is the arrival of the message that this step took from the inbox.
+	consumed *step
 	// caused is when the last request up to this event was offered.
 	caused record.Time
 	// after is the latest time at which the event is known not to have existed,
@@ -72,6 +75,11 @@ func (in *instance) started() *request {
 		return s.cause
 	}
 	return &request{Request: new(record.Request)}
+}
+
+// startedByMessage reports whether the request is shown by the second event, not the first.
+func (in *instance) startedByMessage() bool {
+	return len(in.steps) > 1 && len(in.steps[0].Variables) == 0 && in.steps[1].Type == record.MessageReceived && in.steps[1].Element == in.steps[0].Element
 }
 
 func (s *step) ends() bool {
@@ -128,16 +136,9 @@ func (in *instance) bound() {
 }
 
 // isAcknowledged reports whether the acknowledgement of s's cause says that s
-// is in the journal. That of a published message or a signal does not, and that
-// of a direct message speaks only for its first trace.
+// is in the journal. That of a published message or a signal does not.
 func (s *step) isAcknowledged() bool {
-	switch s.cause.Op {
-	case record.Publish, record.Signal:
-		return false
-	case record.Send:
-		return s == s.in.first(func(other *step) bool { return other.cause == s.cause })
-	}
-	return effectOf[s.Type] != nil
+	return slices.Contains(toOneInstance, s.cause.Op) && effectOf[s.Type] != nil
 }
 
 // A wait is the span of a journal in which an element could be triggered.
@@ -156,27 +157,46 @@ var triggerOf = map[string]string{
 	record.SignalWaitOpened:  record.SignalReceived,
 }
 
-func (s *step) isTrigger() bool {
-	return s.Type == record.JobCompleted || s.Type == record.TimerFired || s.Type == record.MessageReceived || s.Type == record.SignalReceived
+// trigger returns the value of triggerOf that s counts as, if any.
+func (s *step) trigger() string {
+	switch s.Type {
+	case record.JobCompleted, record.TimerFired, record.SignalReceived:
+		return s.Type
+	case record.MessageReceived, record.MessageConsumed:
+		if !s.queues() && (s.Version != 2 || !s.in.startedByMessage()) {
+			return record.MessageReceived
+		}
+	}
+	return ""
 }
+
+// queues reports whether s puts a message in the instance's inbox.
+func (s *step) queues() bool { return s.Type == record.MessageReceived && s.Element == "" }
+
+// arrival returns the step that carries the request and the variables behind s.
+func (s *step) arrival() *step { return cmp.Or(s.consumed, s) }
 
 // trackWaits relies on the shape of the models; see record.Aside.
 func (in *instance) trackWaits() {
 	var open []*wait
+	inbox := where(in.steps, (*step).queues)
 	for _, s := range in.steps {
+		if s.Type == record.MessageConsumed && len(inbox) > 0 && inbox[0].Version < s.Version {
+			s.consumed, inbox = inbox[0], inbox[1:]
+		}
 		if triggerOf[s.Type] != "" {
 			w := &wait{opened: s}
 			in.waits, open = append(in.waits, w), append(open, w)
 		}
-		if s.isTrigger() {
-			i := slices.IndexFunc(open, func(w *wait) bool { return triggerOf[w.opened.Type] == s.Type && w.opened.Element == s.Element })
-			if i >= 0 {
+		if s.trigger() != "" {
+			i := slices.IndexFunc(open, func(w *wait) bool { return triggerOf[w.opened.Type] == s.trigger() && w.opened.Element == s.Element })
+			if i >= 0 && s.arrival().Type != record.MessageConsumed {
 				open[i].triggers = append(open[i].triggers, s)
 			} else {
 				in.unprompted = append(in.unprompted, s)
 			}
 		}
-		if s.ends() || s.isTrigger() && s.Element != record.Aside {
+		if s.ends() || s.trigger() != "" && s.Element != record.Aside {
 			for _, w := range open {
 				w.closed = s
 			}
@@ -213,8 +233,8 @@ func prompted(eventType string) func(*history, *tally) {
 	return func(h *history, t *tally) {
 		for _, in := range h.instances {
 			for _, s := range in.steps {
-				if s.Type == eventType {
-					t.expect(!slices.Contains(in.unprompted, s), s.Time, "%s has no open wait: it had been triggered or cancelled before", s)
+				if s.trigger() == eventType {
+					t.expect(!slices.Contains(in.unprompted, s), s.Time, "%s meets no open wait, or has no message to take", s)
 				}
 			}
 		}

@@ -76,7 +76,15 @@ func takersGetTheirMessages(h *history, t *tally) {
 }
 
 func (w *wait) tookOneSentAfter(moment record.Time) bool {
-	return len(w.triggers) > 0 && w.triggers[0].cause != nil && w.triggers[0].cause.sent > moment
+	return w.took() != nil && w.took().sent > moment
+}
+
+// took returns the message that a wait took, or nil.
+func (w *wait) took() *request {
+	if len(w.triggers) == 0 {
+		return nil
+	}
+	return w.triggers[0].arrival().cause
 }
 
 // messagesStartInstances excuses a message only while another holds its key.
@@ -97,7 +105,7 @@ func expiredMessagesReachNoLaterWait(h *history, t *tally) {
 			for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
 				for _, m := range box.messages {
 					if w.opened.after > m.acked.Add(m.TTL+drift+h.slack) {
-						t.expect(len(w.triggers) == 0 || w.triggers[0].cause != m, m.acked, "%s had expired before %s, yet reached it", m, w.opened)
+						t.expect(w.took() != m, m.acked, "%s had expired before %s, yet reached it", m, w.opened)
 					}
 				}
 			}
@@ -122,10 +130,12 @@ func messagesKeepTheirOrder(h *history, t *tally) {
 func directMessagesWaitForTheirCatch(h *history, t *tally) {
 	for _, r := range h.requestsOf(record.Send) {
 		if in := h.byKey[r.Target]; in != nil && r.ack != nil {
-			slighted := slices.ContainsFunc(in.waitsOpenedBy(record.MessageWaitOpened), func(w *wait) bool {
-				return w.closed == nil || w.tookOneSentAfter(r.acked)
-			})
-			t.expect(len(r.effects) > 0 || !slighted, r.acked, "%s was never taken, although its instance reached a catch", r)
+			waits := in.waitsOpenedBy(record.MessageWaitOpened)
+			// The first wait to do any of these must be the one that takes it.
+			i := slices.IndexFunc(waits, func(w *wait) bool { return w.took() == r || w.closed == nil || w.tookOneSentAfter(r.acked) })
+			if i >= 0 {
+				t.expect(waits[i].took() == r, r.acked, "%s was passed over by %s", r, waits[i].opened)
+			}
 		}
 	}
 }

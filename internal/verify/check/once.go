@@ -13,21 +13,14 @@ import (
 var toOneInstance = []record.Op{record.Start, record.Send, record.Complete, record.Fail, record.Cancel}
 
 // survives reports whether the final journals hold an acknowledged write.
-func (h *history) survives(r *request) bool {
-	switch r.Op {
-	case record.Start:
-		return slices.ContainsFunc(r.effects, func(s *step) bool { return s.in.Key == r.ack.Key })
-	case record.Send: // It may still wait for its catch, or the instance have ended without reaching one.
-		in := h.byKey[r.Target]
-		return in != nil && in.first(func(s *step) bool { return s.cause == r }) != nil
-	}
-	return len(r.effects) > 0
+func (r *request) survives() bool {
+	return slices.ContainsFunc(r.effects, func(s *step) bool { return r.Op != record.Start || s.in.Key == r.ack.Key })
 }
 
 func acknowledgedIsDurable(h *history, t *tally) {
 	for _, r := range h.requestsOf(toOneInstance...) {
 		if r.ack != nil {
-			t.expect(h.survives(r), r.acked, "%s, answered %s, is in no journal", r, &r.ack.Exchange)
+			t.expect(r.survives(), r.acked, "%s, answered %s, is in no journal", r, &r.ack.Exchange)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package check
 
 import (
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/verify/record"
@@ -113,9 +112,4 @@ func longestWait(h *history) (longest record.Exchange) {
 // faultsBetween returns the faults in force at some moment from one time to another.
 func (h *history) faultsBetween(from, until record.Time) []*record.Fault {
 	return where(h.Faults, func(f *record.Fault) bool { return record.At(f.From) <= until && record.At(f.Until) >= from })
-}
-
-// wrongClockBetween reports whether the engine's own times may be off for a reason that the log gives.
-func (h *history) wrongClockBetween(from, until record.Time) bool {
-	return slices.ContainsFunc(h.faultsBetween(from, until), func(f *record.Fault) bool { return f.Kind == record.Clock })
 }

@@ -17,7 +17,7 @@ func (h *history) duringFloods() []*record.Call {
 func acceptedStartsAreKept(h *history, t *tally) {
 	for _, c := range h.duringFloods() {
 		if r := h.byToken[c.Token]; c.Op == record.Start && c == r.ack {
-			t.expect(h.survives(r), c.Done, "%s was accepted during a flood, and dropped", r)
+			t.expect(r.survives(), c.Done, "%s was accepted during a flood, and dropped", r)
 		}
 	}
 }

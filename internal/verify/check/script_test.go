@@ -61,7 +61,7 @@ func (s script) start(sent int, key record.Key, process string, r record.Request
 
 func (s script) create(stamp int, key record.Key, process, token string) {
 	s.Instances = append(s.Instances, &record.Instance{Exchange: exchange(auditAt, 200), Key: key, Process: process, Shards: []int{int(key-1)/1000 + 1}})
-	s.log(stamp, key, record.InstanceStarted, "", token)
+	s.log(stamp, key, record.InstanceStarted, "start", token)
 	s.read(auditAt, key, record.FromView, 0).Status = 504 // Replaced by finish.
 }
 
@@ -205,7 +205,7 @@ func (s script) letters() {
 }
 
 // directMessages has instance 40 take one, and refuse another once it has ended.
-// Instance 41 keeps one for a catch that it has not reached.
+// Instance 41 keeps one until it reaches its catch.
 func (s script) directMessages() {
 	s.start(30_000, 40, "inbox", record.Request{})
 	s.log(30_005, 40, record.MessageWaitOpened, "receive", "")
@@ -215,7 +215,9 @@ func (s script) directMessages() {
 	s.read(30_150, 40, record.FromJournal, 4)
 	s.start(31_000, 41, "late-inbox", record.Request{})
 	s.send(31_100, "early", record.Request{Op: record.Send, Target: 41}, 204, 0)
-	s.log(31_105, 41, "MESSAGE_QUEUED", "", "early")
+	s.log(31_105, 41, record.MessageReceived, "", "early")
+	s.log(32_000, 41, record.MessageWaitOpened, "receive", "")
+	s.log(32_000, 41, record.MessageConsumed, "receive", "")
 	s.send(30_200, "too late", record.Request{Op: record.Send, Target: 40}, 404, 0)
 }
 
@@ -224,10 +226,11 @@ func (s script) summons() {
 	for i, token := range []string{"summons1", "summons2"} {
 		key, sent := record.Key(50+i), 40_000+1000*i
 		s.publish(sent, token, record.StartMessage, "key", time.Hour, key+5, "DELIVERED", key)
-		s.create(sent+5, key, "summoned", token)
-		s.read(sent+100, key, record.FromJournal, 1)
+		s.create(sent+5, key, "summoned", "")
+		s.log(sent+5, key, record.MessageReceived, "start", token)
+		s.read(sent+100, key, record.FromJournal, 2)
 		s.log(sent+500, key, record.InstanceCompleted, "", "")
-		s.read(sent+600, key, record.FromJournal, 2)
+		s.read(sent+600, key, record.FromJournal, 3)
 	}
 }
 

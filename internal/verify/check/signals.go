@@ -44,7 +44,7 @@ func (w *wait) opener() *request {
 		if s.Type == record.InstanceStarted || s.Type == record.JobCompleted {
 			return s.cause
 		}
-		if s.isTrigger() {
+		if s.trigger() != "" {
 			break
 		}
 	}
@@ -121,9 +121,9 @@ func signalsArePrompt(h *history, t *tally) {
 }
 
 // committed is a time before which s was not committed. Unlike s.after, it also
-// believes the engine's stamp, unless a clock was wrong.
+// believes the engine's stamp, which another rule keeps from running ahead.
 func (h *history) committed(s *step) record.Time {
-	if stamp := s.Time.Add(-h.slack); stamp > s.after && stamp <= s.by && !h.wrongClockBetween(s.after, stamp) {
+	if stamp := s.Time.Add(-h.slack); stamp > s.after && stamp <= s.by {
 		return stamp
 	}
 	return s.after

@@ -8,12 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
 // A file is a file with something in it.
 type file struct {
 	path     string
+	size     int64
 	modified time.Time
 }
 
@@ -26,7 +28,7 @@ func filesIn(dir string) ([]file, error) {
 		}
 		info, err := entry.Info()
 		if err == nil && info.Size() > 0 {
-			files = append(files, file{path, info.ModTime()})
+			files = append(files, file{path, info.Size(), info.ModTime()})
 		}
 		return err
 	})
@@ -58,16 +60,34 @@ func tear(dir string, random *rand.Rand) (string, error) {
 		return "", err
 	}
 	lost := 1 + random.IntN(min(length, 256<<10))
-	return fmt.Sprintf("cut %d of %d bytes off %s", lost, length, filepath.Base(path)), os.Truncate(path, int64(length-lost))
+	return fmt.Sprintf("cut %d of %d bytes off %s", lost, length, strings.TrimPrefix(path, dir)), os.Truncate(path, int64(length-lost))
 }
 
-// corrupt inverts a few runs of bytes in one file, half of the time the one written last.
+// pick returns the file written last, or any file, or the file of any byte.
+func pick(files []file, random *rand.Rand) file {
+	switch random.IntN(3) {
+	case 0:
+		return files[0]
+	case 1:
+		return files[random.IntN(len(files))]
+	}
+	var picked file
+	var total int64
+	for _, f := range files {
+		if total += f.size; random.Int64N(total) < f.size {
+			picked = f
+		}
+	}
+	return picked
+}
+
+// corrupt garbles a few runs of bytes in one file.
 func corrupt(dir string, random *rand.Rand) (string, error) {
 	files, err := filesIn(dir)
 	if err != nil {
 		return "", err
 	}
-	path := files[random.IntN(2)*random.IntN(len(files))].path
+	path := pick(files, random).path
 	content, length, err := written(path)
 	if err != nil {
 		return "", err
@@ -79,7 +99,7 @@ func corrupt(dir string, random *rand.Rand) (string, error) {
 			content[at] ^= 0xff >> i // Each run has its own mask, or two could cancel out.
 		}
 	}
-	return fmt.Sprintf("garbled %s at %v of %d", filepath.Base(path), offsets, length), os.WriteFile(path, content, 0o644)
+	return fmt.Sprintf("garbled %s at %v of %d", strings.TrimPrefix(path, dir), offsets, length), os.WriteFile(path, content, 0o644)
 }
 
 // replace moves the folder at from to the place of dir.

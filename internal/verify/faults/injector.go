@@ -18,7 +18,8 @@ import (
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
-const zones = 3
+// zones is such that, of five nodes, two share a zone and no node must hold every shard.
+const zones = 4
 
 // An Injector owns a cluster whose peer traffic and clocks it controls.
 type Injector struct {

@@ -11,6 +11,7 @@ const (
 	IncidentRaised     = "INCIDENT_RAISED"
 	MessageWaitOpened  = "MESSAGE_WAIT_OPENED"
 	MessageReceived    = "MESSAGE_RECEIVED"
+	MessageConsumed    = "MESSAGE_CONSUMED"
 	SignalWaitOpened   = "SIGNAL_WAIT_OPENED"
 	SignalReceived     = "SIGNAL_RECEIVED"
 	TimerScheduled     = "TIMER_SCHEDULED"

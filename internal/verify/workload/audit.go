@@ -13,8 +13,7 @@ import (
 
 const (
 	auditors = 64
-	// auditPatience is how long the whole audit may go without one useful answer
-	// to a question before it records the failure instead.
+	// auditPatience is how long the audit repeats a read before it records the failure.
 	auditPatience = 20 * time.Second
 )
 

@@ -56,13 +56,13 @@ func (a *actor) readInstance(key record.Key) record.Read {
 	var answer struct {
 		summary
 		Variables map[string]json.RawMessage
-		Waits     []struct{ Kind, ElementID string }
+		Waits     []struct{ ElementID string }
 	}
 	reply := a.exchange(a.ctx, a.anyNode(), get("/api/v1/instances/%d", key), &answer)
 	read := answer.read(reply, record.FromInstance, key)
 	read.Digest = record.DigestVariables(answer.Variables)
 	for _, wait := range answer.Waits {
-		if wait.Kind != "JOB" && wait.Kind != "INCIDENT" {
+		if wait.ElementID != "work" { // A job may be waiting for a worker, a back-off or an operator.
 			read.Waits = append(read.Waits, wait.ElementID)
 		}
 	}
