@@ -44,7 +44,7 @@ func OpenMachine(seat replica.Seat, founding *record.Change, changed func(*Map))
 
 func decode(value []byte, into interface{ UnmarshalVT([]byte) error }) {
 	if err := into.UnmarshalVT(value); err != nil {
-		panic(store.Failure{Err: fmt.Errorf("catalog: unreadable row: %w", err)})
+		panic(fmt.Sprint("catalog: unreadable row: ", err))
 	}
 }
 

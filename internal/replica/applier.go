@@ -89,7 +89,7 @@ func (a *applier) guard(f func()) {
 
 func (a *applier) fail(err error) {
 	a.closed = true
-	a.tell(func(g *group) { g.rebuild(err) })
+	a.tell(func(g *group) { g.recover(err) })
 }
 
 // tell runs f on the control loop, unless the replica has been reopened by then.

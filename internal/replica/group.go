@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -51,8 +52,14 @@ func (g *group) open(between func() error) {
 	})
 }
 
-// rebuild throws the store away. The log or the other replicas will fill it again.
-func (g *group) rebuild(cause error) {
+// recover reopens a store that has failed. A damaged one is thrown away first, and
+// the log or the other replicas fill it again.
+func (g *group) recover(cause error) {
+	if !errors.Is(cause, store.ErrCorrupt) {
+		g.logger.Error("this replica's store has failed; opening it again", "error", cause)
+		g.open(nil)
+		return
+	}
 	g.logger.Error("this replica's store is damaged; rebuilding it", "error", cause)
 	g.open(func() error { return store.Discard(g.dir, g.host.Store) })
 }

@@ -148,6 +148,8 @@ type Status struct {
 	Leading     bool
 	// Trouble says why the replica is not caught up and voting, or is empty.
 	Trouble string
+	// Awaited are the nodes that it must hear from before it trusts its disk.
+	Awaited []uint64
 	// Delay is how long its oldest unapplied entry has waited.
 	Delay time.Duration
 	// Lateness is what a leader's machine last reported.
@@ -161,6 +163,7 @@ func (h *Host) Status() []Status {
 	var all []Status
 	for _, g := range h.groups {
 		s := Status{Group: g.ID, Trouble: g.trouble(), Store: g.vitals.Health, Lateness: time.Duration(g.applier.lateness.Load())}
+		s.Awaited = slices.Clone(g.proof.awaited)
 		if r := g.run; r != nil {
 			s.Term, s.Leading, s.Delay, s.Applied = r.term, r.serving, r.delay(), r.applied
 		}

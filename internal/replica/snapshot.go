@@ -186,7 +186,7 @@ func (a *applier) readChunk(s *sending, number uint64) {
 	at := s.export.Position()
 	a.tell(func(g *group) {
 		if err != nil {
-			g.rebuild(err)
+			g.recover(err)
 			return
 		}
 		s.busy, s.askedAt = false, g.host.Runtime.Now()

@@ -119,11 +119,12 @@ func encode(m message) []byte {
 	return b
 }
 
-// check stops this replica if its own rows make no sense. It is then rebuilt
-// from the others, as after any damage to its disk.
+// check stops the node if its own rows make no sense. They have passed the store's
+// checksums, so the fault is in the code and every replica has it: treating it as
+// damage would have them all throw their state away.
 func check(err error) {
 	if err != nil {
-		panic(store.Failure{Err: fmt.Errorf("shard: unreadable row: %w", err)})
+		panic(fmt.Sprint("shard: unreadable row: ", err))
 	}
 }
 

@@ -82,7 +82,7 @@ func (v *View) Instance(key uint64) *api.View {
 	}
 	summary := new(api.View)
 	if err := summary.UnmarshalVT(row); err != nil {
-		panic(store.Failure{Err: fmt.Errorf("view of instance %d: %w", key, err)})
+		panic(fmt.Sprintf("view: unreadable row of instance %d: %v", key, err))
 	}
 	summary.InstanceKey, summary.Definition = key, v.shard.Definition(summary.Definition.Key)
 	return summary
