@@ -19,10 +19,15 @@ bounded time. We wrote our own evaluator: a parser that never backtracks, and a 
 
 ## Budgets
 
-An evaluation has 1,000,000 steps, 32 MiB of text and 256 levels of depth; source has 64 KiB and 500
-levels. We ran every example, and two dozen hostile ones, in a loop until the budget ended it. The
-slowest took 192 ms, and the hungriest allocated 137 MB in all. That is a long pause for a shard, and
-the price of letting an expression loop over 50,000 items.
+An evaluation has 200,000 steps, 16 MiB of text and 256 levels of depth; source has 64 KiB and 500
+levels. We ran every example, and two dozen hostile ones, in a loop until the budget ended it. With
+the first budgets, 1,000,000 steps and 32 MiB, the slowest took 192 ms: too long a pause for a shard.
+Now the median of 496 takes 6 ms, and the slowest 39 ms, but for one that doubles a JSON text (40 and
+67 ms in two runs). The price is that a loop covers about 10,000 items instead of 50,000.
+
+An evaluation reports the steps it used, and the instance's step is charged for them. At first it
+guessed from the source whether an expression could loop, which overcharged every list literal and
+undercharged a real loop many times over.
 
 Two cases needed more than a counter:
 

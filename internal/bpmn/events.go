@@ -71,7 +71,7 @@ func (p *parser) startName(at *node, name Text) string {
 	}
 	static, ok := p.startNames[name.Expression]
 	if !ok {
-		if value, err := name.Expression.Eval(noVariables{}, time.Unix(0, 0).UTC()); err == nil {
+		if value, _, err := name.Expression.Eval(noVariables{}, time.Unix(0, 0).UTC()); err == nil {
 			static, _ = value.(string)
 		}
 		p.startNames[name.Expression] = static

@@ -21,7 +21,7 @@ func BenchmarkEval(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				if v, err := e.Eval(testScope, testNow); v == nil {
+				if v, _, err := e.Eval(testScope, testNow); v == nil {
 					b.Fatalf("got null and error %v", err)
 				}
 			}

@@ -51,13 +51,17 @@ func Compile(source string) (e *Expression, err error) {
 
 // Eval computes the expression; a nil scope has no variables. As in Camunda, a missing variable
 // or an operand of the wrong type gives null. An error is an exceeded budget or a failed assert.
-func (e *Expression) Eval(scope Scope, now time.Time) (result Value, err error) {
+// Either way it reports its work in steps, each of which takes in the order of 100 ns.
+func (e *Expression) Eval(scope Scope, now time.Time) (result Value, steps int, err error) {
 	m := acquireMachine(scope, now, e.variables)
-	defer m.release()
+	defer func() {
+		steps = m.spent()
+		m.release()
+	}()
 	defer catchAbort(&err)
 	v := e.run(m, nil)
 	m.measure(v)
-	return v, nil
+	return v, 0, nil
 }
 
 // String returns the source.

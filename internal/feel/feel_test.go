@@ -68,7 +68,7 @@ func outcome(source string, scope Scope) string {
 	return show(e.Eval(scope, testNow))
 }
 
-func show(v Value, err error) string {
+func show(v Value, _ int, err error) string {
 	if err != nil {
 		return "error: " + err.Error()
 	}
@@ -119,6 +119,20 @@ func TestGoroutinesShareAnExpression(t *testing.T) {
 		})
 	}
 	group.Wait()
+}
+
+func TestEvalReportsItsWork(t *testing.T) {
+	steps := func(source, x string) int {
+		e, err := Compile(source)
+		require.NoError(t, err)
+		_, steps, _ := e.Eval(jsonScope{"x": []byte(x)}, testNow)
+		return steps
+	}
+	const loop = "for i in 1..x return i"
+	assert.Less(t, steps("[x, 1][1]", "1"), 20)
+	assert.InEpsilon(t, 10*steps(loop, "100"), steps(loop, "1000"), 0.05)
+	assert.Equal(t, maxSteps, steps(loop, "1e12"), "a failure has done its work too")
+	assert.Greater(t, steps("x = null", `"`+strings.Repeat("a", 1<<20)+`"`), 8000, "reading text is work")
 }
 
 type recordingScope []string

@@ -24,8 +24,8 @@ func FuzzEval(f *testing.F) {
 		if err != nil {
 			return
 		}
-		v, err := e.Eval(testScope, testNow)
-		require.Equal(t, show(v, err), outcome(source, testScope))
+		v, steps, err := e.Eval(testScope, testNow)
+		require.Equal(t, show(v, steps, err), outcome(source, testScope))
 		if raw, err := AppendJSON(nil, v); err == nil {
 			require.True(t, json.Valid(raw) && utf8.Valid(raw), "%q", raw)
 		}
@@ -70,7 +70,10 @@ func TestAwkwardOperandsGiveAValue(t *testing.T) {
 		for _, b := range overloads {
 			for count := b.required; count <= len(b.parameters) && name != "assert"; count++ {
 				arguments := strings.Join([]string{"a", "b", "c", "c", "c"}[:count], ",")
-				forms = append(forms, "for c in "+choose(count > 2, "all", "[0]")+" return "+name+"("+arguments+")")
+				// All third operands at once would exceed the budget.
+				for _, thirds := range choose(count > 2, []string{"sublist(all, 1, 7)", "sublist(all, 8, 7)", "sublist(all, 15)"}, []string{"[0]"}) {
+					forms = append(forms, "for c in "+thirds+" return "+name+"("+arguments+")")
+				}
 			}
 		}
 	}
@@ -87,7 +90,7 @@ func evalWithAwkwardOperands(t *testing.T, form string) {
 	require.NoError(t, err)
 	for i, a := range awkwardValues {
 		for j, b := range awkwardValues {
-			if _, err := e.Eval(jsonScope{"i": fmt.Append(nil, i+1), "j": fmt.Append(nil, j+1)}, testNow); err != nil {
+			if _, _, err := e.Eval(jsonScope{"i": fmt.Append(nil, i+1), "j": fmt.Append(nil, j+1)}, testNow); err != nil {
 				t.Errorf("with a = %s and b = %s: %v", a, b, err)
 			}
 		}

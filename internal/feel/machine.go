@@ -17,11 +17,12 @@ const (
 	maxDepth = 256
 	// maxSteps bounds time. It bounds memory other than text as well, since a step allocates
 	// no more than one small value.
-	maxSteps = 1_000_000
+	maxSteps = 200_000
 	// maxTextBytes bounds all the strings that an evaluation reads in, builds and returns.
-	maxTextBytes = 32 << 20
-	// bytesPerStep is how much text one step may scan.
-	bytesPerStep = 32
+	maxTextBytes = 16 << 20
+	// bytesPerStep is how much text one step may scan, and copiedPerStep how much can be
+	// copied in as long.
+	bytesPerStep, copiedPerStep = 32, 128
 )
 
 var (
@@ -77,6 +78,11 @@ func (m *machine) release() {
 	m.dropArguments(0)
 	m.scope, m.patterns = nil, nil
 	machines.Put(m)
+}
+
+// spent counts no more than the budgets, since the work that would exceed one is never done.
+func (m *machine) spent() int {
+	return int(maxSteps - max(m.steps, 0) + (maxTextBytes-max(m.text, 0))/copiedPerStep)
 }
 
 func (m *machine) dropArguments(from int) {

@@ -2,8 +2,6 @@ package process
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
@@ -11,27 +9,11 @@ import (
 	"github.com/millrace-io/millrace/internal/feel"
 )
 
-// An evaluation has a budget of its own but does not say how much of it was
-// used, so it is charged by the bytes that it reads and by whether it can loop.
-const (
-	expressionWork = 200
-	loopWork       = stepWork / 10
-)
-
-// canLoop looks for iteration, recursion and filters. A false alarm, such as a
-// list, only pauses a long step sooner.
-func canLoop(source string) bool {
-	return slices.ContainsFunc([]string{"return", "satisfies", "function", "["}, func(mark string) bool {
-		return strings.Contains(source, mark)
-	})
-}
-
 // An expressionScope is the variables that an element's expressions see.
 type expressionScope struct {
 	token *token
 	// mapped holds the results of the mappings so far.
-	mapped    store
-	bytesRead int
+	mapped store
 }
 
 func (s *expressionScope) reset(t *token) { *s = expressionScope{token: t} }
@@ -42,7 +24,6 @@ func (s *expressionScope) Variable(name string) ([]byte, bool) {
 	if value == nil {
 		value = s.token.lookup(name)
 	}
-	s.bytesRead += len(value)
 	return value, value != nil
 }
 
@@ -52,12 +33,8 @@ func (r *Runner) evaluate(expression *feel.Expression) (feel.Value, *failure) {
 	if r.work > maxWork {
 		return nil, tooMuchWork()
 	}
-	r.scope.bytesRead = 0
-	value, err := expression.Eval(&r.scope, r.clock())
-	r.work += expressionWork + r.scope.bytesRead/bytesPerWork
-	if err != nil || canLoop(expression.String()) {
-		r.work += loopWork
-	}
+	value, steps, err := expression.Eval(&r.scope, r.clock())
+	r.work += expressionWork + steps*feelStepWork
 	if err != nil {
 		return nil, fail(extractValueError, "evaluating %.200q failed: %v", expression, err)
 	}

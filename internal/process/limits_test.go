@@ -83,7 +83,7 @@ more -> add if =n < 1000
 more -> end by default`
 
 func TestLongLoopEndsAsIfUninterrupted(t *testing.T) {
-	for script, leastSteps := range map[string]int{"n + 1": 3, "n + count(for i in 1..1 return i)": 100} {
+	for script, leastSteps := range map[string]int{"n + 1": 3, "n + count(for i in 1..200 return i) / 200": 100} {
 		h, _ := started(t, fmt.Sprintf(countingLoop, script), `{"n":0}`)
 		for h.live.paused() {
 			h.resume()
@@ -104,8 +104,22 @@ func TestOneElementCannotWorkWithoutBound(t *testing.T) {
 	require.Contains(t, h.lastIncident().ErrorMessage, "take too long")
 }
 
+func TestCheapListsDoNotShortenSteps(t *testing.T) {
+	_, events := started(t, "pick: scriptTask; script a =[1, 2][1]\nstart -> pick -> pick", "")
+	require.Greater(t, count(events, "SCRIPT_EVALUATED"), 200)
+}
+
+func TestHeavyResultPausesBeforeTheNextElement(t *testing.T) {
+	h, _ := started(t, "work: serviceTask; job work; output n =count(for i in 1..10000 return i)\nstart -> work -> end", "")
+	h.must(end(h.live.waits[0], nil))
+	require.True(t, h.live.paused())
+}
+
 func TestVariablesCannotGrowTooDeep(t *testing.T) {
 	h, events := started(t, "wrap: scriptTask; script a ={b: a}\nstart -> wrap -> wrap", `{"a":1}`)
+	for h.live.paused() {
+		events = append(events, h.resume()...)
+	}
 	require.Equal(t, variables.MaxDepth-1, count(events, "SCRIPT_EVALUATED"))
 	require.Contains(t, h.lastIncident().ErrorMessage, "levels deep")
 }

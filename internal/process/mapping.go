@@ -73,15 +73,15 @@ func (r *Runner) mapVariable(m bpmn.Mapping, into *token) (doc []byte, f *failur
 	}
 	name := m.Target[0]
 	if len(m.Target) > 1 {
+		if r.work > maxWork {
+			return nil, tooMuchWork()
+		}
 		old := r.scope.mapped.get(name)
 		if old == nil {
 			old = into.lookup(name)
 		}
 		value = variables.SetPath(old, m.Target[1:], value)
 		r.work += len(m.Target) * len(value) / bytesPerWork
-	}
-	if r.work > maxWork {
-		return nil, tooMuchWork()
 	}
 	return document(name, value)
 }

@@ -11,12 +11,19 @@ import (
 const (
 	// stepWork is what a step may spend before it leaves the rest to a later one.
 	stepWork = 1000 * elementWork
-	// maxWork stops a single element, which cannot be left half done.
-	maxWork = 50 * stepWork
+	// maxWork stops a single element, which cannot be left half done. It is tested
+	// between expressions, so the last one can add its own budget to it.
+	maxWork = 10 * stepWork
+	// BatchWork is for callers that run many steps in a row; see Runner.Work.
+	BatchWork = 10 * stepWork
+	// requestWork is forgiven, so that no request pauses an instance by its size alone.
+	requestWork = api.MaxRequestVariables / bytesPerWork
 
-	elementWork  = 100
-	eventWork    = 2
-	bytesPerWork = 8
+	elementWork    = 100
+	expressionWork = 100
+	feelStepWork   = 10
+	eventWork      = 2
+	bytesPerWork   = 8
 )
 
 // A Host is the shard around an instance. Its methods must not run steps.
@@ -48,6 +55,8 @@ func refuse(code api.Code, format string, args ...any) *Refusal {
 // the next call.
 type Runner struct {
 	host Host
+	// earlierWork is all the work that work no longer counts.
+	earlierWork int
 
 	inst *Instance
 	now  int64
@@ -67,7 +76,12 @@ type Runner struct {
 // NewRunner returns a runner that reports to host.
 func NewRunner(host Host) *Runner { return &Runner{host: host} }
 
+// Work returns the work of all steps so far. The difference over some steps is
+// the same on every replica; the total is not.
+func (r *Runner) Work() int { return r.earlierWork + r.work }
+
 func (r *Runner) begin(inst *Instance, c *Cause) {
+	r.earlierWork += r.work
 	r.inst, r.now, r.work, r.mailDue = inst, c.Time, 0, inst.paused()
 	r.step = beginStep(r.step, inst.Key, c)
 	r.waitsBefore = append(r.waitsBefore[:0], inst.waits...)
@@ -99,7 +113,8 @@ func (r *Runner) finish() []byte {
 
 func (r *Runner) run() {
 	inst := r.inst
-	r.work = 0 // A large request should not pause an instance by its size alone.
+	forgiven := min(r.work, requestWork)
+	r.earlierWork, r.work = r.earlierWork+forgiven, r.work-forgiven
 	for len(inst.arrivals) > 0 || r.mailDue {
 		switch {
 		case r.work >= stepWork:
