@@ -2,11 +2,10 @@ package node
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
-	"strconv"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
@@ -18,26 +17,11 @@ import (
 func routes(e *engine.Engine, backend api.Backend, meter *metrics) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", rest.New(backend))
+	rest.HandleSelf(mux, self{e})
 	mux.Handle("GET /metrics", meter.handler())
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintln(w, "This is a Millrace node. See /api/v1/cluster, /openapi.json, /readyz and /metrics.")
 	})
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		if trouble := health(r.Context(), e).Trouble; trouble != "" {
-			problem(w, http.StatusServiceUnavailable, "UNAVAILABLE", "this node is not ready: "+trouble)
-		} else {
-			fmt.Fprintln(w, "ready")
-		}
-	})
-	mux.HandleFunc("GET /api/v1/shards/{id}/digest", onReplica(func(id uint64, done func(any, error)) {
-		e.Digest(id, func(applied, digest uint64, err error) {
-			done(map[string]any{"applied": applied, "digest": fmt.Sprintf("%016x", digest)}, err)
-		})
-	}))
-	mux.HandleFunc("POST /api/v1/shards/{id}/accept-data-loss", onReplica(func(id uint64, done func(any, error)) {
-		e.AcceptLoss(id, func(silent []uint64, err error) { done(map[string]any{"wipeBeforeRestart": silent}, err) })
-	}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -45,49 +29,63 @@ func routes(e *engine.Engine, backend api.Backend, meter *metrics) http.Handler 
 }
 
 func health(ctx context.Context, e *engine.Engine) engine.Health {
-	answer := make(chan engine.Health, 1)
-	e.Health(func(h engine.Health) { answer <- h })
-	select {
-	case h := <-answer:
-		return h
-	case <-ctx.Done():
-	case <-time.After(5 * time.Second):
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	h, err := await(ctx, func(done func(engine.Health, error)) {
+		e.Health(func(h engine.Health) { done(h, nil) })
+	})
+	if err != nil {
+		h.Trouble = "it is too busy to say"
 	}
-	return engine.Health{Trouble: "it is too busy to say"}
+	return h
 }
 
-// onReplica serves an operation on this node's replica of the shard in the path.
-func onReplica(operate func(id uint64, done func(body any, err error))) http.HandlerFunc {
+// await waits for an operation that ends on one of the engine's loops.
+func await[T any](ctx context.Context, begin func(done func(T, error))) (T, error) {
 	type outcome struct {
-		body any
-		err  error
+		value T
+		err   error
 	}
-	return func(w http.ResponseWriter, r *http.Request) {
-		id, err := strconv.ParseUint(r.PathValue("id"), 10, 64)
-		if err != nil {
-			problem(w, http.StatusBadRequest, "INVALID_ARGUMENT", "a shard's id is a number: /api/v1/cluster lists them, and the catalog is 0")
-			return
-		}
-		answer := make(chan outcome, 1)
-		operate(id, func(body any, err error) { answer <- outcome{body, err} })
-		select {
-		case <-r.Context().Done():
-		case o := <-answer:
-			if o.err != nil {
-				problem(w, http.StatusConflict, "INVALID_STATE", o.err.Error())
-				return
-			}
-			w.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(w).Encode(o.body)
-		}
+	ended := make(chan outcome, 1)
+	begin(func(value T, err error) { ended <- outcome{value, err} })
+	select {
+	case o := <-ended:
+		return o.value, o.err
+	case <-ctx.Done():
+		return *new(T), ctx.Err()
 	}
 }
 
-func problem(w http.ResponseWriter, status int, title, detail string) {
-	w.Header().Set("Content-Type", "application/problem+json")
-	if status == http.StatusServiceUnavailable {
-		w.Header().Set("Retry-After", "1")
+// self is an engine as a rest.Self.
+type self struct{ engine *engine.Engine }
+
+func (s self) Trouble(ctx context.Context) string { return health(ctx, s.engine).Trouble }
+
+func (s self) Replica(ctx context.Context, shard uint64) (rest.Replica, error) {
+	h := health(ctx, s.engine)
+	for _, r := range h.Replicas {
+		if r.Group == shard {
+			return rest.Replica{
+				Leading: r.Leading, Term: r.Term, Applied: r.Applied, Trouble: r.Trouble, WaitsFor: append([]uint64{}, r.Awaited...),
+			}, nil
+		}
 	}
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(rest.Problem{Type: "about:blank", Title: title, Status: status, Detail: detail})
+	if len(h.Replicas) == 0 && h.Trouble != "" {
+		return rest.Replica{}, errors.New(h.Trouble)
+	}
+	return rest.Replica{}, fmt.Errorf("this node has no replica of shard %d: /api/v1/cluster says which nodes do", shard)
+}
+
+func (s self) Digest(ctx context.Context, shard uint64) (rest.Digest, error) {
+	return await(ctx, func(done func(rest.Digest, error)) {
+		s.engine.Digest(shard, func(applied, digest uint64, err error) {
+			done(rest.Digest{Applied: applied, Digest: fmt.Sprintf("%016x", digest)}, err)
+		})
+	})
+}
+
+func (s self) AcceptLoss(ctx context.Context, shard uint64) (rest.AcceptedLoss, error) {
+	return await(ctx, func(done func(rest.AcceptedLoss, error)) {
+		s.engine.AcceptLoss(shard, func(silent []uint64, err error) { done(rest.AcceptedLoss{WipeBeforeRestart: silent}, err) })
+	})
 }

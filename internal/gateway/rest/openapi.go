@@ -23,13 +23,16 @@ func openAPI() dict {
 		"/healthz":      page("Whether the node is alive", nil),
 		"/readyz":       page("Whether every replica of the node is caught up and voting", dict{"503": dict{"description": "Not yet."}}),
 		"/metrics":      page("Metrics for Prometheus", nil),
-		"/":             page("The console", nil),
+		"/":             page("Where to look next", nil),
 	}
 	for _, route := range routes {
 		if paths[route.path] == nil {
 			paths[route.path] = dict{}
 		}
 		paths[route.path].(dict)[strings.ToLower(route.method)] = s.operation(route)
+	}
+	for _, route := range selfRoutes {
+		paths[route.path] = dict{strings.ToLower(route.method): s.selfOperation(route)}
 	}
 	return dict{
 		"openapi": "3.1.0",
@@ -101,7 +104,7 @@ func parameters(r route) []dict {
 	all := []dict{}
 	if _, rest, found := strings.Cut(r.path, "{"); found {
 		name, _, _ := strings.Cut(rest, "}")
-		all = append(all, dict{"name": name, "in": "path", "required": true, "schema": digits})
+		all = append(all, pathParameter(name))
 	}
 	for _, name := range r.request.query {
 		all = append(all, dict{"name": name, "in": "query", "description": queryDocs[name], "schema": digits})
@@ -113,6 +116,10 @@ func parameters(r route) []dict {
 		})
 	}
 	return all
+}
+
+func pathParameter(name string) dict {
+	return dict{"name": name, "in": "path", "required": true, "schema": digits}
 }
 
 func (s schemas) problem(description string) dict {

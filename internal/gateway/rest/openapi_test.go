@@ -124,4 +124,7 @@ func TestTheDocumentsAgreeOnTheRoutes(t *testing.T) {
 	for _, route := range routes {
 		require.Contains(t, explained, route.method+" "+route.path)
 	}
+	for _, route := range selfRoutes {
+		require.Contains(t, explained, route.method+" "+route.path)
+	}
 }

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+func init() { root.AddCommand(recoverCommand()) }
+
+func recoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recover --shard N [--accept-data-loss]",
+		Short: "Let a replica go on without the nodes that it waits for",
+		Long: `After a reboot, or with a new or damaged disk, a replica waits until it has heard from
+all the others of its shard: it cannot tell by itself whether it has forgotten a write.
+If one of them is gone for good, this ends the wait, on the node at --address.
+
+Without --accept-data-loss it only says what may be lost.`,
+		Args: cobra.NoArgs,
+	}
+	shard := cmd.Flags().Uint64("shard", 0, "the shard's id; 0 is the catalog")
+	accept := cmd.Flags().Bool("accept-data-loss", false, "go on, although acknowledged writes may be lost")
+	_ = cmd.MarkFlagRequired("shard")
+	remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		if len(r.addresses) > 1 {
+			return errors.New("--address names several nodes: give the one whose replica waits")
+		}
+		if *accept {
+			return acceptLoss(ctx, r, *shard)
+		}
+		return explainLoss(ctx, r, *shard)
+	})
+	return cmd
+}
+
+// explainLoss always fails, so that no script takes it for a recovery.
+func explainLoss(ctx context.Context, r *remote, shard uint64) error {
+	var replica rest.Replica
+	if err := r.get(ctx, &replica, "/api/v1/shards/%d/replica", shard); err != nil {
+		return err
+	}
+	if len(replica.WaitsFor) == 0 {
+		return fmt.Errorf("this node's replica of shard %d waits for nobody, so there is nothing to recover: `millrace status` shows which nodes wait", shard)
+	}
+	var cluster rest.Cluster
+	if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
+		return err
+	}
+	return fmt.Errorf(`nothing was done.
+
+Node %d cannot prove that its replica of shard %d holds all that it acknowledged.
+It waits to hear from %s. If they can be started, start them: that loses nothing.
+
+If you go on without them, any acknowledged write that is now on their disks alone is
+lost for good, and nothing here can tell whether there is one. At stake are
+%s
+
+To accept that, run this again with --accept-data-loss. Those nodes must then be wiped
+before they are started again`, cluster.Self, shard, describeNodes(cluster, replica.WaitsFor), describeStake(cluster, shard))
+}
+
+func describeNodes(cluster rest.Cluster, ids []uint64) string {
+	var names []string
+	for _, n := range cluster.Nodes {
+		if slices.Contains(ids, n.ID) {
+			names = append(names, fmt.Sprintf("node %d (%s)", n.ID, n.PeerAddress))
+		}
+	}
+	return strings.Join(names, " and ")
+}
+
+func describeStake(cluster rest.Cluster, shard uint64) string {
+	at := slices.IndexFunc(cluster.Shards, func(s rest.Shard) bool { return s.ID == shard })
+	if shard == catalog.Group || at < 0 {
+		return "the latest deployments and the nodes that joined last."
+	}
+	return fmt.Sprintf(`the latest writes to keys %d to %d:
+started instances may vanish, journals may go back, messages and signals may be dropped,
+jobs and timers may run again, and a repeated request id may take effect a second time.`, cluster.Shards[at].FirstKey, cluster.Shards[at].LastKey)
+}
+
+func acceptLoss(ctx context.Context, r *remote, shard uint64) error {
+	// One attempt: this takes no request id, and a repeat would find nothing waiting.
+	var accepted rest.AcceptedLoss
+	call := remoteCall{method: http.MethodPost, path: fmt.Sprintf("/api/v1/shards/%d/accept-data-loss", shard)}
+	if err := r.attempt(ctx, r.addresses[0], call, &accepted); err != nil {
+		return err
+	}
+	return r.report(accepted, func(w io.Writer) {
+		fmt.Fprintf(w, "This node's replica of shard %d no longer waits. Do the same on each other node that waits.\n", shard)
+		fmt.Fprintf(w, "Empty the data folders of nodes %v before starting them again.\n", accepted.WipeBeforeRestart)
+	})
+}

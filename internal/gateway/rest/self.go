@@ -1,0 +1,98 @@
+package rest
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"reflect"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// Self is the node behind the door, for the routes that speak of it alone. An
+// error says why it cannot do what was asked as it is now.
+type Self interface {
+	// Trouble says why the node is not ready, or is empty.
+	Trouble(ctx context.Context) string
+	Replica(ctx context.Context, shard uint64) (Replica, error)
+	Digest(ctx context.Context, shard uint64) (Digest, error)
+	AcceptLoss(ctx context.Context, shard uint64) (AcceptedLoss, error)
+}
+
+// A Replica is one node's copy of a shard.
+type Replica struct {
+	Leading  bool     `json:"leading"`
+	Term     uint64   `json:"term"`
+	Applied  uint64   `json:"applied" doc:"The index of the last log entry applied."`
+	Trouble  string   `json:"trouble,omitempty" doc:"Why it is not caught up and voting."`
+	WaitsFor []uint64 `json:"waitsFor" doc:"The nodes that it must hear from before it trusts its disk."`
+}
+
+// A Digest sums up the state of a replica.
+type Digest struct {
+	Applied uint64 `json:"applied" doc:"The index of the last log entry applied."`
+	Digest  string `json:"digest" doc:"The same on every replica that has applied the same index."`
+}
+
+// AcceptedLoss answers an operator who lets a replica go on without proof.
+type AcceptedLoss struct {
+	WipeBeforeRestart []uint64 `json:"wipeBeforeRestart" doc:"The nodes that were not heard. They must not return with their present disks."`
+}
+
+var selfRoutes = []selfRoute{
+	onReplica("GET", "/api/v1/shards/{id}/replica", "Read the local replica of a shard", Self.Replica),
+	onReplica("GET", "/api/v1/shards/{id}/digest", "Hash the local replica of a shard", Self.Digest),
+	onReplica("POST", "/api/v1/shards/{id}/accept-data-loss", "Accept the loss of unproven writes", Self.AcceptLoss),
+}
+
+type selfRoute struct {
+	method, path, summary string
+	reply                 reflect.Type
+	operate               func(Self, context.Context, uint64) (any, error)
+}
+
+func onReplica[Body any](method, path, summary string, operate func(Self, context.Context, uint64) (Body, error)) selfRoute {
+	return selfRoute{method, path, summary, reflect.TypeFor[Body](), func(self Self, ctx context.Context, shard uint64) (any, error) {
+		return operate(self, ctx, shard)
+	}}
+}
+
+// HandleSelf adds /healthz, /readyz and the routes of a node's own replicas to mux.
+func HandleSelf(mux *http.ServeMux, self Self) {
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		if trouble := self.Trouble(r.Context()); trouble != "" {
+			refuse(w, r, problemOf(api.Failure(api.Code_UNAVAILABLE, "this node is not ready: %s", trouble)))
+		} else {
+			fmt.Fprintln(w, "ready")
+		}
+	})
+	for _, route := range selfRoutes {
+		mux.Handle(route.path, methods{route.method: func(w http.ResponseWriter, r *http.Request) { route.serve(self, w, r) }})
+	}
+}
+
+func (route selfRoute) serve(self Self, w http.ResponseWriter, r *http.Request) {
+	c := &call{w: w, r: r}
+	shard := c.path("id")
+	if c.problem != nil {
+		refuse(w, r, c.problem)
+	} else if body, err := route.operate(self, r.Context(), shard); err != nil {
+		refuse(w, r, problemOf(api.Failure(api.Code_INVALID_STATE, "%v", err)))
+	} else {
+		send(w, http.StatusOK, jsonType, body)
+	}
+}
+
+func (s schemas) selfOperation(r selfRoute) dict {
+	return dict{
+		"operationId": operationID(r.summary), "summary": r.summary,
+		"description": "Speaks of the node that is asked, and of no other. Shard 0 is the catalog.",
+		"parameters":  []dict{pathParameter("id")},
+		"responses": dict{
+			"200": dict{"description": "OK.", "content": s.content(jsonType, r.reply)},
+			"400": s.problem("Refused: the id is not a number."),
+			"409": s.problem("Refused: this node has no such replica, or not in a state for this."),
+		},
+	}
+}
