@@ -1,0 +1,44 @@
+# A replica that returns with a disk that has forgotten
+
+## Problem
+
+Raft assumes that a disk never forgets. etcd's library panics when a follower returns blank under its
+old id, and an older copy is worse, because nothing in it looks wrong: B acknowledges a write with A,
+comes back from last night's backup, meets only C, and the two elect a leader without the write.
+
+## Options
+
+1. **A new replica id for a blank disk,** joined as a learner. It needs a change of membership, and so a
+   majority, and does nothing for an older copy. We would have needed a second mechanism anyway.
+2. **Never trust a disk after a restart.** Safe, but with one node down, restarting another stops the shard.
+3. **One proof for all cases, under the same id.** Chosen.
+
+## Decision
+
+The log keeps a mark outside the data folder, in memory that outlives the process: a hash chained over
+its batches. If the disk ends where the mark says, the replica votes at once.
+
+Otherwise (a reboot, a wiped or restored disk, a damaged file, and also the founding of a cluster) it is
+silent until *all* the other replicas have reported their term and the end of their log. Then it moves to
+a higher term than any of theirs, and votes only for a log as long as their best until its own is.
+
+The higher term does two jobs. It voids any vote that the replica has forgotten. And it forces an
+election, after which the leader no longer believes that this follower has entries that it lost, which is
+the belief that makes etcd's library panic. The deposed leader stands again at its next tick.
+
+Founding takes the same path, so it is run by every test.
+
+## Details that were easy to get wrong
+
+- A leader sends entries before it has synced them, so it answers a probe only after a sync. Otherwise it
+  could report a log without an entry that the asker had acknowledged, and then commit on that.
+- The mark is a chain, not a counter. With a counter, two different copies of a disk can reach the same number.
+- The mark lists the groups that are proven. Without that, a replica restarted halfway through catching up
+  would match its own new mark and pass for sound.
+- Unreadable rows that have passed their checksums stop the node instead of rebuilding it. Such a fault is in
+  the code, so all three replicas would throw their state away.
+
+## What it costs
+
+After a reboot with another replica down, the shard waits. The contract accepts that, and offers
+`--trust-disks` and `millrace recover`.

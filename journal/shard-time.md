@@ -1,0 +1,29 @@
+# Time that one wrong clock cannot move
+
+## Problem
+
+A timer must not fire early by the clocks of a majority of its replicas, and a duration must run from no
+earlier than the request that caused it, when one clock is wrong by any amount. Shard time never goes back,
+so a single stamp from a clock a year ahead would do lasting harm.
+
+## Options
+
+1. **The leader's clock, checked against a follower's within a tolerance.** A clock that is wrong by less
+   than the tolerance still fires timers early by that much.
+2. **The median of the last readings.** A reading is old by the time it arrives, so the median is behind.
+   That is safe for firing, but starts a duration too soon.
+3. **Two medians.** Chosen.
+
+## Decision
+
+Every frame carries the sender's clock and echoes the receiver's last frame, which bounds the sender's clock
+from both sides at no extra packet. An entry is stamped with two times: one that a majority has surely
+reached, by which timers fire, and one that a majority has surely not passed, from which durations run and
+which the journal shows. Doubt can then only make a timer late. The leader's own clock is just one of three,
+so a leader with a wrong clock can go on leading.
+
+With one replica down, two clocks that differ by more than 250 ms give no stamp, and the shard takes no
+writes. Taking the later of the two would let the wrong one drag the shard's time along.
+
+A message's time to live is set by the later time and judged against the earlier one of the wait, so that
+doubt never expires a message that had a taker.
