@@ -11,11 +11,9 @@ import (
 // refused on the first of them, since every start brings several steps after it.
 // Other writes are refused only to keep the queue bounded.
 const (
-	// A queue that has not been shorter than busyDelay for busyFor is not a passing burst.
-	busyDelay, busyFor = 60 * time.Millisecond, 200 * time.Millisecond
-	startDelay         = 250 * time.Millisecond
-	startLateness      = 500 * time.Millisecond
-	startSublevels     = 20
+	startDelay     = 250 * time.Millisecond
+	startLateness  = 500 * time.Millisecond
+	startSublevels = 20
 
 	writeDelay  = 2 * time.Second
 	writeQueued = 32 << 20
@@ -82,6 +80,8 @@ func (r *run) delay() time.Duration {
 
 func (r *run) current() bool { return r.caughtUp && r.delay() < currentDelay }
 
+func (r *run) busy() bool { return r.host.Runtime.Now()-r.briskAt > busyFor }
+
 // refusal says why a write cannot be taken now, or is empty.
 func (r *run) refusal(start bool) string {
 	delay := r.delay()
@@ -90,14 +90,14 @@ func (r *run) refusal(start bool) string {
 		return "its queue is full"
 	case !start:
 		return ""
-	case delay > startDelay || delay > 0 && r.host.Runtime.Now()-r.briskAt > busyFor:
-		return "it has more work than it can do in time"
 	case time.Duration(r.applier.lateness.Load()) > startLateness:
 		return "its timers are running late"
 	case r.vitals.backedUp || r.vitals.L0Sublevels > startSublevels:
 		return "its disk is not keeping up"
 	case r.host.disk.nearlyFull:
 		return "its disk is nearly full"
+	case delay > startDelay || !r.throttle.admit():
+		return "it has more work than it can do in time"
 	default:
 		return ""
 	}

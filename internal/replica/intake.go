@@ -34,6 +34,7 @@ type intake struct {
 	// stuck those for which commands could not be proposed.
 	timeless, stuck int
 
+	throttle throttle
 	proposed []proposal
 
 	reads       []query
@@ -142,6 +143,7 @@ func (r *run) stamp() (Stamp, bool) {
 }
 
 func (r *run) tickIntake() {
+	r.throttle.tick(r.busy())
 	if _, ok := r.stamp(); ok {
 		r.timeless = 0
 	} else {

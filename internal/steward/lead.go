@@ -16,6 +16,9 @@ const (
 	// These keep a midnight storm or a port closure from starving requests on the
 	// same shard: those get their turn between one batch and the next.
 	timersPerWork, deliveriesPerWork, sweepsPerWork = 512, 512, 256
+	// A batch takes its turn behind the requests, so a long queue means few batches.
+	// Timers get one more share for each lateStep milliseconds that they are late.
+	lateStep, maxShares = 100, 4
 
 	tick = 250 * time.Millisecond
 	// holdFor is how long one attempt waits. A router that still wants the answer asks again.
@@ -152,7 +155,8 @@ func (l *lead) work() {
 		return
 	}
 	l.working = true
-	batch := &record.Work{Timers: timersPerWork, Deliveries: deliveriesPerWork, Sweeps: sweepsPerWork}
+	shares := uint32(min(1+max(0, now-backlog.NextTimer)/lateStep, maxShares))
+	batch := &record.Work{Timers: shares * timersPerWork, Deliveries: deliveriesPerWork, Sweeps: sweepsPerWork}
 	l.propose(&record.Command{Work: batch}, func(ok bool) {
 		if l.working = false; ok {
 			l.work()

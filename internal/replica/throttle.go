@@ -1,0 +1,54 @@
+package replica
+
+import "time"
+
+const (
+	// A group is busy once no entry has come through within busyDelay for busyFor,
+	// which a passing burst does not bring about.
+	busyDelay, busyFor = 50 * time.Millisecond, 200 * time.Millisecond
+	// The allowance is cut by this share in each busy tick, and raised by this one in
+	// each other. It rises slowly because most of a start's work comes seconds later.
+	throttleCut, throttleRise = 0.07, 0.015
+	// minAllowance lets a group that was idle when it became busy find its feet.
+	minAllowance = 5.0
+	// burstTicks is how much unused allowance is saved up.
+	burstTicks = 3
+)
+
+// A throttle finds the rate of starts that a group can finish. Refusing only while
+// the queue is long lets in a whole second's surplus before the steps that follow
+// the starts arrive, and then everybody waits.
+type throttle struct {
+	// allowance is in starts a tick. At zero there is no limit.
+	allowance, tokens float64
+	// admitted counts the starts of this tick, and usual averages that.
+	admitted, usual float64
+}
+
+func (t *throttle) admit() bool {
+	if t.allowance > 0 {
+		if t.tokens < 1 {
+			return false
+		}
+		t.tokens--
+	}
+	t.admitted++
+	return true
+}
+
+func (t *throttle) tick(busy bool) {
+	t.usual += (t.admitted - t.usual) / 4
+	t.admitted = 0
+	switch {
+	case busy && t.allowance == 0:
+		t.allowance = max(t.usual, minAllowance)
+		t.tokens = t.allowance
+	case busy:
+		t.allowance = max(t.allowance*(1-throttleCut), minAllowance)
+	case t.allowance > 2*t.usual+minAllowance:
+		t.allowance = 0
+	case t.allowance > 0:
+		t.allowance += t.allowance*throttleRise + 1
+	}
+	t.tokens = min(t.tokens+t.allowance, burstTicks*t.allowance)
+}
