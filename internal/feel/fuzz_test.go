@@ -3,6 +3,7 @@ package feel
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -70,9 +71,13 @@ func TestAwkwardOperandsGiveAValue(t *testing.T) {
 		for _, b := range overloads {
 			for count := b.required; count <= len(b.parameters) && name != "assert"; count++ {
 				arguments := strings.Join([]string{"a", "b", "c", "c", "c"}[:count], ",")
-				// All third operands at once would exceed the budget.
-				for _, thirds := range choose(count > 2, []string{"sublist(all, 1, 7)", "sublist(all, 8, 7)", "sublist(all, 15)"}, []string{"[0]"}) {
-					forms = append(forms, "for c in "+thirds+" return "+name+"("+arguments+")")
+				thirds := []string{"0"}
+				if count > 2 {
+					thirds = awkwardValues
+				}
+				// All of them at once would exceed the budget.
+				for some := range slices.Chunk(thirds, 4) {
+					forms = append(forms, "for c in ["+strings.Join(some, ",")+"] return "+name+"("+arguments+")")
 				}
 			}
 		}
