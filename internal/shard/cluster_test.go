@@ -1,0 +1,402 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/store"
+)
+
+const (
+	shardCount = 3
+	// epoch is when every test begins.
+	epoch  = 1_800_000_000_000
+	minute = 60 * second
+	hour   = 60 * minute
+)
+
+func slotsOf(shard int) keys.Range {
+	return keys.Range{First: uint32(shard * keys.Slots / shardCount), Last: uint32((shard+1)*keys.Slots/shardCount - 1)}
+}
+
+// testSalt puts the correlation key kN and the signal sN on shard N, counted from 1.
+var testSalt = func() (salt uint64) {
+	for n := 0; n < 2*shardCount; n++ {
+		if name := fmt.Sprintf("%c%d", "ks"[n%2], n/2+1); !slotsOf(n / 2).Contains(keys.SlotOf(salt, name)) {
+			salt, n = salt+1, -1
+		}
+	}
+	return salt
+}()
+
+// strictRows fails where the store would only go wrong later, and on some replicas.
+type strictRows struct {
+	*store.Store
+	scans int
+}
+
+func (r *strictRows) Insert(key, value []byte) {
+	if r.Get(key) != nil {
+		panic(fmt.Sprintf("inserting %q, which exists", key))
+	}
+	r.mustNotBeScanning()
+	r.Store.Insert(key, value)
+}
+
+func (r *strictRows) Put(key, value []byte) {
+	r.mustNotBeScanning()
+	r.Store.Put(key, value)
+}
+
+func (r *strictRows) Delete(key []byte) {
+	r.mustNotBeScanning()
+	r.Store.Delete(key)
+}
+
+func (r *strictRows) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	r.scans++
+	r.Store.Scan(from, to, visit)
+	r.scans--
+}
+
+func (r *strictRows) mustNotBeScanning() {
+	if r.scans > 0 {
+		panic("writing during a scan")
+	}
+}
+
+// An entry is one commit as the log has it.
+type entry struct {
+	earliest, latest int64
+	commands         [][]byte
+}
+
+// A replica is a shard on a store of its own.
+type replica struct {
+	*Shard
+	t     testing.TB
+	fs    vfs.FS
+	store *store.Store
+	index uint64
+}
+
+func newReplica(t testing.TB, slots keys.Range, cacheBytes int) *replica {
+	r := &replica{t: t, fs: vfs.NewMem()}
+	r.open(Config{Slots: slots, Salt: testSalt, CacheBytes: cacheBytes})
+	t.Cleanup(func() { require.NoError(t, r.store.Close()) })
+	return r
+}
+
+func (r *replica) open(config Config) {
+	var err error
+	r.store, err = store.Open("shard", store.Options{FS: r.fs})
+	require.NoError(r.t, err)
+	r.Shard, err = Open(&strictRows{Store: r.store}, config)
+	require.NoError(r.t, err)
+}
+
+func (r *replica) checkpoint() {
+	c := r.store.Freeze(store.Position{Index: r.index, Term: 1})
+	require.NoError(r.t, c.Write())
+	r.store.Finish(c)
+}
+
+func (r *replica) restart() {
+	r.checkpoint()
+	require.NoError(r.t, r.store.Close())
+	r.open(r.Config)
+}
+
+func (r *replica) apply(e entry) (results []Result, effects *Effects) {
+	r.index++
+	r.Begin(e.earliest, e.latest)
+	for _, command := range e.commands {
+		cmd := new(record.Command)
+		decode(command, cmd)
+		results = append(results, r.Apply(cmd))
+	}
+	return results, r.Commit()
+}
+
+func (r *replica) outbox() (mail []*record.Mail) {
+	r.Outbox(keys.Range{Last: keys.Slots - 1}, nil, func(m *record.Mail) bool {
+		mail = append(mail, m)
+		return true
+	})
+	slices.SortFunc(mail, func(a, b *record.Mail) int { return cmp.Compare(a.Serial, b.Serial) })
+	return mail
+}
+
+var tableNames = map[byte]string{
+	tableStart: "start", tableMailbox: "mailbox", tableMessageID: "message-id", tableSignalID: "signal-id",
+	tableInterest: "interest", tableHeard: "heard", tableAlias: "alias", tableBroadcast: "broadcast",
+	tableMessage: "message", tableInstance: "instance", tableChange: "change", tableSweep: "sweep", tableAnnex: "annex",
+	tableLetter: "letter", tableTaker: "taker", tableDirectory: "directory", tablePass: "pass",
+	tableSubscription: "subscription", tableTimer: "timer", tableJob: "job", tableOutbox: "outbox",
+}
+
+// A cluster is some shards, a clock, and no postman: mail moves when a test moves it.
+type cluster struct {
+	t      testing.TB
+	shards []*replica
+	// The stamp of a commit is from now to now + doubt.
+	now, doubt int64
+
+	definitions map[string]uint64
+	startedBy   map[string][]uint64
+	// committed, if set, sees every commit.
+	committed func(*replica, entry, []Result, *Effects)
+}
+
+func newCluster(t testing.TB) *cluster {
+	c := &cluster{t: t, now: epoch, definitions: map[string]uint64{}, startedBy: map[string][]uint64{}}
+	for n := range shardCount {
+		c.shards = append(c.shards, newReplica(t, slotsOf(n), 64<<20))
+	}
+	return c
+}
+
+func (c *cluster) owner(slot uint32) *replica {
+	return c.shards[slices.IndexFunc(c.shards, func(r *replica) bool { return r.Slots.Contains(slot) })]
+}
+
+func (c *cluster) home(key uint64) *replica { return c.owner(keys.Slot(key)) }
+
+func (c *cluster) commit(r *replica, commands ...*record.Command) []Result {
+	e := entry{earliest: c.now, latest: c.now + c.doubt}
+	for _, cmd := range commands {
+		e.commands = append(e.commands, encode(cmd))
+	}
+	results, effects := r.apply(e)
+	if c.committed != nil {
+		c.committed(r, e, results, effects)
+	}
+	return results
+}
+
+func (c *cluster) everywhere(cmd *record.Command) {
+	for _, r := range c.shards {
+		c.commit(r, cmd)
+	}
+}
+
+func (c *cluster) configure(dedupWindow, retention time.Duration) {
+	c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: dedupWindow.Milliseconds(), Retention: retention.Milliseconds()}})
+}
+
+func (c *cluster) deploy(processID, sketch string) {
+	xml, key := bpmntest.Sketch(processID, sketch), uint64(len(c.definitions)+1)
+	processes, err := bpmn.Parse("sketch.bpmn", xml)
+	require.NoError(c.t, err)
+	c.definitions[processID] = key
+	for _, name := range processes[0].MessageStarts {
+		c.startedBy[name] = append(c.startedBy[name], key)
+	}
+	c.everywhere(&record.Command{Model: &record.Model{Xml: xml, Definition: &api.Definition{Key: key, ProcessId: processID}}})
+}
+
+// command wraps a request as a node does. A start goes to the slot of the name place.
+func (c *cluster) command(id, place string, req *api.Request) *record.Command {
+	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(encode(req)) | 1}
+	req.RequestId = id
+	switch op := req.Op.(type) {
+	case *api.Request_Start:
+		cmd.Definitions = []uint64{c.definitions[op.Start.ProcessId]}
+	case *api.Request_Publish:
+		place, cmd.Definitions = cmp.Or(op.Publish.CorrelationKey, id), c.startedBy[op.Publish.Name]
+	case *api.Request_Broadcast:
+		place = op.Broadcast.Name
+	}
+	cmd.Slot = keys.SlotOf(testSalt, place)
+	if key, _ := req.Target(); key != 0 {
+		cmd.Slot = keys.Slot(key)
+	}
+	return cmd
+}
+
+func (c *cluster) submit(cmd *record.Command) Result { return c.commit(c.owner(cmd.Slot), cmd)[0] }
+
+func (c *cluster) must(id, place string, req *api.Request) uint64 {
+	result := c.submit(c.command(id, place, req))
+	require.Equal(c.t, api.Code_OK, result.Code, result.Detail)
+	return result.Key
+}
+
+func confirmation(m *record.Mail) *record.Command {
+	return &record.Command{Confirmations: []*record.Confirmation{{OutboxKey: OutboxKey(m), Serial: m.Serial}}}
+}
+
+func work(timers, deliveries, sweeps uint32) *record.Command {
+	return &record.Command{Work: &record.Work{Timers: timers, Deliveries: deliveries, Sweeps: sweeps}}
+}
+
+// workOff has each shard do what is due, and reports whether there was anything.
+func (c *cluster) workOff() (worked bool) {
+	for _, r := range c.shards {
+		for b := r.Backlog(); b.Delivering || min(b.NextTimer, b.NextSweep) <= c.now; b = r.Backlog() {
+			c.commit(r, work(512, 512, 256))
+			worked = true
+		}
+	}
+	return worked
+}
+
+// settle is a healthy network: it goes on until all mail is confirmed and nothing is due.
+func (c *cluster) settle() {
+	for busy := true; busy; {
+		busy = false
+		for _, r := range c.shards {
+			for _, m := range r.outbox() {
+				c.commit(c.owner(m.Slot), &record.Command{Mail: m})
+				c.commit(r, confirmation(m))
+				busy = true
+			}
+		}
+		busy = c.workOff() || busy
+	}
+}
+
+// cancelAll ends every instance, also those that start because another has ended.
+func (c *cluster) cancelAll() {
+	for again := true; again; {
+		again = false
+		c.settle()
+		for _, r := range c.shards {
+			for _, key := range r.listAll() {
+				if c.describe(key).Summary.State == api.State_ACTIVE {
+					c.submit(c.command("the end", "", cancel(key)))
+					again = true
+				}
+			}
+		}
+	}
+}
+
+// mustLeaveNothing ends everything, and looks for rows that are never deleted.
+func (c *cluster) mustLeaveNothing() {
+	c.cancelAll()
+	c.outliveEverything()
+	require.Empty(c.t, c.rowCounts(), "rows that outlive everything")
+}
+
+// outliveEverything lets time pass until no shard has anything left to sweep.
+func (c *cluster) outliveEverything() {
+	for range 100 {
+		c.settle()
+		if !slices.ContainsFunc(c.shards, func(r *replica) bool { return r.Backlog().NextSweep != Never }) {
+			return
+		}
+		c.now += 1000 * hour
+	}
+	c.t.Fatal("the sweeps never end")
+}
+
+// rowCounts leaves out the meta rows and the models, which stay for good.
+func (c *cluster) rowCounts() map[string]int {
+	counts := map[string]int{}
+	for _, r := range c.shards {
+		for table := byte(tableModel + 1); table < store.Local; table++ {
+			r.store.Scan([]byte{table}, nil, func(_, _ []byte) bool {
+				counts[cmp.Or(tableNames[table], fmt.Sprint("table ", table))]++
+				return true
+			})
+		}
+	}
+	return counts
+}
+
+func (c *cluster) read(req *api.Request) *api.Response {
+	key, _ := req.Target()
+	return c.home(key).Read(req, c.now)
+}
+
+func (c *cluster) page(key, from uint64, limit uint32) []*api.Event {
+	return c.read(&api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key, From: from, Limit: limit}}}).GetJournal().GetEvents()
+}
+
+// journal returns the events from a version on.
+func (c *cluster) journal(key, from uint64) (events []*api.Event) {
+	for page := c.page(key, from, 0); len(page) > 0; page = c.page(key, from+uint64(len(events)), 0) {
+		events = append(events, page...)
+	}
+	return events
+}
+
+func (c *cluster) describe(key uint64) *api.Instance {
+	return c.read(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}}).GetInstance()
+}
+
+func (c *cluster) messageStatus(key uint64) *api.MessageStatus {
+	return c.read(&api.Request{Op: &api.Request_GetMessage{GetMessage: &api.GetMessage{MessageKey: key}}}).GetMessage()
+}
+
+func (c *cluster) signalStatus(key uint64) *api.SignalStatus {
+	return c.read(&api.Request{Op: &api.Request_GetSignal{GetSignal: &api.GetSignal{SignalKey: key}}}).GetSignal()
+}
+
+// listAll pages through a shard's instances.
+func (r *replica) listAll() (all []uint64) {
+	for op := new(api.ListInstances); ; op.After = all[len(all)-1] {
+		page := r.Read(&api.Request{Op: &api.Request_ListInstances{ListInstances: op}}, 0).GetKeys().Keys
+		if len(page) == 0 {
+			return all
+		}
+		all = append(all, page...)
+	}
+}
+
+func start(processID, businessID string, doc []byte) *api.Request {
+	return &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: processID, BusinessId: businessID, Variables: doc}}}
+}
+
+func publish(name, key string, timeToLive int64, doc []byte) *api.Request {
+	return &api.Request{Op: &api.Request_Publish{Publish: &api.Publish{Name: name, CorrelationKey: key, TimeToLive: timeToLive, Variables: doc}}}
+}
+
+func broadcast(name string, doc []byte) *api.Request {
+	return &api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: name, Variables: doc}}}
+}
+
+func send(instance uint64, name string, doc []byte) *api.Request {
+	return &api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: instance, Name: name, Variables: doc}}}
+}
+
+func cancel(instance uint64) *api.Request {
+	return &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: instance}}}
+}
+
+func set(scope uint64, doc []byte) *api.Request {
+	return &api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{ScopeKey: scope, Variables: doc}}}
+}
+
+func complete(job uint64, doc []byte) *api.Request {
+	return &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: job, Variables: doc}}}
+}
+
+func failJob(job uint64, retries int32, backOff int64) *api.Request {
+	return &api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{JobKey: job, Retries: retries, RetryBackOff: backOff}}}
+}
+
+func throwError(job uint64) *api.Request {
+	return &api.Request{Op: &api.Request_ThrowError{ThrowError: &api.ThrowError{JobKey: job, ErrorCode: "E"}}}
+}
+
+func updateJob(job uint64, retries int32) *api.Request {
+	return &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: job, Retries: retries}}}
+}
+
+func resolve(incident uint64) *api.Request {
+	return &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: incident}}}
+}

@@ -1,0 +1,157 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+func (s *script) printf(format string, args ...any) {
+	if !s.muted {
+		fmt.Fprintf(&s.out, format+"\n", args...)
+	}
+}
+
+func (s *script) name(kind string, key uint64) string {
+	if s.names[key] == "" {
+		s.counts[kind]++
+		s.names[key] = fmt.Sprint(kind, s.counts[kind])
+		s.keys[s.names[key]] = key
+	}
+	return s.names[key]
+}
+
+func (s *script) namesOf(instances []uint64) (names []string) {
+	for _, key := range instances {
+		names = append(names, s.name("i", key))
+	}
+	return names
+}
+
+func (s *script) number(r *replica) int { return slices.Index(s.shards, r) + 1 }
+
+func (s *script) narrate(r *replica, e entry, results []Result, effects *Effects) {
+	var cmd record.Command
+	if decode(e.commands[0], &cmd); cmd.Request != nil {
+		s.answer(r, cmd.Request, results[0])
+	}
+	for _, change := range r.AppendChanges(nil, r.LastChange()) {
+		s.newEvents(change.Instance)
+	}
+	for _, key := range effects.Released {
+		if !r.Holds(key) {
+			s.printf("reply about %s released", s.names[key])
+		}
+	}
+	for _, m := range effects.Mail {
+		if !s.quiet {
+			s.mail = append(s.mail, sentMail{m, r})
+			s.printf("mail %d, shard %d to %d: %s", len(s.mail), s.number(r), s.number(s.owner(m.Slot)), s.gist(m))
+		}
+	}
+}
+
+func (s *script) answer(r *replica, req *api.Request, result Result) {
+	text := result.Code.String()
+	switch {
+	case result.Key == 0:
+	case req.GetPublish() != nil:
+		text += " " + s.name("m", result.Key)
+	case req.GetBroadcast() != nil:
+		text += " " + s.name("g", result.Key)
+	default:
+		text += " " + s.name("i", result.Key)
+	}
+	if result.Hold != 0 && r.Holds(result.Hold) {
+		text += ", held"
+	}
+	s.printf("%s", text)
+}
+
+var keyKinds = map[string]string{"JOB": "j", "INCIDENT": "x", "MESSAGE": "m", "SIGNAL": "g"}
+
+func (s *script) newEvents(instance uint64) {
+	for _, e := range s.journal(instance, s.shown[instance]+1) {
+		s.shown[instance] = e.Version
+		subject, _, _ := strings.Cut(e.Type, "_")
+		if subject == "ELEMENT" {
+			continue
+		}
+		words := []string{s.name("i", instance), e.Type, e.ElementId}
+		if e.Key != 0 {
+			words = append(words, s.name(keyKinds[subject], e.Key))
+		}
+		if e.DueAt != 0 {
+			words = append(words, "due="+sinceEpoch(e.DueAt), "at="+sinceEpoch(e.Time))
+		}
+		if e.RequestId != "" && e.RequestId[0] != '~' {
+			words = append(words, "id="+e.RequestId)
+		}
+		if e.Type != "INSTANCE_STARTED" {
+			words = append(words, string(e.Variables))
+		}
+		s.printf("  %s", strings.Join(slices.DeleteFunc(words, func(w string) bool { return w == "" }), " "))
+	}
+}
+
+func sinceEpoch(at int64) string { return (time.Duration(at-epoch) * time.Millisecond).String() }
+
+func (s *script) gist(m *record.Mail) string {
+	switch {
+	case m.Wait != nil:
+		text := s.names[m.Wait.Taker.Instance]
+		if m.Wait.Took != 0 {
+			text += " took " + s.names[m.Wait.Took] + " and"
+		}
+		if m.Wait.Closed {
+			return text + " has left"
+		}
+		return text + " waits"
+	case m.Offer != nil && m.Offer.Message == 0:
+		return "does " + s.names[m.Offer.Taker.Instance] + " still wait?"
+	case m.Offer != nil:
+		return "offer of " + s.names[m.Offer.Message] + " to " + s.names[m.Offer.Taker.Instance]
+	case m.Interest != nil && m.Interest.Withdrawn:
+		return "no more interest in " + m.Interest.Name
+	case m.Interest != nil:
+		return "interest in " + m.Interest.Name
+	case m.Signal != nil:
+		return "signal " + s.names[m.Signal.Key]
+	case m.Reached != nil:
+		return fmt.Sprint(s.names[m.Reached.Signal], " reached ", m.Reached.Instances)
+	}
+	return m.String()
+}
+
+func (s *script) status(name string) {
+	key := s.keys[name]
+	if m := s.messageStatus(key); m != nil {
+		var takers []uint64
+		for _, d := range m.Deliveries {
+			takers = append(takers, d.InstanceKey)
+		}
+		s.printf("%s is %s %s", name, m.State, s.namesOf(takers))
+	} else if g := s.signalStatus(key); g != nil {
+		s.printf("%s: %d of %d shards done, %d reached, complete=%t", name, g.ShardsDone, g.Shards, g.Delivered, g.Complete)
+	} else if i := s.describe(key); i != nil {
+		s.printf("%s is %s", name, i.Summary.State)
+	} else {
+		s.printf("%s is not kept", name)
+	}
+}
+
+func (s *script) jobs(r *replica) {
+	var queue []string
+	for _, jobType := range r.JobTypes() {
+		r.Jobs(jobType, JobPlace{}, func(place JobPlace, instance uint64) bool {
+			job := r.Job(instance, place.Key, nil)
+			queue = append(queue, fmt.Sprintf("%s (%s of %s)", s.names[job.Key], job.Type, job.Definition.ProcessId))
+			return true
+		})
+	}
+	s.printf("queued: %s", queue)
+}
