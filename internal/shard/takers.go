@@ -80,9 +80,9 @@ func (s *Shard) considerOffer(o *record.Offer, variables []byte) {
 	s.record(i, step)
 }
 
-// answerForClosedWait says that a wait is gone, unless the news of its closing is
-// still on its way. That news says what it took, which nothing else here
-// remembers; once it is confirmed, the mailbox knows.
+// answerForClosedWait says that a wait is gone. The news of its closing says what it
+// took, which nothing else here remembers, so until that is confirmed it is the
+// answer. It is sent again, since it may have arrived before the offer was made.
 func (s *Shard) answerForClosedWait(answer *record.Mail) {
 	taker := answer.Wait.Taker
 	for _, m := range s.localMail {
@@ -90,10 +90,11 @@ func (s *Shard) answerForClosedWait(answer *record.Mail) {
 			return
 		}
 	}
-	if !load[record.Mail](s.rows, OutboxKey(answer)).GetWait().GetClosed() {
-		answer.Wait.Closed = true
-		s.post(answer)
+	answer.Wait.Closed = true
+	if pending := load[record.Mail](s.rows, OutboxKey(answer)).GetWait(); pending.GetClosed() {
+		answer.Wait = pending
 	}
+	s.post(answer)
 }
 
 func sameWait(a, b *record.Taker) bool {
