@@ -83,6 +83,11 @@ func (s *Shard) signalLogged(key uint64) {
 }
 
 func (s *Shard) hearOfReach(r *record.Reached) {
+	// The shard will forget the signal in time, so its mail must never be sent again.
+	if mail := OutboxKey(&record.Mail{Slot: r.FirstSlot, Signal: &record.Signal{Key: r.Signal}}); s.rows.Get(mail) != nil {
+		s.rows.Delete(mail)
+		s.signalLogged(r.Signal)
+	}
 	b := s.broadcastRow(r.Signal)
 	if at := slices.Index(b.GetDelivering(), r.FirstSlot); at >= 0 {
 		b.Delivering = slices.Delete(b.Delivering, at, at+1)
