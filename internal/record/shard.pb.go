@@ -1010,8 +1010,10 @@ type Meta struct {
 	SweepFloor int64 `protobuf:"varint,11,opt,name=sweep_floor,json=sweepFloor,proto3" json:"sweep_floor,omitempty"`
 	// Some row of the start table may name an instance that is no longer kept.
 	IdsOutliveJournals bool `protobuf:"varint,12,opt,name=ids_outlive_journals,json=idsOutliveJournals,proto3" json:"ids_outlive_journals,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// No wait whose closing came by mail had opened after this.
+	ClosedThrough int64 `protobuf:"varint,13,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -1126,6 +1128,13 @@ func (x *Meta) GetIdsOutliveJournals() bool {
 		return x.IdsOutliveJournals
 	}
 	return false
+}
+
+func (x *Meta) GetClosedThrough() int64 {
+	if x != nil {
+		return x.ClosedThrough
+	}
+	return 0
 }
 
 // Answer is what a request id was first answered with.
@@ -1386,8 +1395,10 @@ type Lane struct {
 	// last such instance ended.
 	Started     uint64 `protobuf:"fixed64,10,opt,name=started,proto3" json:"started,omitempty"`
 	VacantSince int64  `protobuf:"varint,11,opt,name=vacant_since,json=vacantSince,proto3" json:"vacant_since,omitempty"`
-	// Whether any message here could start the process.
-	Startable     bool `protobuf:"varint,12,opt,name=startable,proto3" json:"startable,omitempty"`
+	// Whether any message here could start the process, and the last letter that
+	// is known not to.
+	Startable     bool   `protobuf:"varint,12,opt,name=startable,proto3" json:"startable,omitempty"`
+	StartCursor   uint64 `protobuf:"varint,13,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,6 +1515,13 @@ func (x *Lane) GetStartable() bool {
 		return x.Startable
 	}
 	return false
+}
+
+func (x *Lane) GetStartCursor() uint64 {
+	if x != nil {
+		return x.StartCursor
+	}
+	return 0
 }
 
 type Message struct {
@@ -1964,7 +1982,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x06signal\x18\x01 \x01(\x06R\x06signal\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1c\n" +
-	"\tinstances\x18\x03 \x01(\x04R\tinstances\"\x98\x03\n" +
+	"\tinstances\x18\x03 \x01(\x04R\tinstances\"\xbf\x03\n" +
 	"\x04Meta\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x16\n" +
@@ -1981,7 +1999,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"timerFloor\x12\x1f\n" +
 	"\vsweep_floor\x18\v \x01(\x03R\n" +
 	"sweepFloor\x120\n" +
-	"\x14ids_outlive_journals\x18\f \x01(\bR\x12idsOutliveJournals\"{\n" +
+	"\x14ids_outlive_journals\x18\f \x01(\bR\x12idsOutliveJournals\x12%\n" +
+	"\x0eclosed_through\x18\r \x01(\x03R\rclosedThrough\"{\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +
@@ -2004,7 +2023,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"message_id\x18\x04 \x01(\tR\tmessageId\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x14\n" +
-	"\x05reach\x18\x06 \x01(\x03R\x05reach\"\xb9\x03\n" +
+	"\x05reach\x18\x06 \x01(\x03R\x05reach\"\xdc\x03\n" +
 	"\x04Lane\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12/\n" +
@@ -2020,7 +2039,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\astarted\x18\n" +
 	" \x01(\x06R\astarted\x12!\n" +
 	"\fvacant_since\x18\v \x01(\x03R\vvacantSince\x12\x1c\n" +
-	"\tstartable\x18\f \x01(\bR\tstartable\"\xb0\x02\n" +
+	"\tstartable\x18\f \x01(\bR\tstartable\x12!\n" +
+	"\fstart_cursor\x18\r \x01(\x04R\vstartCursor\"\xb0\x02\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +

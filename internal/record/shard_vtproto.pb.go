@@ -940,6 +940,11 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClosedThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClosedThrough))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.IdsOutliveJournals {
 		i--
 		if m.IdsOutliveJournals {
@@ -1236,6 +1241,11 @@ func (m *Lane) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartCursor))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Startable {
 		i--
@@ -2069,6 +2079,9 @@ func (m *Meta) SizeVT() (n int) {
 	if m.IdsOutliveJournals {
 		n += 2
 	}
+	if m.ClosedThrough != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClosedThrough))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2198,6 +2211,9 @@ func (m *Lane) SizeVT() (n int) {
 	}
 	if m.Startable {
 		n += 2
+	}
+	if m.StartCursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartCursor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4890,6 +4906,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IdsOutliveJournals = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedThrough", wireType)
+			}
+			m.ClosedThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClosedThrough |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5659,6 +5694,25 @@ func (m *Lane) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Startable = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartCursor", wireType)
+			}
+			m.StartCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

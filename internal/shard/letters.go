@@ -78,50 +78,51 @@ func (s *Shard) skipExpired(b *mailbox, position uint64, since int64) (uint64, i
 }
 
 // nextForWait returns the oldest message that the lane's process has not taken
-// and that had not expired when a wait opened.
+// and that had not expired when a wait opened. It moves the cursor over the
+// letters before that, so that a deep buffer is walked only once.
 func (s *Shard) nextForWait(b *mailbox, l *record.Lane, since int64) (*record.Letter, *record.Message) {
 	if since <= l.SkippedUntil {
-		// The wait was slow to arrive, and has a claim to letters that a later one
-		// skipped. It walks from there, with a cursor of its own.
-		l = &record.Lane{ProcessId: l.ProcessId, Cursor: l.SkippedAfter}
+		// The wait was slow to arrive, and has a claim to letters that a later one skipped.
+		l.Cursor, l.SkippedUntil = l.SkippedAfter, 0
 	}
-	return s.walk(b, l, since, func(*record.Message) bool { return true })
+	return s.walk(b, l.Cursor, since,
+		func(msg *record.Message) bool { return !takenBy(msg, l.ProcessId) },
+		func(position uint64, expiredAt int64) {
+			if l.SkippedUntil == 0 {
+				l.SkippedAfter = l.Cursor
+			}
+			l.Cursor, l.SkippedUntil = position, max(l.SkippedUntil, expiredAt)
+		})
 }
 
+// nextForStart has a cursor of its own: a letter that was too old for a wait may
+// still start an instance, and one that cannot may still go to a wait.
 func (s *Shard) nextForStart(b *mailbox, l *record.Lane) (*record.Letter, *record.Message) {
-	return s.walk(b, l, l.VacantSince, func(msg *record.Message) bool { return s.startedBy(msg, l.ProcessId) != nil })
+	settled := l.Cursor
+	if l.SkippedUntil != 0 && l.VacantSince <= l.SkippedUntil {
+		settled = l.SkippedAfter
+	}
+	l.StartCursor = max(l.StartCursor, settled)
+	return s.walk(b, l.StartCursor, l.VacantSince,
+		func(msg *record.Message) bool { return !takenBy(msg, l.ProcessId) && s.startedBy(msg, l.ProcessId) != nil },
+		func(position uint64, _ int64) { l.StartCursor = position })
 }
 
-// walk finds the first letter after the lane's cursor that is untaken, alive at
-// since and wanted. It moves the cursor over those that are taken or expired, so
-// that a deep buffer is walked only once.
-func (s *Shard) walk(b *mailbox, l *record.Lane, since int64, want func(*record.Message) bool) (found *record.Letter, msg *record.Message) {
-	skip := func(to uint64, expiredAt int64) {
-		if l.SkippedUntil == 0 {
-			l.SkippedAfter = l.Cursor
-		}
-		l.Cursor, l.SkippedUntil = to, max(l.SkippedUntil, expiredAt)
+// walk finds the first letter after a position that is alive at since and wanted.
+// It reports how far it has passed, and the expiry of what it passed as expired.
+func (s *Shard) walk(b *mailbox, position uint64, since int64, want func(*record.Message) bool,
+	passed func(position uint64, expiredAt int64)) (found *record.Letter, msg *record.Message) {
+	if to, expiredAt := s.skipExpired(b, position, since); to > position {
+		passed(to, expiredAt)
+		position = to
 	}
-	if to, expiredAt := s.skipExpired(b, l.Cursor, since); to > l.Cursor {
-		skip(to, expiredAt)
-	}
-	atCursor := true
-	s.letters(b, l.Cursor, func(letter *record.Letter) bool {
+	s.letters(b, position, func(letter *record.Letter) bool {
 		if letter.ExpiresAt < since {
-			if atCursor {
-				skip(letter.Position, letter.ExpiresAt)
-			}
-			return true
-		}
-		switch msg = s.message(letter.Message); {
-		case takenBy(msg, l.ProcessId):
-			if atCursor {
-				l.Cursor = letter.Position
-			}
-		case want(msg):
+			passed(letter.Position, letter.ExpiresAt)
+		} else if msg = s.message(letter.Message); want(msg) {
 			found = letter
-		default:
-			atCursor = false
+		} else {
+			passed(letter.Position, 0)
 		}
 		return found == nil
 	})

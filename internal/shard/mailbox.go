@@ -84,7 +84,9 @@ func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 	s.sweepAt(expiresAt+s.meta.Settings.DedupWindow, sweepMessage, numberValue(key))
 
 	for _, definition := range cmd.Definitions {
-		b.lane(s.model(definition).ID).Startable = true
+		if l := b.lane(s.model(definition).ID); !l.Startable {
+			l.Startable, l.StartCursor = true, b.Last-1
+		}
 	}
 	for _, l := range b.Lanes {
 		s.advance(b, l)
