@@ -626,7 +626,8 @@ func (x *WaitNews) GetTook() uint64 {
 	return 0
 }
 
-// Offer asks a wait to take a message. The answer is a WaitNews.
+// Offer asks a wait to take a message. The answer is a WaitNews. Without a
+// message, it only asks whether the wait has closed.
 type Offer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

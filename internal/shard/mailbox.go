@@ -186,6 +186,10 @@ func takerKey(b *mailbox, l *record.Lane, t *record.Taker) rowKey {
 	return b.key.under(tableTaker).text(l.ProcessId).time(t.OpenedAt).key(t.Instance).number(t.Wait)
 }
 
+func (s *Shard) queued(b *mailbox, l *record.Lane, t *record.Taker) bool {
+	return sameWait(l.First, t) || l.Queued > 0 && s.rows.Get(takerKey(b, l, t)) != nil
+}
+
 // addTaker queues a wait by the time it opened. The first in the queue then has
 // a claim to every message that a later one has.
 func (s *Shard) addTaker(b *mailbox, l *record.Lane, t *record.Taker) {
@@ -193,10 +197,10 @@ func (s *Shard) addTaker(b *mailbox, l *record.Lane, t *record.Taker) {
 		l.First = t
 		return
 	}
-	key := takerKey(b, l, t)
-	if sameWait(l.First, t) || l.Queued > 0 && s.rows.Get(key) != nil {
+	if s.queued(b, l, t) {
 		return
 	}
+	key := takerKey(b, l, t)
 	if firstKey := takerKey(b, l, l.First); bytes.Compare(key, firstKey) < 0 {
 		l.First, t, key = t, l.First, firstKey
 	}

@@ -117,6 +117,9 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 	case cmd.Request != nil:
 		result = s.request(cmd)
 	case cmd.Mail != nil:
+		if news := cmd.Mail.Wait; news != nil {
+			s.suspectGhost(news)
+		}
 		s.receive(cmd.Mail)
 	case cmd.Work != nil:
 		s.fireTimers(int(cmd.Work.Timers))

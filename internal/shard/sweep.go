@@ -20,6 +20,7 @@ const (
 	sweepBroadcast = 'b' // signal
 	sweepHeard     = 'h' // signal
 	sweepInterest  = 'n' // name
+	sweepTaker     = 't' // the news of a wait's opening
 	sweepChanges   = 'c' // the last change to go
 )
 
@@ -103,6 +104,8 @@ func (s *Shard) sweep(kind byte, argument []byte) (deleted int) {
 		s.rows.Delete(in(tableHeard).key(number(argument)))
 	case sweepInterest:
 		s.reviewInterest(string(argument))
+	case sweepTaker:
+		s.reviewTaker(argument)
 	case sweepChanges:
 		deleted = s.trimChanges(number(argument))
 		again = deleted == rowsPerItem

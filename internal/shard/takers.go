@@ -50,7 +50,7 @@ func (s *Shard) took(instance, wait uint64) uint64 {
 
 func (s *Shard) considerOffer(o *record.Offer, variables []byte) {
 	news := &record.WaitNews{Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Taker: o.Taker}
-	answer := &record.Mail{Slot: keys.Slot(o.Message), Wait: news}
+	answer := &record.Mail{Slot: keys.SlotOf(s.Salt, o.CorrelationKey), Wait: news}
 	i := s.instance(o.Taker.Instance)
 	if i != nil {
 		s.deliverOwed(i)
@@ -60,6 +60,7 @@ func (s *Shard) considerOffer(o *record.Offer, variables []byte) {
 		return
 	}
 	// A mailbox's messages have rising keys, and an open wait is offered them in order.
+	// An offer of nothing ends here too.
 	earlier := s.took(i.Key, o.Taker.Wait)
 	if o.Message <= earlier {
 		return
