@@ -23,7 +23,7 @@ const module = "github.com/millrace-io/millrace/"
 // may import those on earlier lines only.
 var layers = [][]string{
 	{"api", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest"},
-	{"record", "bpmn", "mesh", "gateway", "gateway/exchange", "gateway/gatewaytest"},
+	{"record", "bpmn", "mesh", "loop/looptest", "gateway", "gateway/exchange", "gateway/gatewaytest"},
 	{"wire", "process", "gateway/rest", "gateway/stream", "client"},
 	{"shard", "replica"},
 	{"view", "router"},

@@ -1,0 +1,78 @@
+package loop
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestALoopKeepsEachPostersOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewSystem()
+		l := s.NewLoop(Control)
+		const posters, each = 8, 2000
+		// Only the loop touches this, so the race detector checks that it is serial.
+		ran := map[int][]int{}
+		var posting sync.WaitGroup
+		for poster := range posters {
+			posting.Go(func() {
+				for i := range each {
+					l.Post(func() { ran[poster] = append(ran[poster], i) })
+				}
+			})
+		}
+		posting.Wait()
+		synctest.Wait()
+		s.Stop()
+		for poster := range posters {
+			require.Len(t, ran[poster], each)
+			require.True(t, slices.IsSorted(ran[poster]))
+		}
+	})
+}
+
+func TestEveryPausesBetweenRunsUntilStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewSystem()
+		var at []time.Duration
+		Every(s.NewLoop(Control), 2*time.Second, func() {
+			at = append(at, s.Now())
+			time.Sleep(time.Second)
+		})
+		time.Sleep(10 * time.Second)
+		s.Stop()
+		time.Sleep(time.Minute)
+		require.Equal(t, []time.Duration{2 * time.Second, 5 * time.Second, 8 * time.Second}, at)
+	})
+}
+
+func TestStopWaitsForWhatRunsAndDropsWhatIsQueued(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewSystem()
+		l := s.NewLoop(Sync)
+		var ran []string
+		l.Post(func() {
+			l.Post(func() {
+				time.Sleep(time.Second)
+				ran = append(ran, "running")
+			})
+			l.Post(func() { ran = append(ran, "queued") })
+		})
+		synctest.Wait()
+		s.Stop()
+		require.Equal(t, []string{"running"}, ran)
+	})
+}
+
+func TestAWrongWallLeavesTheMonotonicClockAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewSystem()
+		s.SetWallOffset(-time.Hour)
+		require.Equal(t, time.Hour, time.Since(s.Wall()))
+		require.Zero(t, s.Now())
+	})
+}
