@@ -78,6 +78,8 @@ type peer struct {
 	boot          uint64
 	sent, heardAt time.Duration
 	owedEcho      bool
+	// bootSeenAt is when boot last changed.
+	bootSeenAt time.Duration
 
 	// The latest of our frames that needs an echo, the latest that got one, and
 	// since when we have waited without the second moving.
@@ -138,6 +140,9 @@ func (m *Mesh) Send(to uint64, kind Kind, haste Haste, msg Message) {
 // SendBytes queues the message that write appends.
 func (m *Mesh) SendBytes(to uint64, kind Kind, haste Haste, write func(frame []byte) []byte) {
 	p := m.peer(to)
+	if p == nil {
+		return
+	}
 	if p.frame == nil {
 		p.frame = make([]byte, headerSize, max(256, p.lastSize))
 	}
@@ -155,9 +160,11 @@ func (m *Mesh) SendBytes(to uint64, kind Kind, haste Haste, write func(frame []b
 	}
 }
 
+// peer returns nil for a node without an address, so that ids from the network
+// cannot take up memory. One that has just joined is soon known, and asks again.
 func (m *Mesh) peer(id uint64) *peer {
 	p := m.peers[id]
-	if p == nil {
+	if p == nil && m.Address(id) != "" {
 		p = &peer{id: id}
 		m.peers[id], m.all = p, append(m.all, p)
 	}
@@ -211,9 +218,7 @@ func (m *Mesh) flush(p *peer) {
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
 	}
 	h.put(frame)
-	if address := m.Address(p.id); address != "" {
-		m.Network.Send(address, frame)
-	}
+	m.Network.Send(m.Address(p.id), frame)
 }
 
 // Receive hands the messages of a frame to their handlers.
@@ -231,9 +236,15 @@ func (m *Mesh) Receive(frame []byte) {
 		return
 	}
 	p := m.peer(h.from)
+	if p == nil {
+		return
+	}
+	if h.boot != p.boot {
+		p.bootSeenAt = now
+	}
 	if h.boot != p.boot || h.sent > p.sent {
 		p.boot, p.sent, p.heardAt = h.boot, h.sent, now
-		if h.echoBoot == m.Boot {
+		if h.echoBoot == m.Boot && h.echo <= p.lastFlush {
 			p.clock.sample(h.wall, h.echo+h.held, now)
 			if h.echo > p.echoed {
 				p.echoed, p.waitingSince = h.echo, now
@@ -261,6 +272,13 @@ func (m *Mesh) Suspect(node uint64) bool {
 	}
 	p.wantedAt = m.Runtime.Now()
 	return p.suspect(p.wantedAt)
+}
+
+// RestartedSince reports whether a new process of a node was first heard after a
+// time. What it was sent before then may be lost, though it was never suspect.
+func (m *Mesh) RestartedSince(node uint64, t time.Duration) bool {
+	p := m.peers[node]
+	return p != nil && p.bootSeenAt > t
 }
 
 func (p *peer) suspect(now time.Duration) bool {

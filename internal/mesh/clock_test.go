@@ -1,0 +1,73 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requireTrue checks that node 1's bounds enclose the true time, and closely.
+func requireTrue(t *testing.T, r *rig) {
+	t.Helper()
+	earliest, latest, ok := r.nodes[1].Time(everyone)
+	require.True(t, ok)
+	require.LessOrEqual(t, earliest, r.Wall().UnixMilli())
+	require.GreaterOrEqual(t, latest, r.Wall().UnixMilli())
+	require.LessOrEqual(t, latest-earliest, 2*r.delay.Milliseconds()+3)
+}
+
+func TestOneWrongClockMovesNeitherBound(t *testing.T) {
+	const century = 100 * 365 * 24 * time.Hour
+	for _, delay := range []time.Duration{time.Millisecond, 80 * time.Millisecond} {
+		for _, wrong := range everyone {
+			r := newRig(delay)
+			r.chat(time.Second)
+			for _, skew := range []time.Duration{0, 40 * time.Millisecond, -40 * time.Millisecond, time.Hour, -time.Hour, century, -century} {
+				r.nodes[wrong].skew = skew
+				for range 10 {
+					requireTrue(t, r)
+					r.chat(tick)
+				}
+			}
+		}
+	}
+}
+
+func TestTwoClocksMustAgreeWhenTheThirdIsSilent(t *testing.T) {
+	r := newRig(time.Millisecond)
+	known := func() bool {
+		_, _, ok := r.nodes[1].Time(everyone)
+		return ok
+	}
+	require.False(t, known(), "its own clock is no majority")
+	r.chat(time.Second)
+	r.nodes[3].mute = true
+	r.chat(readingLife + tick)
+	requireTrue(t, r)
+
+	for _, skew := range []time.Duration{2 * maxDisagreement, -2 * maxDisagreement} {
+		r.nodes[1].skew = skew
+		require.False(t, known())
+	}
+	r.nodes[1].skew, r.nodes[2].mute = 0, true
+	r.chat(readingLife + tick)
+	require.False(t, known(), "the readings are stale")
+}
+
+func TestAFrameThatWasHeldUpDoesNotSetTheClockBack(t *testing.T) {
+	r := newRig(time.Millisecond)
+	r.nodes[1].skew = -time.Hour
+	r.chat(time.Second)
+	late := r.nodes[2].sent[len(r.nodes[2].sent)-1]
+	r.boot(2)
+	r.chat(time.Second)
+	r.nodes[1].Receive(late)
+	requireTrue(t, r)
+}
+
+func TestALoneNodeGoesByItsOwnClock(t *testing.T) {
+	r := newRig(0)
+	earliest, latest, ok := r.nodes[1].Time([]uint64{1})
+	require.Equal(t, []any{r.Wall().UnixMilli(), r.Wall().UnixMilli(), true}, []any{earliest, latest, ok})
+}

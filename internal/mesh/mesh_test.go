@@ -1,0 +1,151 @@
+package mesh
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMessagesShareFramesAndKeepTheirOrder(t *testing.T) {
+	r := newRig(0)
+	a, b := r.nodes[1], r.nodes[2]
+	a.say(2, Later, "one")
+	r.Advance(tick / 2)
+	require.Empty(t, a.sent)
+	a.say(2, Now, "two")
+	a.say(2, Now, "")
+	r.Advance(0)
+	require.Equal(t, []string{"one", "two", ""}, b.got)
+
+	a.say(2, Soon, "three")
+	r.Advance(linger - 1)
+	a.say(2, Soon, "four")
+	require.Len(t, a.sent, 1)
+	r.Advance(1)
+	require.Len(t, a.sent, 2)
+	require.Len(t, b.got, 5)
+
+	a.say(2, Later, strings.Repeat("x", fullFrame))
+	require.Len(t, a.sent, 3, "a full frame waits for nothing")
+}
+
+func TestAnIdleMeshIsSilent(t *testing.T) {
+	r := newRig(time.Millisecond)
+	r.nodes[1].say(2, Now, "hello")
+	r.Advance(time.Minute)
+	require.Len(t, r.nodes[1].sent, 1)
+	require.Len(t, r.nodes[2].sent, 1, "an echo needs no echo")
+	require.False(t, r.nodes[1].Suspect(2) || r.nodes[1].Suspect(3) || r.nodes[2].Suspect(1))
+}
+
+func TestAPeerIsSuspectWhileEitherDirectionIsCut(t *testing.T) {
+	for name, cut := range map[string]func(*node) *bool{
+		"it hears nothing": func(n *node) *bool { return &n.deaf },
+		"it is not heard":  func(n *node) *bool { return &n.mute },
+	} {
+		r := newRig(time.Millisecond)
+		r.chat(time.Second)
+		*cut(r.nodes[2]) = true
+		r.chat(suspectAfter / 2)
+		require.False(t, r.nodes[1].Suspect(2), name)
+		r.nodes[2].say(1, Now, "its own talk does not clear it")
+		r.chat(suspectAfter)
+		require.True(t, r.nodes[1].Suspect(2), name)
+		require.False(t, r.nodes[1].Suspect(3), name)
+
+		*cut(r.nodes[2]) = false
+		r.Advance(2 * (pingEvery + tick))
+		require.False(t, r.nodes[1].Suspect(2), name)
+	}
+}
+
+func TestOneLostFrameBlamesNobody(t *testing.T) {
+	r := newRig(time.Millisecond)
+	r.nodes[2].deaf = true
+	r.nodes[1].say(2, Now, "lost")
+	r.Advance(0)
+	r.nodes[2].deaf = false
+	for range 200 {
+		r.Advance(10 * time.Millisecond)
+		require.False(t, r.nodes[1].Suspect(2))
+	}
+}
+
+func TestADeadPeerIsPingedOnlyWhileItIsWanted(t *testing.T) {
+	r := newRig(time.Millisecond)
+	a := r.nodes[1]
+	r.nodes[2].deaf = true
+	a.say(2, Now, "hello")
+	r.Advance(pingFor + tick)
+	a.sent = nil
+	r.boot(2)
+	r.Advance(time.Minute)
+	require.Empty(t, a.sent)
+
+	require.True(t, a.Suspect(2))
+	r.Advance(3 * tick)
+	require.False(t, a.Suspect(2))
+}
+
+func TestEchoesOfAnEarlierRunClearNobody(t *testing.T) {
+	r := newRig(time.Millisecond)
+	r.chat(time.Minute)
+	r.boot(1)
+	r.nodes[2].deaf = true
+	r.nodes[2].say(1, Now, "echoes a time that the new run has not reached")
+	r.chat(2 * suspectAfter)
+	require.True(t, r.nodes[1].Suspect(2))
+}
+
+func frameOf(h header, payload string) []byte {
+	frame := make([]byte, headerSize)
+	h.put(frame)
+	return append(append(frame, byte(Raft), byte(len(payload)), 0, 0, 0), payload...)
+}
+
+func TestForeignFramesLeaveNoTrace(t *testing.T) {
+	sound := frameOf(header{cluster: testCluster, from: 2, to: 1}, "hello")
+	for name, frame := range map[string][]byte{
+		"another cluster":  frameOf(header{cluster: testCluster + 1, from: 2, to: 1}, "hello"),
+		"for another node": frameOf(header{cluster: testCluster, from: 2, to: 3}, "hello"),
+		"from itself":      frameOf(header{cluster: testCluster, from: 1, to: 1}, "hello"),
+		"from no member":   frameOf(header{cluster: testCluster, from: 9, to: 1}, "hello"),
+		"another version":  append([]byte{Version + 1}, sound[1:]...),
+		"half a header":    sound[:headerSize/2],
+	} {
+		n := newRig(0).nodes[1]
+		n.Receive(frame)
+		require.Empty(t, n.got, name)
+		require.Empty(t, n.peers, name)
+		n.Receive(sound[:len(sound)-1])
+		n.Receive(sound)
+		require.Equal(t, []string{"hello"}, n.got, name)
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	f.Add(frameOf(header{cluster: testCluster, from: 2, to: 1, boot: 2, sent: 1, echoBoot: 1}, "\x03"), []byte{})
+	f.Add(frameOf(header{cluster: testCluster, from: 2, to: 1}, "\x09"), frameOf(header{cluster: testCluster, from: 8, to: 1}, ""))
+	f.Add(frameOf(header{cluster: testCluster, from: 2, to: 1, boot: 2, sent: 1 << 62, echoBoot: 1, echo: 1 << 62, wall: -1 << 63}, ""), []byte{})
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		r := newRig(time.Millisecond)
+		n := r.nodes[1]
+		// Handlers pass messages on to whichever node those name.
+		n.HandleBytes(Raft, func(_ uint64, payload []byte) {
+			for _, to := range payload[:min(len(payload), 8)] {
+				n.say(uint64(to), Soon, "")
+			}
+		})
+		n.Receive(first)
+		n.Receive(second)
+		r.chat(time.Second)
+		n.Time(everyone)
+		require.LessOrEqual(t, len(n.all), nodes)
+
+		r.nodes[2].mute = true
+		r.chat(2 * suspectAfter)
+		require.True(t, n.Suspect(2), "a frame has made a dead peer look alive")
+	})
+}
