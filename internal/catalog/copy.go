@@ -35,8 +35,8 @@ type Copy struct {
 	logger        *slog.Logger
 
 	current atomic.Pointer[Map]
-	// ahead is the version once all that is being written is on disk.
-	ahead    uint64
+	// ahead is the catalog once all that is being written is on disk.
+	ahead    outline
 	watchers []func()
 }
 
@@ -57,7 +57,7 @@ func OpenCopy(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog.Logge
 		changes = append(changes, change)
 	}
 	c.current.Store(new(Map).With(changes...))
-	c.ahead = c.Map().Version()
+	c.ahead = outlineOf(c.Map())
 	return c, syncDir(fs, dir)
 }
 
@@ -67,14 +67,24 @@ func (c *Copy) Map() *Map { return c.current.Load() }
 // Watch has f called after each new version.
 func (c *Copy) Watch(f func()) { c.watchers = append(c.watchers, f) }
 
-// Add takes in the changes that follow a version, as far as they are new.
+// Add takes in the changes that follow a version, as far as they are new and sound.
 func (c *Copy) Add(after uint64, changes []*record.Change) {
-	if after > c.ahead || after+uint64(len(changes)) <= c.ahead {
+	has := c.ahead.version
+	if after > has || after+uint64(len(changes)) <= has {
 		return
 	}
-	changes, after = changes[c.ahead-after:], c.ahead
-	c.ahead += uint64(len(changes))
-	c.disk.Post(func() { c.save(after, changes) })
+	changes = changes[has-after:]
+	for _, change := range changes {
+		next, err := c.ahead.with(change)
+		if err != nil {
+			c.logger.Error("refusing a malformed change of the catalog", "version", c.ahead.version+1, "error", err)
+			break
+		}
+		c.ahead = next
+	}
+	if sound := changes[:c.ahead.version-has]; len(sound) > 0 {
+		c.disk.Post(func() { c.save(has, sound) })
+	}
 }
 
 // save runs on the disk loop.

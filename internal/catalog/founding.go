@@ -20,6 +20,9 @@ const (
 	helloEvery = 200 * time.Millisecond
 	// A node counts as blank for this long after it last said so.
 	blankFor = 2 * time.Second
+	// maxUnexpected bounds the nodes that a blank one keeps in mind beyond Expect.
+	// Those left out join the cluster once it is founded.
+	maxUnexpected = 1024
 )
 
 // GreeterConfig is what a Greeter is handed.
@@ -88,6 +91,7 @@ func (g *Greeter) sayHello() {
 	if g.member() {
 		return
 	}
+	maps.DeleteFunc(g.met, func(_ string, s sighting) bool { return !g.recent(s) })
 	m := g.Copy.Map()
 	for _, address := range append(slices.Clip(g.Join), g.host) {
 		if address != "" {
@@ -113,8 +117,8 @@ func (g *Greeter) Receive(frame []byte) {
 	if greeting.UnmarshalVT(frame[1:]) != nil || greeting.From.GetPeerAddress() == "" {
 		return
 	}
-	from, news, m := greeting.From, greeting.News, g.Copy.Map()
-	if theirs := news.GetCluster(); theirs != 0 && m.Cluster != 0 && theirs != m.Cluster {
+	from, news, ours := greeting.From, greeting.News, g.Copy.ahead.cluster
+	if theirs := news.GetCluster(); theirs != 0 && ours != 0 && theirs != ours {
 		return
 	}
 	switch seen := (sighting{from, g.Runtime.Now()}); {
@@ -124,13 +128,15 @@ func (g *Greeter) Receive(frame []byte) {
 	case greeting.Kind == wire.Greeting_WELCOME:
 		g.host = from.PeerAddress
 		g.Copy.Add(news.GetAfter(), news.GetChanges())
-	case g.host != "" || m.Version() > 0 || news.GetVersion() > 0:
+	case g.host != "" || ours != 0 || news.GetVersion() > 0:
 		// There is a cluster, and this node has nothing to say of it yet.
 	case greeting.Kind == wire.Greeting_HELLO:
-		g.met[from.PeerAddress] = seen
+		if _, known := g.met[from.PeerAddress]; known || len(g.met) < g.Expect+maxUnexpected {
+			g.met[from.PeerAddress] = seen
+		}
 		g.send(from.PeerAddress, wire.Greeting_BLANK, greeting.Dialed, nil)
 		g.maybeFound()
-	default:
+	case slices.Contains(g.Join, greeting.Dialed):
 		g.answered[greeting.Dialed] = seen
 		g.maybeFound()
 	}
