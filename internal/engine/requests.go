@@ -135,17 +135,10 @@ func (c *call) replied(reply *wire.Reply) {
 	case response == nil:
 		response = api.Failure(api.Code_UNAVAILABLE, "%s has no leader that this node can reach; nothing was stored, try again later", groupName(c.Group))
 	}
-	if c.InDoubt && c.Kind != wire.Call_READ && !holdsForEveryAttempt(response.Code) {
+	if c.InDoubt && c.Kind != wire.Call_READ {
 		response = api.Failure(api.Code_UNKNOWN, "%s did not confirm this in time, and it may still take effect: repeat it with the same request id", groupName(c.Group))
 	}
 	c.finish(response)
-}
-
-// holdsForEveryAttempt reports whether an answer to one attempt would also be the
-// answer to any other that is still under way. What is gone stays gone, and a used
-// id stays used; but a business id, say, may fall free just before a late attempt arrives.
-func holdsForEveryAttempt(code api.Code) bool {
-	return code == api.Code_OK || code == api.Code_NOT_FOUND || code == api.Code_REQUEST_ID_REUSED
 }
 
 func groupName(group uint64) string {

@@ -21,6 +21,8 @@ type group struct {
 	log       *raftlog.Group
 	applyLoop loop.Loop
 	dir       string
+	// latestWrites has the greatest id that each caller has sent; see Host.Serve.
+	latestWrites map[uint64]uint64
 
 	// applier is replaced at each opening, and news from an earlier one is ignored.
 	applier *applier

@@ -120,14 +120,28 @@ func (h *Host) Add(config GroupConfig) {
 		log:         h.Log.Group(config.ID),
 		applyLoop:   h.Runtime.NewLoop(loop.Apply),
 		dir:         h.Store.FS.PathJoin(h.Dir, fmt.Sprint(config.ID)),
+
+		latestWrites: map[uint64]uint64{},
 	}
 	h.byID[g.ID], h.groups = g, append(h.groups, g)
 	g.open(nil)
 }
 
 // Serve answers a call, if this node leads its group.
+//
+// A write is taken only in the term that it names, and only if no later one of its
+// caller has come first. So once the log has answered an attempt, no earlier attempt
+// can still take effect, and the answer is final even if it is a refusal.
 func (h *Host) Serve(call *wire.Call, reply Reply) {
-	if g := h.byID[call.Group]; g != nil && g.run != nil && g.run.serving {
+	g, write := h.byID[call.Group], call.Kind == wire.Call_WRITE || call.Kind == wire.Call_START
+	if g != nil && write {
+		if call.Id <= g.latestWrites[call.Caller] {
+			reply(&wire.Reply{Status: wire.Reply_NOT_YET})
+			return
+		}
+		g.latestWrites[call.Caller] = call.Id
+	}
+	if g != nil && g.run != nil && g.run.serving && (!write || call.Term == g.run.term) {
 		g.run.serve(call, reply)
 	} else {
 		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})

@@ -61,7 +61,7 @@ type readBatch struct {
 func (r *run) serve(call *wire.Call, reply Reply) {
 	switch call.Kind {
 	case wire.Call_PING:
-		reply(&wire.Reply{Leader: r.host.Self})
+		reply(&wire.Reply{Leader: r.host.Self, Term: r.term})
 	case wire.Call_LEASE:
 		r.applier.query([]query{{call, reply}})
 	case wire.Call_READ:

@@ -37,8 +37,9 @@ type Request struct {
 	Deadline time.Duration
 
 	// The attempt under way, if any.
-	id, via uint64
-	sentAt  time.Duration
+	id, via, term uint64
+	relayed       bool
+	sentAt        time.Duration
 }
 
 // Config is what a Router is handed.
@@ -73,8 +74,8 @@ type Router struct {
 // A route is where a group's calls go. While its leader is unknown they are
 // parked, and only pings go out: those can never put a call in doubt.
 type route struct {
-	group  uint64
-	leader uint64
+	group        uint64
+	leader, term uint64
 	// via is the leader, or a follower that can reach it when this node cannot.
 	via    uint64
 	parked []*Request
@@ -110,8 +111,13 @@ func (r *Router) Send(req *Request) {
 		return
 	}
 	req.id, req.via, req.sentAt = r.firstID+uint64(len(r.attempts)), route.via, now
+	req.term, req.relayed = route.term, route.via != route.leader
 	r.attempts = append(r.attempts, req)
-	r.call(route.via, &wire.Call{Id: req.id, Group: req.Group, Kind: req.Kind, Body: req.Body, Relay: route.via != route.leader})
+	kind := req.Kind
+	if kind == wire.Call_START && req.InDoubt {
+		kind = wire.Call_WRITE // It may be stored already, so shedding it would refuse nothing.
+	}
+	r.call(route.via, &wire.Call{Id: req.id, Group: req.Group, Kind: kind, Body: req.Body, Relay: req.relayed, Term: req.term, Caller: r.pingID})
 }
 
 func (r *Router) route(group uint64) *route {
@@ -174,10 +180,15 @@ func (r *Router) receiveReply(from uint64, reply *wire.Reply) {
 		req.InDoubt = true
 		fallthrough
 	case wire.Reply_NOT_LEADER:
-		if route := r.routes[req.Group]; route.via == req.via {
+		// Only the leader's own process would know of another copy of the frame.
+		req.InDoubt = req.InDoubt || req.relayed || r.Mesh.RestartedSince(req.via, req.sentAt)
+		if route := r.routes[req.Group]; route.via == req.via && route.term == req.term {
 			route.lose()
 		}
 		r.Send(req)
+	case wire.Reply_DONE:
+		req.InDoubt = false // See replica.Host.Serve.
+		req.Done(reply)
 	default:
 		req.Done(reply)
 	}
@@ -210,7 +221,7 @@ func (r *Router) pinged(from uint64, reply *wire.Reply) {
 		return
 	}
 	if from == reply.Leader || route.via == 0 {
-		route.leader, route.via = reply.Leader, from
+		route.leader, route.term, route.via = reply.Leader, reply.Term, from
 	}
 	parked := route.parked
 	route.parked = nil
@@ -251,7 +262,7 @@ func (r *Router) reviewAttempts() {
 		}
 		// A leader that is merely slow answers in the end, and one that is replaced never may.
 		replaced := route.via != 0 && route.via != req.via && now-req.sentAt > 10*tick
-		if lost || replaced || now >= req.Deadline || r.Mesh.Suspect(req.via) {
+		if lost || replaced || now >= req.Deadline || r.Mesh.Suspect(req.via) || r.Mesh.RestartedSince(req.via, req.sentAt) {
 			r.attempts[i], overdue = nil, append(overdue, req)
 		}
 	}

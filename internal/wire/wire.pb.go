@@ -208,7 +208,11 @@ type Call struct {
 	// Asks a follower to pass the call on, for a caller that cannot reach the leader.
 	Relay bool `protobuf:"varint,5,opt,name=relay,proto3" json:"relay,omitempty"`
 	// The caller, on a call that was passed on.
-	Origin        uint64 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin uint64 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"`
+	// On a write: the one term in which it may be logged, and the run of the
+	// caller's process, within which ids ascend.
+	Term          uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	Caller        uint64 `protobuf:"varint,8,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +289,20 @@ func (x *Call) GetOrigin() uint64 {
 	return 0
 }
 
+func (x *Call) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Call) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
+}
+
 type Reply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -294,6 +312,7 @@ type Reply struct {
 	// These answer a PING.
 	Group  uint64 `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
 	Leader uint64 `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term   uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
 	// Why the group is OVERLOADED.
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Answers a LEASE: the shard has more jobs of the type.
@@ -370,6 +389,13 @@ func (x *Reply) GetGroup() uint64 {
 func (x *Reply) GetLeader() uint64 {
 	if x != nil {
 		return x.Leader
+	}
+	return 0
+}
+
+func (x *Reply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1071,27 +1097,30 @@ var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a millrace/record/v1/catalog.proto\x1a\x15millrace/v1/api.proto\"\xdc\x01\n" +
+	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a millrace/record/v1/catalog.proto\x1a\x15millrace/v1/api.proto\"\x88\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12/\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x1b.millrace.wire.v1.Call.KindR\x04kind\x12\x12\n" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x14\n" +
 	"\x05relay\x18\x05 \x01(\bR\x05relay\x12\x16\n" +
-	"\x06origin\x18\x06 \x01(\x04R\x06origin\";\n" +
+	"\x06origin\x18\x06 \x01(\x04R\x06origin\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12\x16\n" +
+	"\x06caller\x18\b \x01(\x04R\x06caller\";\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\b\n" +
 	"\x04READ\x10\x02\x12\t\n" +
 	"\x05LEASE\x10\x03\x12\b\n" +
-	"\x04PING\x10\x04\"\xd4\x02\n" +
+	"\x04PING\x10\x04\"\xe8\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
 	"\bresponse\x18\x03 \x01(\v2\x15.millrace.v1.ResponseR\bresponse\x12\x16\n" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\x04R\x05group\x12\x16\n" +
-	"\x06leader\x18\x06 \x01(\x04R\x06leader\x12\x16\n" +
+	"\x06leader\x18\x06 \x01(\x04R\x06leader\x12\x12\n" +
+	"\x04term\x18\t \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x12\n" +
 	"\x04more\x18\b \x01(\bR\x04more\"^\n" +
 	"\x06Status\x12\b\n" +
