@@ -60,9 +60,10 @@ func (s *Shard) file(m *record.Mail) {
 
 // deliverLocalMail runs between commands, when no instance or mailbox is half changed.
 func (s *Shard) deliverLocalMail() {
+	since := s.runner.Work()
 	for next := 0; next < len(s.localMail); next++ {
 		m := s.localMail[next]
-		if s.localQuota == 0 {
+		if s.localQuota == 0 || s.spent(since) {
 			s.file(m)
 			continue
 		}

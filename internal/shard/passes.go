@@ -84,19 +84,20 @@ func (s *Shard) beginPass(row *record.Pass) {
 	row.Serial, row.Cursor = s.nextSerial(), in(tableSubscription).text(row.Name)
 	p := &pass{Pass: row}
 	s.passes.add(p)
-	s.runPass(p, firstBatch)
+	s.runPass(p, firstBatch, s.runner.Work())
 }
 
 // runPasses shares a batch among the oldest passes, so that a wide signal does
 // not hold up the narrower ones behind it.
 func (s *Shard) runPasses(limit int) {
 	turn := slices.Clone(s.passes.queue[:min(len(s.passes.queue), limit/firstBatch)])
+	since := s.runner.Work()
 	for _, p := range turn {
-		s.runPass(p, limit/len(turn))
+		s.runPass(p, limit/len(turn), since)
 	}
 }
 
-func (s *Shard) runPass(p *pass, limit int) {
+func (s *Shard) runPass(p *pass, limit, since int) {
 	var owed []uint64
 	visited, finished := 0, true
 	s.rows.Scan(p.Cursor, in(tableSubscription).text(p.Name).end(), func(key, value []byte) bool {
@@ -112,6 +113,10 @@ func (s *Shard) runPass(p *pass, limit int) {
 		return true
 	})
 	for _, key := range owed {
+		if s.spent(since) {
+			p.Cursor, finished = in(tableSubscription).text(p.Name).key(key), false
+			break
+		}
 		s.deliverOwed(s.instance(key))
 	}
 	p.changed = true

@@ -138,6 +138,10 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 	return result
 }
 
+// spent reports whether the steps since an earlier reading of the runner's work
+// have used up a batch. Counting them would not do: one can cost as much as thousands.
+func (s *Shard) spent(since int) bool { return s.runner.Work()-since >= process.BatchWork }
+
 // Commit ends the commit. The effects are valid until the next one begins.
 func (s *Shard) Commit() *Effects {
 	s.saveChanges()

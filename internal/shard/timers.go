@@ -22,7 +22,12 @@ func (s *Shard) setTimer(inst *process.Instance, w *process.Wait) {
 }
 
 func (s *Shard) fireTimers(limit int) {
+	since := s.runner.Work()
 	for _, row := range s.takeDue(tableTimer, &s.meta.TimerFloor, limit) {
+		if s.spent(since) {
+			s.meta.TimerFloor = int64(number(row[1:]))
+			return
+		}
 		key, waitID := instanceAndWait(row)
 		i := s.instance(key)
 		s.deliverOwed(i)
