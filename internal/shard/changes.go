@@ -31,15 +31,25 @@ func (s *Shard) saveChanges() {
 	s.rows.Insert(in(tableChange).number(s.meta.LastChange), append([]byte(nil), s.changes...))
 	s.changes = s.changes[:0]
 	if s.meta.Now >= s.meta.TrimScheduledAt+trimEvery {
-		s.meta.TrimScheduledAt = s.meta.Now
-		s.sweepAt(s.meta.Now+max(s.meta.Settings.Retention, MinChangeLife), sweepChanges, numberValue(s.meta.LastChange))
+		s.scheduleTrim()
 	}
+}
+
+func (s *Shard) changeLife() int64 { return max(s.meta.Settings.Retention, MinChangeLife) }
+
+func (s *Shard) scheduleTrim() {
+	s.meta.TrimScheduledAt = s.meta.Now
+	s.sweepAt(s.meta.Now+s.changeLife(), sweepChanges, numberValue(s.meta.LastChange))
 }
 
 func (s *Shard) trimChanges(through uint64) (deleted int) {
 	for ; s.meta.TrimmedChange < through && deleted < rowsPerItem; deleted++ {
 		s.meta.TrimmedChange++
 		s.rows.Delete(in(tableChange).number(s.meta.TrimmedChange))
+	}
+	// On a shard that has fallen idle, no later change will see to the last ones.
+	if through < s.meta.LastChange && s.meta.TrimScheduledAt+s.changeLife() < s.meta.Passed {
+		s.scheduleTrim()
 	}
 	return deleted
 }
