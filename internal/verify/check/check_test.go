@@ -15,6 +15,8 @@ import (
 
 func fireLate(s script) { s.read(12_500, 10, record.FromJournal, 4) }
 
+func hedge(s script) { s.call("conflict").Status = 504 }
+
 func leaseAgain(s script) { s.lease(2000, 10, 11) }
 
 func startOldVersion(s script) {
@@ -34,6 +36,7 @@ var plants = map[string]func(script){
 	"nothing-made-up":         func(s script) { s.create(95_000, 90, "blip", "nobody's") },
 	"active-instance-answers": func(s script) { s.send(20_500, "denied", record.Request{Op: record.Cancel, Target: 31}, 404, 0) },
 	"failover-ridden-out":     func(s script) { s.repeat(15_000, "start10", 504, 0) },
+	"answer-within-7s":        func(s script) { s.call("in the dark").Done = at(71_000) },
 
 	"acknowledged-durable":  func(s script) { s.truncate(20, 2) },
 	"never-twice":           func(s script) { s.create(1105, 90, "errand", "start10") },
@@ -70,6 +73,7 @@ var plants = map[string]func(script){
 	"signal-spares-latecomers": func(s script) { s.log(50_310, 1061, record.SignalReceived, "listen", "signal") },
 	"signal-within-5s":         func(s script) { s.read(55_200, 1060, record.FromJournal, 2) },
 	"dead-shard-means-unknown": func(s script) { s.call("in the dark").Status = 200 },
+	"live-shards-deliver":      func(s script) { s.event(63, 3).Time = at(70_100) },
 	"signal-status":            func(s script) { s.status(69).Complete = false },
 
 	"versions-contiguous":  func(s script) { s.event(10, 6).Version = 7 },
@@ -109,6 +113,7 @@ var plants = map[string]func(script){
 	"job-handed-out":      func(s script) { s.truncate(10, 3) },
 	"job-committed-first": func(s script) { s.lease(1300, 10, 12) },
 	"lease-exclusive":     leaseAgain,
+	"back-off-kept":       func(s script) { s.lease(120_500, 12, 13) },
 	"result-meets-job":    func(s script) { s.event(10, 4).Type = record.JobCompleted },
 
 	"start-gets-latest":      startOldVersion,
@@ -186,6 +191,8 @@ func TestWhatTheContractExcuses(t *testing.T) {
 			s.fault(6000, 20_000, record.Kill, "a")
 			s.fault(6000, 8000, record.Clock, "b")
 		}, true},
+		{"a prompt unknown, for a conflict", "failover-ridden-out", hedge, func(script) {}, true},
+		{"a slow unknown, for a conflict", "failover-ridden-out", hedge, func(s script) { s.call("conflict").Done = at(17_100) }, false},
 		{"a second lease, after a fault", "lease-exclusive", leaseAgain, func(s script) { s.fault(1400, 1900, record.Pause, "a") }, true},
 		{"a second lease, after a failure", "lease-exclusive", leaseAgain, func(s script) {
 			s.send(1700, "failure", record.Request{Op: record.Fail, Target: 11}, 504, 0)

@@ -81,9 +81,14 @@ func exclusion(t *tally, what string, requests []*request) {
 	}
 }
 
-func businessIDsAreExclusive(h *history, t *tally) {
+// businessIDs groups the starts that have the same process and business id.
+func (h *history) businessIDs() [][]*request {
 	starts := where(h.requestsOf(record.Start), func(r *request) bool { return r.BusinessID != "" })
-	for _, rivals := range groupBy(starts, func(r *request) pair { return pair{r.Process, r.BusinessID} }) {
+	return groupBy(starts, func(r *request) pair { return pair{r.Process, r.BusinessID} })
+}
+
+func businessIDsAreExclusive(h *history, t *tally) {
+	for _, rivals := range h.businessIDs() {
 		exclusion(t, "business id "+rivals[0].BusinessID, rivals)
 	}
 }

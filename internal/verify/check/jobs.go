@@ -48,6 +48,18 @@ func leasesAreExclusive(h *history, t *tally) {
 	}
 }
 
+func backOffsAreKept(h *history, t *tally) {
+	for _, in := range h.instances {
+		for _, s := range where(in.steps, func(s *step) bool { return s.Type == record.JobBackOffStarted }) {
+			for _, lease := range in.leases {
+				if lease.Job == s.Key && lease.Sent > s.by && !h.mayHaveChangedLeader(in.Key, s.after, lease.Done) {
+					t.expect(lease.Done.Add(h.slack) >= s.DueAt, lease.Done, "job %d was handed out by %s, after %s until %s", s.Key, &lease.Exchange, s, s.DueAt)
+				}
+			}
+		}
+	}
+}
+
 // mayHaveChangedLeader counts any fault on one of the shard's replicas, since an
 // election can end with the same leader, and any change that a node reported,
 // since leaders also move to balance load.

@@ -68,9 +68,14 @@ func scopeOf(r *request) scope {
 	return scope{r.Op, r.ID, strconv.FormatUint(uint64(r.Target), 10), ""}
 }
 
+// requestIDs groups the requests that have the same id in the same scope.
+func (h *history) requestIDs() [][]*request {
+	return groupBy(where(h.requests, func(r *request) bool { return r.ID != "" }), scopeOf)
+}
+
 // reusedIDsAreRefused goes both ways: other content gets 422, and nothing else does.
 func reusedIDsAreRefused(h *history, t *tally) {
-	for _, rivals := range groupBy(where(h.requests, func(r *request) bool { return r.ID != "" }), scopeOf) {
+	for _, rivals := range h.requestIDs() {
 		first := rivals[0]
 		for _, c := range first.calls {
 			if c.Status == http.StatusUnprocessableEntity {

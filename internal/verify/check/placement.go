@@ -32,8 +32,7 @@ func replicasAreApart(h *history, t *tally) {
 // standard deviations.
 func sequentialIDsSpread(h *history, t *tally) {
 	layout := h.Layouts[len(h.Layouts)-1]
-	starts := where(h.requestsOf(record.Start), func(r *request) bool { return r.BusinessID != "" && r.ack != nil })
-	ids := groupBy(starts, func(r *request) string { return r.BusinessID })
+	ids := where(h.businessIDs(), func(id []*request) bool { return id[0].ack != nil })
 	size := func(s record.Shard) float64 { return float64(s.LastKey-s.FirstKey) + 1 }
 	var keys float64
 	for _, shard := range layout.Shards {

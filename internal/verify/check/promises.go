@@ -21,6 +21,7 @@ var promises = []struct {
 		{"nothing-made-up", nothingIsMadeUp},
 		{"active-instance-answers", activeInstancesAnswer},
 		{"failover-ridden-out", leaderChangesAreRiddenOut},
+		{"answer-within-7s", nodesGiveUpInTime},
 	}},
 	{"P1", "Exactly once", []rule{
 		{"acknowledged-durable", acknowledgedIsDurable},
@@ -52,6 +53,7 @@ var promises = []struct {
 		{"signal-spares-latecomers", signalsReachNoLaterWait},
 		{"signal-within-5s", signalsArePrompt},
 		{"dead-shard-means-unknown", deadShardsLeaveSignalsUnknown},
+		{"live-shards-deliver", liveShardsDeliverAnyway},
 		{"signal-status", signalStatusesAreTrue},
 	}},
 	{"P4", "Journals", []rule{
@@ -94,6 +96,7 @@ var promises = []struct {
 		{"job-handed-out", jobsAreHandedOut},
 		{"job-committed-first", leasedJobsAreCommitted},
 		{"lease-exclusive", leasesAreExclusive},
+		{"back-off-kept", backOffsAreKept},
 		{"result-meets-job", prompted(record.JobCompleted)},
 	}},
 	{"Deployments", "New versions", []rule{

@@ -22,13 +22,13 @@ func exchange(sent, status int) record.Exchange {
 	return record.Exchange{Node: "a", Sent: at(sent), Done: at(sent + 10), Status: status}
 }
 
-// newScript has three nodes and two shards, of the keys 1 to 1000 and 1001 to 2000.
+// newScript has five nodes and two shards, of the keys 1 to 1000 and 1001 to 2000.
 func newScript() script {
 	layout := &record.Layout{At: at(0), Shards: []record.Shard{
 		{ID: 1, Leader: 1, Replicas: []int{1, 2, 3}, FirstKey: 1, LastKey: 1000},
-		{ID: 2, Leader: 2, Replicas: []int{1, 2, 3}, FirstKey: 1001, LastKey: 2000},
+		{ID: 2, Leader: 4, Replicas: []int{3, 4, 5}, FirstKey: 1001, LastKey: 2000},
 	}}
-	for i, name := range []string{"a", "b", "c"} {
+	for i, name := range []string{"a", "b", "c", "d", "e"} {
 		layout.Nodes = append(layout.Nodes, record.Node{ID: i + 1, Address: name, Machine: name, Zone: name})
 	}
 	return script{&record.Record{
@@ -146,6 +146,7 @@ func clean() script {
 	s.signals()
 	s.flood()
 	s.deployments()
+	s.backOff()
 	s.fault(100_000, 101_000, record.Wipe, "a")
 	s.read(102_000, 10, record.FromJournal, 6)
 	s.Recoveries = []*record.Recovery{{Exchange: exchange(110_000, 200), Since: at(109_000)}}
@@ -172,6 +173,20 @@ func (s script) errand() {
 	state.Waits, state.Digest = []string{"delay"}, record.DigestVariables(map[string]json.RawMessage{"token": []byte(`"result"`)})
 	s.log(7010, 10, record.TimerFired, "delay", "")
 	s.log(7010, 10, record.InstanceCompleted, "", "")
+}
+
+// backOff has the job of instance 12 fail, and be handed out again a second later.
+func (s script) backOff() {
+	s.start(120_000, 12, "errand", record.Request{})
+	s.log(120_005, 12, record.JobCreated, "work", "").Key = 13
+	s.send(120_100, "failed", record.Request{Op: record.Fail, Target: 13}, 204, 0)
+	s.log(120_105, 12, record.JobFailed, "work", "failed").Key = 13
+	pause := s.log(120_105, 12, record.JobBackOffStarted, "work", "")
+	pause.Key, pause.DueAt = 13, at(121_105)
+	s.read(120_200, 12, record.FromJournal, 4)
+	s.lease(121_200, 12, 13)
+	s.send(121_300, "retried", record.Request{Op: record.Complete, Target: 13}, 204, 0)
+	s.log(121_305, 12, record.JobCompleted, "work", "retried").Key = 13
 }
 
 // businessIDs has instance 20 hold an id until it is cancelled, and 21 after that.
@@ -240,7 +255,7 @@ func (s script) signal(sent int, token string, status int, key record.Key, deliv
 }
 
 // signals has instance 1060 hear a signal before it is cancelled, and 1061 come
-// too late for it. Another is sent while their shard is down.
+// too late for it. Another is sent while their shard is down, and reaches 62 and 63.
 func (s script) signals() {
 	s.start(50_000, 1060, "bystander", record.Request{Name: "storm"})
 	s.log(50_005, 1060, record.SignalWaitOpened, record.Aside, "")
@@ -250,8 +265,13 @@ func (s script) signals() {
 	s.log(50_205, 1060, record.InstanceTerminated, "", "dismiss")
 	s.start(50_300, 1061, "echo", record.Request{Name: "storm"})
 	s.log(50_305, 1061, record.SignalWaitOpened, "listen", "")
-	s.fault(60_000, 65_000, record.Pause, "b", "c")
-	s.signal(62_000, "in the dark", 504, 68, 0)
+	s.fault(60_000, 70_000, record.Pause, "d", "e")
+	s.signal(62_000, "in the dark", 504, 68, 2)
+	for _, key := range []record.Key{62, 63} {
+		s.start(51_000, key, "echo", record.Request{Name: "storm"})
+		s.log(51_005, key, record.SignalWaitOpened, "listen", "")
+		s.log(62_020, key, record.SignalReceived, "listen", "in the dark")
+	}
 }
 
 // flood accepts instance 70, sheds another start and lets a message through.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/verify/record"
@@ -38,13 +39,14 @@ func (h *history) audiences(judge func(audience)) {
 	}
 }
 
-// opener returns the start or job result that led straight to a wait, if one did.
+// opener returns the request that led straight to a wait, if it was one to this
+// instance alone. Published messages and signals are acknowledged before they are taken.
 func (w *wait) opener() *request {
 	for _, s := range slices.Backward(w.opened.in.steps[:slices.Index(w.opened.in.steps, w.opened)]) {
-		if s.Type == record.InstanceStarted || s.Type == record.JobCompleted {
-			return s.cause
-		}
-		if s.trigger() != "" {
+		if s.Version == 1 || s.trigger() != "" {
+			if s.cause != nil && s.isAcknowledged() {
+				return s.cause
+			}
 			break
 		}
 	}
@@ -53,7 +55,7 @@ func (w *wait) opener() *request {
 
 // openBy is the earliest time at which the contract says that a signal wait was open.
 func (w *wait) openBy() record.Time {
-	if r := w.opener(); r != nil && r.Op != record.Publish {
+	if r := w.opener(); r != nil {
 		return min(w.opened.by, r.acked)
 	}
 	return w.opened.by
@@ -71,7 +73,7 @@ func (w *wait) heldUntil() record.Time {
 
 func waitsOpenBeforeTheirAcknowledgement(h *history, t *tally) {
 	for _, w := range h.waitsOpenedBy(record.SignalWaitOpened) {
-		if r := w.opener(); r != nil && r.ack != nil && r.Op != record.Publish {
+		if r := w.opener(); r != nil && r.ack != nil {
 			t.expect(w.opened.after <= r.acked, r.acked, "%s was acknowledged before %s", r, w.opened)
 		}
 	}
@@ -129,7 +131,8 @@ func (h *history) committed(s *step) record.Time {
 	return s.after
 }
 
-func deadShardsLeaveSignalsUnknown(h *history, t *tally) {
+// subscribers calls judge for each signal and each wait that was open when it was first sent.
+func (h *history) subscribers(judge func(*request, *wait)) {
 	waits := map[string][]*wait{}
 	for _, w := range h.waitsOpenedBy(record.SignalWaitOpened) {
 		name := w.opened.in.started().Name
@@ -137,13 +140,40 @@ func deadShardsLeaveSignalsUnknown(h *history, t *tally) {
 	}
 	for _, signal := range h.requestsOf(record.Signal) {
 		for _, w := range waits[signal.Name] {
-			key := w.opened.in.Key
-			if w.openBy() < signal.sent && w.heldUntil() > signal.sent && h.live.shardDown(key, signal.sent, signal.sent) {
-				t.expect(signal.ack == nil || !h.live.shardDown(key, signal.sent, signal.acked), signal.sent,
-					"%s was acknowledged while most replicas %s of its subscriber %d were down", signal, replicasOf{h.live, key}, key)
+			if w.openBy() < signal.sent && w.heldUntil() >= signal.sent {
+				judge(signal, w)
 			}
 		}
 	}
+}
+
+func deadShardsLeaveSignalsUnknown(h *history, t *tally) {
+	h.subscribers(func(signal *request, w *wait) {
+		if key := w.opened.in.Key; h.live.shardDown(key, signal.sent, signal.sent) {
+			t.expect(signal.ack == nil || !h.live.shardDown(key, signal.sent, signal.acked), signal.sent,
+				"%s was acknowledged while most replicas %s of its subscriber %d were down", signal, replicasOf{h.live, key}, key)
+		}
+	})
+}
+
+// liveShardsDeliverAnyway examines signals sent while some shard was down. The
+// one that carries the signal may be that shard, so the 5 s run from the first
+// delivery anywhere, and only while no further fault could have stopped it.
+func liveShardsDeliverAnyway(h *history, t *tally) {
+	h.subscribers(func(signal *request, w *wait) {
+		i := slices.IndexFunc(w.triggers, func(s *step) bool { return s.cause == signal })
+		if i < 0 || !slices.ContainsFunc(h.live.groups, func(g *group) bool { return h.live.throughout(g.down, signal.sent, signal.sent) }) {
+			return
+		}
+		first := slices.MinFunc(signal.effects, func(a, b *step) int { return cmp.Compare(a.Time, b.Time) })
+		limit := max(first.Time, first.after).Add(deadline)
+		unsettled := slices.ContainsFunc(h.faultsBetween(signal.sent, limit), func(f *record.Fault) bool {
+			return !f.Kind.OfClients() && (record.At(f.From) > signal.sent || f.Kind.OfLinks())
+		})
+		if first != w.triggers[i] && !unsettled && h.live.allUp(h.live.groupsOf(w.opened.in.Key), signal.sent, limit) {
+			t.expect(h.committed(w.triggers[i]) <= limit, signal.sent, "%s reached %s, but a live shard had to wait for a dead one until %s", signal, first, w.triggers[i])
+		}
+	})
 }
 
 func signalStatusesAreTrue(h *history, t *tally) {

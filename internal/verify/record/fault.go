@@ -43,6 +43,9 @@ var Kinds = []Kind{
 // BadDisk reports whether the nodes return from k with less than they had stored.
 func (k Kind) BadDisk() bool { return k == Wipe || k == Rollback || k == Tear || k == Corrupt }
 
+// OfLinks reports whether k is a fault of the network between nodes.
+func (k Kind) OfLinks() bool { return k == Partition || k == OneWay || k == Flap || k == Delay }
+
 // OfClients reports whether k is done by the clients, leaving the nodes alone.
 func (k Kind) OfClients() bool { return k == LostReplies || k == LateReplies || k == Flood }
 

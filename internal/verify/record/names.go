@@ -8,6 +8,7 @@ const (
 	JobCreated         = "JOB_CREATED"
 	JobCompleted       = "JOB_COMPLETED"
 	JobFailed          = "JOB_FAILED"
+	JobBackOffStarted  = "JOB_BACKOFF_STARTED"
 	IncidentRaised     = "INCIDENT_RAISED"
 	MessageWaitOpened  = "MESSAGE_WAIT_OPENED"
 	MessageReceived    = "MESSAGE_RECEIVED"

@@ -44,9 +44,13 @@ func get(format string, args ...any) message {
 
 type object = map[string]any
 
+func marshal(o object) []byte {
+	encoded, _ := json.Marshal(o) // The workload sends only strings, numbers and booleans.
+	return encoded
+}
+
 func post(path string, body object) message {
-	encoded, _ := json.Marshal(body) // The workload sends only strings, numbers and booleans.
-	return message{http.MethodPost, path, http.Header{"Content-Type": {"application/json"}}, encoded}
+	return message{http.MethodPost, path, http.Header{"Content-Type": {"application/json"}}, marshal(body)}
 }
 
 // A reply is an exchange with the parts that only writes record.

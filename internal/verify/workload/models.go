@@ -19,6 +19,7 @@ const (
 	summoned  = "summoned"
 	echo      = "echo"
 	detour    = "detour"
+	porter    = "porter"
 	bystander = "bystander"
 	revised   = "revised"
 )
@@ -80,6 +81,7 @@ var bodies = map[string]string{
 		path("start", "work", "end"),
 	echo:   start + again + catch("listen", onSignal) + path("start", "again", "listen", "again"),
 	detour: start + again + catch("listen", onSignal) + strings.Replace(work, "=name", "=chore", 1) + path("start", "again", "listen", "work", "again"),
+	porter: start + again + catch("listen", onSignal) + receive + path("start", "again", "listen", "receive", "again"),
 	bystander: start + receive + boundary(record.Aside, onSignal) + end + `<endEvent id="noted"/>` +
 		path("start", "receive", "end") + path(record.Aside, "noted"),
 }

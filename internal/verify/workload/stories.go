@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -214,14 +215,17 @@ func (a *actor) broadcast() {
 	}
 	listeners := map[record.Key]string{}
 	for range 3 {
-		process := oneOf(a, echo, detour, bystander)
+		process := oneOf(a, echo, detour, porter, bystander)
 		if key := a.start(process, record.Request{Name: name, Box: a.fresh("box")}); key != 0 {
 			listeners[key] = process
 		}
 		if a.chance(0.7) {
 			a.write(record.Request{Op: record.Signal, Name: name})
 		}
-		for key := range listeners {
+		for _, key := range slices.Sorted(maps.Keys(listeners)) {
+			if listeners[key] == porter {
+				a.send(key, false)
+			}
 			if a.chance(0.3) {
 				a.readJournal(key, 1)
 			}

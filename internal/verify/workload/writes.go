@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"mime/multipart"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,8 +41,18 @@ func (w *Workload) variables(r record.Request) object {
 	return variables
 }
 
-func (w *Workload) encode(r record.Request) message {
-	path, body := "", object{"variables": w.variables(r)}
+// shuffled encodes o in a new order each time, which must not count as other content.
+func (a *actor) shuffled(o object) json.RawMessage {
+	var members [][]byte
+	for _, name := range slices.Sorted(maps.Keys(o)) {
+		member := marshal(object{name: o[name]})
+		members = slices.Insert(members, a.random.IntN(len(members)+1), member[1:len(member)-1])
+	}
+	return fmt.Appendf(nil, "{%s}", bytes.Join(members, []byte(",")))
+}
+
+func (a *actor) encode(r record.Request) message {
+	path, body := "", object{"variables": a.shuffled(a.variables(r))}
 	inHeader := r.ID != "" && !r.IDInVariables
 	switch r.Op {
 	case record.Start:
@@ -68,7 +81,7 @@ func (w *Workload) encode(r record.Request) message {
 	case record.Cancel:
 		path, body = fmt.Sprintf("/v2/process-instances/%d/cancellation", r.Target), object{}
 	case record.Deploy:
-		return deployment(r.Process+".bpmn", model(w.prefix, r))
+		return deployment(r.Process+".bpmn", model(a.prefix, r))
 	}
 	m := post(path, body)
 	if r.Op == record.Retry {
