@@ -1383,23 +1383,21 @@ type Lane struct {
 	// The wait that opened first, and how many more have rows of their own.
 	First  *Taker `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
 	Queued uint64 `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
-	// Letters up to the cursor were taken, or skipped as expired. The skipped ones
-	// lie after skipped_after, and the last of them expired at skipped_until.
-	Cursor       uint64 `protobuf:"varint,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	SkippedAfter uint64 `protobuf:"varint,5,opt,name=skipped_after,json=skippedAfter,proto3" json:"skipped_after,omitempty"`
-	SkippedUntil int64  `protobuf:"varint,6,opt,name=skipped_until,json=skippedUntil,proto3" json:"skipped_until,omitempty"`
+	// Letters up to the cursor were taken, or skipped as expired.
+	Cursor uint64  `protobuf:"varint,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Skips  []*Skip `protobuf:"bytes,5,rep,name=skips,proto3" json:"skips,omitempty"`
 	// The one offer that awaits its answer.
-	OfferedTo       *Taker `protobuf:"bytes,7,opt,name=offered_to,json=offeredTo,proto3" json:"offered_to,omitempty"`
-	OfferedMessage  uint64 `protobuf:"fixed64,8,opt,name=offered_message,json=offeredMessage,proto3" json:"offered_message,omitempty"`
-	OfferedPosition uint64 `protobuf:"varint,9,opt,name=offered_position,json=offeredPosition,proto3" json:"offered_position,omitempty"`
+	OfferedTo       *Taker `protobuf:"bytes,6,opt,name=offered_to,json=offeredTo,proto3" json:"offered_to,omitempty"`
+	OfferedMessage  uint64 `protobuf:"fixed64,7,opt,name=offered_message,json=offeredMessage,proto3" json:"offered_message,omitempty"`
+	OfferedPosition uint64 `protobuf:"varint,8,opt,name=offered_position,json=offeredPosition,proto3" json:"offered_position,omitempty"`
 	// The active instance that a message of this mailbox started, and when the
 	// last such instance ended.
-	Started     uint64 `protobuf:"fixed64,10,opt,name=started,proto3" json:"started,omitempty"`
-	VacantSince int64  `protobuf:"varint,11,opt,name=vacant_since,json=vacantSince,proto3" json:"vacant_since,omitempty"`
+	Started     uint64 `protobuf:"fixed64,9,opt,name=started,proto3" json:"started,omitempty"`
+	VacantSince int64  `protobuf:"varint,10,opt,name=vacant_since,json=vacantSince,proto3" json:"vacant_since,omitempty"`
 	// Whether any message here could start the process, and the last letter that
 	// is known not to.
-	Startable     bool   `protobuf:"varint,12,opt,name=startable,proto3" json:"startable,omitempty"`
-	StartCursor   uint64 `protobuf:"varint,13,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
+	Startable     bool   `protobuf:"varint,11,opt,name=startable,proto3" json:"startable,omitempty"`
+	StartCursor   uint64 `protobuf:"varint,12,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1462,18 +1460,11 @@ func (x *Lane) GetCursor() uint64 {
 	return 0
 }
 
-func (x *Lane) GetSkippedAfter() uint64 {
+func (x *Lane) GetSkips() []*Skip {
 	if x != nil {
-		return x.SkippedAfter
+		return x.Skips
 	}
-	return 0
-}
-
-func (x *Lane) GetSkippedUntil() int64 {
-	if x != nil {
-		return x.SkippedUntil
-	}
-	return 0
+	return nil
 }
 
 func (x *Lane) GetOfferedTo() *Taker {
@@ -1525,6 +1516,59 @@ func (x *Lane) GetStartCursor() uint64 {
 	return 0
 }
 
+// Skip says where a lane began to skip some letters, and when the last of them expired.
+type Skip struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Skip) Reset() {
+	*x = Skip{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Skip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Skip) ProtoMessage() {}
+
+func (x *Skip) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Skip.ProtoReflect.Descriptor instead.
+func (*Skip) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Skip) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Skip) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 type Message struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1542,7 +1586,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1598,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1611,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Message) GetName() string {
@@ -1647,7 +1691,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1703,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1716,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -1714,7 +1758,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1770,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1783,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Broadcast) GetName() string {
@@ -1818,7 +1862,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1874,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1887,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Pass) GetSerial() uint64 {
@@ -2024,24 +2068,26 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"message_id\x18\x04 \x01(\tR\tmessageId\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x14\n" +
-	"\x05reach\x18\x06 \x01(\x03R\x05reach\"\xdc\x03\n" +
+	"\x05reach\x18\x06 \x01(\x03R\x05reach\"\xc2\x03\n" +
 	"\x04Lane\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12/\n" +
 	"\x05first\x18\x02 \x01(\v2\x19.millrace.record.v1.TakerR\x05first\x12\x16\n" +
 	"\x06queued\x18\x03 \x01(\x04R\x06queued\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12#\n" +
-	"\rskipped_after\x18\x05 \x01(\x04R\fskippedAfter\x12#\n" +
-	"\rskipped_until\x18\x06 \x01(\x03R\fskippedUntil\x128\n" +
+	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12.\n" +
+	"\x05skips\x18\x05 \x03(\v2\x18.millrace.record.v1.SkipR\x05skips\x128\n" +
 	"\n" +
-	"offered_to\x18\a \x01(\v2\x19.millrace.record.v1.TakerR\tofferedTo\x12'\n" +
-	"\x0foffered_message\x18\b \x01(\x06R\x0eofferedMessage\x12)\n" +
-	"\x10offered_position\x18\t \x01(\x04R\x0fofferedPosition\x12\x18\n" +
-	"\astarted\x18\n" +
-	" \x01(\x06R\astarted\x12!\n" +
-	"\fvacant_since\x18\v \x01(\x03R\vvacantSince\x12\x1c\n" +
-	"\tstartable\x18\f \x01(\bR\tstartable\x12!\n" +
-	"\fstart_cursor\x18\r \x01(\x04R\vstartCursor\"\xb0\x02\n" +
+	"offered_to\x18\x06 \x01(\v2\x19.millrace.record.v1.TakerR\tofferedTo\x12'\n" +
+	"\x0foffered_message\x18\a \x01(\x06R\x0eofferedMessage\x12)\n" +
+	"\x10offered_position\x18\b \x01(\x04R\x0fofferedPosition\x12\x18\n" +
+	"\astarted\x18\t \x01(\x06R\astarted\x12!\n" +
+	"\fvacant_since\x18\n" +
+	" \x01(\x03R\vvacantSince\x12\x1c\n" +
+	"\tstartable\x18\v \x01(\bR\tstartable\x12!\n" +
+	"\fstart_cursor\x18\f \x01(\x04R\vstartCursor\"2\n" +
+	"\x04Skip\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb0\x02\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -2094,7 +2140,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_shard_proto_rawDescData
 }
 
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Command)(nil),        // 0: millrace.record.v1.Command
 	(*Work)(nil),           // 1: millrace.record.v1.Work
@@ -2114,22 +2160,23 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Mailbox)(nil),        // 15: millrace.record.v1.Mailbox
 	(*Letter)(nil),         // 16: millrace.record.v1.Letter
 	(*Lane)(nil),           // 17: millrace.record.v1.Lane
-	(*Message)(nil),        // 18: millrace.record.v1.Message
-	(*Interest)(nil),       // 19: millrace.record.v1.Interest
-	(*Broadcast)(nil),      // 20: millrace.record.v1.Broadcast
-	(*Pass)(nil),           // 21: millrace.record.v1.Pass
-	(*api.Request)(nil),    // 22: millrace.v1.Request
-	(*api.Definition)(nil), // 23: millrace.v1.Definition
-	(*api.Delivery)(nil),   // 24: millrace.v1.Delivery
+	(*Skip)(nil),           // 18: millrace.record.v1.Skip
+	(*Message)(nil),        // 19: millrace.record.v1.Message
+	(*Interest)(nil),       // 20: millrace.record.v1.Interest
+	(*Broadcast)(nil),      // 21: millrace.record.v1.Broadcast
+	(*Pass)(nil),           // 22: millrace.record.v1.Pass
+	(*api.Request)(nil),    // 23: millrace.v1.Request
+	(*api.Definition)(nil), // 24: millrace.v1.Definition
+	(*api.Delivery)(nil),   // 25: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	22, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	23, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	4,  // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
 	5,  // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	1,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
 	2,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
 	3,  // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	23, // 6: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	24, // 6: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
 	7,  // 7: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
 	8,  // 8: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
 	10, // 9: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
@@ -2142,14 +2189,15 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	16, // 16: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
 	17, // 17: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
 	6,  // 18: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
-	6,  // 19: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
-	24, // 20: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	11, // 21: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 19: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
+	6,  // 20: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
+	25, // 21: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	11, // 22: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -2163,7 +2211,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,8 +5,11 @@ import (
 	"github.com/millrace-io/millrace/internal/record"
 )
 
-// shortWalk is how many letters are cheaper to walk over than to search.
-const shortWalk = 32
+const (
+	// shortWalk is how many letters are cheaper to walk over than to search.
+	shortWalk = 32
+	maxSkips  = 8
+)
 
 func letterKey(b *mailbox, position uint64) rowKey { return b.key.under(tableLetter).number(position) }
 
@@ -81,30 +84,50 @@ func (s *Shard) skipExpired(b *mailbox, position uint64, since int64) (uint64, i
 // and that had not expired when a wait opened. It moves the cursor over the
 // letters before that, so that a deep buffer is walked only once.
 func (s *Shard) nextForWait(b *mailbox, l *record.Lane, since int64) (*record.Letter, *record.Message) {
-	if since <= l.SkippedUntil {
-		// The wait was slow to arrive, and has a claim to letters that a later one skipped.
-		l.Cursor, l.SkippedUntil = l.SkippedAfter, 0
-	}
+	// A wait that was slow to arrive may have a claim to letters that a later one skipped.
+	l.Cursor, l.Skips = rewound(l, since)
 	return s.walk(b, l.Cursor, since,
 		func(msg *record.Message) bool { return !takenBy(msg, l.ProcessId) },
 		func(position uint64, expiredAt int64) {
-			if l.SkippedUntil == 0 {
-				l.SkippedAfter = l.Cursor
+			if expiredAt != 0 {
+				noteSkip(l, expiredAt)
 			}
-			l.Cursor, l.SkippedUntil = position, max(l.SkippedUntil, expiredAt)
+			l.Cursor = position
 		})
+}
+
+// noteSkip keeps a mark for each of the last few seconds in which skipped letters
+// expired, so that a wait which is a little late goes back only a little.
+func noteSkip(l *record.Lane, expiredAt int64) {
+	if n := len(l.Skips); n > 0 && expiredAt/second <= l.Skips[n-1].Until/second {
+		l.Skips[n-1].Until = max(l.Skips[n-1].Until, expiredAt)
+		return
+	}
+	if l.Skips = append(l.Skips, &record.Skip{After: l.Cursor, Until: expiredAt}); len(l.Skips) > maxSkips {
+		l.Skips[1].After = l.Skips[0].After
+		l.Skips = l.Skips[1:]
+	}
+}
+
+// rewound returns a lane's cursor and skips from before it skipped a letter that was alive at since.
+func rewound(l *record.Lane, since int64) (uint64, []*record.Skip) {
+	for n, skip := range l.Skips {
+		if since <= skip.Until {
+			return skip.After, l.Skips[:n]
+		}
+	}
+	return l.Cursor, l.Skips
 }
 
 // nextForStart has a cursor of its own: a letter that was too old for a wait may
 // still start an instance, and one that cannot may still go to a wait.
 func (s *Shard) nextForStart(b *mailbox, l *record.Lane) (*record.Letter, *record.Message) {
-	settled := l.Cursor
-	if l.SkippedUntil != 0 && l.VacantSince <= l.SkippedUntil {
-		settled = l.SkippedAfter
-	}
+	settled, _ := rewound(l, l.VacantSince)
 	l.StartCursor = max(l.StartCursor, settled)
 	return s.walk(b, l.StartCursor, l.VacantSince,
-		func(msg *record.Message) bool { return !takenBy(msg, l.ProcessId) && s.startedBy(msg, l.ProcessId) != nil },
+		func(msg *record.Message) bool {
+			return !takenBy(msg, l.ProcessId) && s.startedBy(msg, l.ProcessId) != nil
+		},
 		func(position uint64, _ int64) { l.StartCursor = position })
 }
 
