@@ -52,6 +52,7 @@ type Log struct {
 	options Options
 	damaged bool
 	intact  bool
+	belied  bool
 
 	groups   []*Group   // by id
 	segments []*segment // oldest first; batches go to the last
@@ -74,6 +75,10 @@ func (l *Log) Damaged() bool { return l.damaged }
 // Intact reports whether the mark showed, at Open, that this log is the one that
 // was last open here. Only Group.Proven says that no earlier Open found otherwise.
 func (l *Log) Intact() bool { return l.intact }
+
+// Belied reports whether the mark showed, at Open, that this log is not the one
+// that was last open here: it is an older copy, or has lost its end.
+func (l *Log) Belied() bool { return l.belied }
 
 // Group returns a group's log, which is blank if the id is new.
 func (l *Log) Group(id uint64) *Group {

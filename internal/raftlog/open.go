@@ -70,7 +70,7 @@ func (l *Log) checkMark(previous uint64) error {
 	chain, proven := l.mark.read()
 	l.intact = chain != 0 && (chain == l.chain || chain == previous)
 	if !l.intact {
-		proven = nil
+		proven, l.belied = nil, chain != 0
 	}
 	for _, id := range proven {
 		l.Group(id).proven = true

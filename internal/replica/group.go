@@ -79,15 +79,20 @@ func (g *group) then(f func()) {
 // square makes the log carry on from where the store stands.
 func (g *group) square() {
 	first, _ := g.log.FirstIndex()
-	if at := g.durable; at.Index+1 < first {
-		// The store has lost entries that the log no longer has. The replica must
-		// not pass for sound even if it crashes halfway through starting afresh.
+	at := g.durable
+	term, err := g.log.Term(at.Index)
+	logLags := at.Index > 0 && (err != nil || term != at.Term)
+	switch {
+	case at.Index+1 < first || logLags && !g.log.Proven():
+		// The store has lost entries that the log no longer has, or the log may have
+		// lost its own. The replica must not pass for sound even if it crashes halfway
+		// through starting afresh.
 		g.log.SetProven(false)
 		g.proof.lost = true
-		g.then(func() { g.resetLog(at) })
-	} else if term, err := g.log.Term(at.Index); at.Index > 0 && (err != nil || term != at.Term) {
+		g.applier.noteLost(true, func() { g.then(func() { g.resetLog(at) }) })
+	case logLags:
 		g.resetLog(at)
-	} else {
+	default:
 		g.log.Release(at.Index)
 		g.squared = true
 		g.prove()

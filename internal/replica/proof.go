@@ -39,7 +39,7 @@ func comparePositions(a, b store.Position) int {
 
 func (g *group) prove() {
 	p := &g.proof
-	p.lost = p.lost || g.applier.wasLost || g.log.HardState().GetTerm() == 0
+	p.lost = p.lost || g.applier.wasLost || g.host.Log.Belied() || g.log.HardState().GetTerm() == 0
 	switch {
 	case g.log.Proven():
 		g.start()
