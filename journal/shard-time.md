@@ -22,7 +22,7 @@ reached, by which timers fire, and one that a majority has surely not passed, fr
 which the journal shows. Doubt can then only make a timer late. The leader's own clock is just one of three,
 so a leader with a wrong clock can go on leading.
 
-With one replica down, two clocks that differ by more than 250 ms give no stamp, and the shard takes no
+With one replica down, two clocks that differ by more than 100 ms give no stamp, and the shard takes no
 writes. Taking the later of the two would let the wrong one drag the shard's time along.
 
 A message's time to live is set by the later time and judged against the earlier one of the wait, so that
