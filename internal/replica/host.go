@@ -256,5 +256,8 @@ func (h *Host) afterSync(f func()) {
 func (h *Host) Close() {
 	for _, g := range h.groups {
 		g.applier.close()
+		if f := g.transfers.fetched; f != nil && f.staged != nil {
+			f.staged.Abort()
+		}
 	}
 }

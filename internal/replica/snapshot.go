@@ -182,7 +182,7 @@ func (g *group) beginSending(s *sending) {
 
 // readChunk runs on the background loop.
 func (a *applier) readChunk(s *sending, number uint64) {
-	data, last, err := s.export.Next(chunkBytes)
+	data, last, err := s.export.Next(min(chunkBytes, a.host.CheckpointBytes))
 	at := s.export.Position()
 	a.tell(func(g *group) {
 		if err != nil {
