@@ -14,6 +14,8 @@ type Runtime interface {
 	Now() time.Duration
 	// Wall is the machine's clock, which may be wrong and may jump.
 	Wall() time.Time
+	// Beat is how long work should gather before a turn is spent on it. It grows with the load.
+	Beat() time.Duration
 	// NewLoop starts a loop.
 	NewLoop(kind Kind) Loop
 }

@@ -13,11 +13,14 @@ type System struct {
 	stopped atomic.Bool
 	stop    chan struct{}
 	running sync.WaitGroup
+	load    load
 }
 
 // NewSystem returns a Runtime on goroutines and the machine's clocks.
 func NewSystem() *System {
-	return &System{start: time.Now(), stop: make(chan struct{})}
+	s := &System{start: time.Now(), stop: make(chan struct{})}
+	s.load.init()
+	return s
 }
 
 // Now implements Runtime.
@@ -30,8 +33,8 @@ func (s *System) Wall() time.Time { return time.Now().Add(time.Duration(s.offset
 func (s *System) SetWallOffset(d time.Duration) { s.offset.Store(int64(d)) }
 
 // NewLoop implements Runtime.
-func (s *System) NewLoop(Kind) Loop {
-	l := &goroutine{system: s, wake: make(chan struct{}, 1)}
+func (s *System) NewLoop(kind Kind) Loop {
+	l := &goroutine{system: s, counts: kind == Control || kind == Apply, wake: make(chan struct{}, 1)}
 	s.running.Go(l.run)
 	return l
 }
@@ -46,21 +49,27 @@ func (s *System) Stop() {
 
 type goroutine struct {
 	system *System
+	// counts says that its work is part of the load.
+	counts bool
 	wake   chan struct{}
-	mu     sync.Mutex
-	queue  []func()
+
+	mu    sync.Mutex
+	queue []func()
+	// awake holds from a Post until the queue is found empty again.
+	awake bool
 }
 
 func (l *goroutine) Post(f func()) {
 	l.mu.Lock()
 	l.queue = append(l.queue, f)
-	first := len(l.queue) == 1
+	asleep := !l.awake
+	l.awake = true
 	l.mu.Unlock()
-	if first {
-		select {
-		case l.wake <- struct{}{}:
-		default:
+	if asleep {
+		if l.counts {
+			l.system.load.begin(l.system.Now())
 		}
+		l.wake <- struct{}{}
 	}
 }
 
@@ -80,15 +89,26 @@ func (l *goroutine) run() {
 		case <-l.system.stop:
 			return
 		}
-		l.mu.Lock()
-		batch, l.queue = l.queue, batch[:0]
-		l.mu.Unlock()
-		for _, f := range batch {
-			if l.system.stopped.Load() {
-				return
+		for batch = l.take(batch); len(batch) > 0; batch = l.take(batch) {
+			for _, f := range batch {
+				if l.system.stopped.Load() {
+					return
+				}
+				f()
 			}
-			f()
 		}
-		clear(batch)
+		if l.counts {
+			l.system.load.end(l.system.Now())
+		}
 	}
+}
+
+// take swaps the queue for a batch that has been run.
+func (l *goroutine) take(spent []func()) []func() {
+	clear(spent)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	batch := l.queue
+	l.queue, l.awake = spent[:0], len(batch) > 0
+	return batch
 }

@@ -33,8 +33,9 @@ const (
 
 const (
 	tick = 100 * time.Millisecond
-	// linger is the least time between frames that carry nothing urgent.
-	linger = 4 * time.Millisecond
+	// What is not urgent leaves once a beat, or for more than peersPerBeat peers
+	// accordingly less often, up to maxLinger.
+	peersPerBeat, maxLinger = 7, 25 * time.Millisecond
 	// suspectAfter allows for a tick before the peer acknowledges, and for a busy core.
 	suspectAfter = 600 * time.Millisecond
 	// A suspect is pinged for as long as somebody keeps asking after it.
@@ -60,8 +61,13 @@ type Mesh struct {
 	handlers [kinds]func(from uint64, payload []byte)
 	peers    map[uint64]*peer
 	// all is peers in the order first met, since map order would spoil a replay.
-	all         []*peer
-	urgent      []*peer
+	all    []*peer
+	urgent []*peer
+	// lingering has the peers with messages that wait for the next round, which
+	// comes a linger after the last.
+	lingering   []*peer
+	lastRound   time.Duration
+	linger      time.Duration
 	flushUrgent func()
 	nextWarning time.Duration
 }
@@ -156,7 +162,7 @@ func (m *Mesh) SendBytes(to uint64, kind Kind, haste Haste, write func(frame []b
 	case haste == Now:
 		m.hasten(p)
 	case haste == Soon && !p.isUrgent && !p.lingers:
-		m.linger(p)
+		m.joinRound(p)
 	}
 }
 
@@ -181,17 +187,21 @@ func (m *Mesh) hasten(p *peer) {
 	p.isUrgent, m.urgent = true, append(m.urgent, p)
 }
 
-func (m *Mesh) linger(p *peer) {
-	wait := p.lastFlush + linger - m.Runtime.Now()
-	if wait <= 0 {
-		m.hasten(p)
-		return
+func (m *Mesh) joinRound(p *peer) {
+	if len(m.lingering) == 0 {
+		m.Loop.After(m.lastRound+m.linger-m.Runtime.Now(), m.round)
 	}
-	p.lingers = true
-	m.Loop.After(wait, func() {
+	p.lingers, m.lingering = true, append(m.lingering, p)
+}
+
+func (m *Mesh) round() {
+	beat := m.Runtime.Beat()
+	m.lastRound, m.linger = m.Runtime.Now(), min(max(beat, beat*time.Duration(len(m.lingering))/peersPerBeat), maxLinger)
+	for _, p := range m.lingering {
 		p.lingers = false
 		m.flushIfAny(p)
-	})
+	}
+	m.lingering = m.lingering[:0]
 }
 
 func (m *Mesh) flushIfAny(p *peer) {

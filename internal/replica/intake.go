@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// cutEvery is the least time between a group's entries. Raft's cost is per entry
-	// and per packet, hardly per command. A quiet group does not wait for it.
-	cutEvery = 5 * time.Millisecond
 	// maxEntryBytes is passed only by an entry of one large command.
 	maxEntryBytes = 512 << 10
 	// stuckTicks is how long commands wait for a time or for a hand-over to end.
@@ -82,12 +79,14 @@ func (r *run) enqueue(command []byte, reply Reply) {
 	r.host.wake()
 }
 
+// cutIfDue makes entries at most once a beat: Raft's cost is per entry and per
+// packet, hardly per command. A quiet group does not wait.
 func (r *run) cutIfDue() {
 	if !r.leading || r.cutPosted || len(r.commands) == 0 && len(r.reads) == 0 {
 		return
 	}
 	now := r.host.Runtime.Now()
-	if wait := r.lastCut + cutEvery - now; wait > 0 {
+	if wait := r.lastCut + r.host.Runtime.Beat() - now; wait > 0 {
 		r.cutPosted = true
 		r.host.Loop.After(wait, func() {
 			r.cutPosted = false

@@ -10,6 +10,10 @@ import (
 // a node far more than a request in it does.
 const Linger = 2 * time.Millisecond
 
+// fullBatch is the size at which the linger has stretched to three times its length.
+// Only a busy stream fills batches, and its node has the fewest cycles for packets.
+const fullBatch = 64
+
 // An Outbox gathers items from many goroutines for one sender. Its users bound it.
 type Outbox[T any] struct {
 	mu    sync.Mutex
@@ -52,6 +56,7 @@ func (o *Outbox[T]) Drain(ctx context.Context, linger time.Duration, send func([
 			return err
 		}
 		clear(taken)
-		time.Sleep(linger - time.Since(began))
+		stretch := time.Duration(min(len(taken), fullBatch))
+		time.Sleep(linger + 2*linger*stretch/fullBatch - time.Since(began))
 	}
 }

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// yieldEvery is about a millisecond of a checkpoint or a compaction.
+const yieldEvery = 192 << 10
+
+// yieldingFS paces checkpoints and compactions where they write their files, which
+// is the one place that Pebble lets us in.
+type yieldingFS struct {
+	vfs.FS
+	yield func()
+}
+
+func (fs *yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err == nil && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".part")) {
+		file = &yieldingFile{File: file, yield: fs.yield}
+	}
+	return file, err
+}
+
+type yieldingFile struct {
+	vfs.File
+	yield func()
+	// pending turns Pebble's writes of one block each into few system calls.
+	pending []byte
+}
+
+func (f *yieldingFile) Write(p []byte) (int, error) {
+	if f.pending = append(f.pending, p...); len(f.pending) < yieldEvery {
+		return len(p), nil
+	}
+	defer f.yield()
+	return len(p), f.flush()
+}
+
+func (f *yieldingFile) flush() error {
+	_, err := f.File.Write(f.pending)
+	f.pending = f.pending[:0]
+	return err
+}
+
+func (f *yieldingFile) Sync() error     { return f.flushAnd(f.File.Sync) }
+func (f *yieldingFile) SyncData() error { return f.flushAnd(f.File.SyncData) }
+
+func (f *yieldingFile) SyncTo(length int64) (fullSync bool, err error) {
+	if err = f.flush(); err == nil {
+		fullSync, err = f.File.SyncTo(length)
+	}
+	return fullSync, err
+}
+
+func (f *yieldingFile) flushAnd(then func() error) error {
+	if err := f.flush(); err != nil {
+		return err
+	}
+	return then()
+}
+
+func (f *yieldingFile) Close() error { return errors.Join(f.flush(), f.File.Close()) }
