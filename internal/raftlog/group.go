@@ -182,7 +182,11 @@ func (g *Group) SetProven(proven bool) {
 
 // Release allows entries up to index to be deleted, because the state machine is
 // durable that far. It is not remembered across Open.
-func (g *Group) Release(index uint64) { g.released = max(g.released, index) }
+func (g *Group) Release(index uint64) {
+	g.released = max(g.released, index)
+	// Only a batch frees the space, and on a disk so full that starts are refused none may come.
+	g.log.pending = g.log.pending || g.log.canDropOldest()
+}
 
 // Pins reports whether the group's unreleased entries keep the log above SpareBytes.
 func (g *Group) Pins() bool { return g.needsBefore(g.log.excessEnd()) }

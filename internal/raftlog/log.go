@@ -151,18 +151,19 @@ func (l *Log) segmentFor(size int64) (s *segment, isNew bool) {
 // batch deletes them keeps readers away from files that another goroutine owns.
 func (l *Log) dropReleased() []*segment {
 	var dropped []*segment
-	for len(l.segments) > 1 && l.Bytes() > l.options.SpareBytes {
-		end := l.segments[1].start
-		if slices.ContainsFunc(l.groups, func(g *Group) bool { return g.needsBefore(end) }) {
-			break
-		}
+	for l.canDropOldest() {
 		for _, g := range l.groups {
-			g.forget(g.countBefore(end))
+			g.forget(g.countBefore(l.segments[1].start))
 		}
 		dropped = append(dropped, l.segments[0])
 		l.segments = l.segments[1:]
 	}
 	return dropped
+}
+
+func (l *Log) canDropOldest() bool {
+	return len(l.segments) > 1 && l.Bytes() > l.options.SpareBytes &&
+		!slices.ContainsFunc(l.groups, func(g *Group) bool { return g.needsBefore(l.segments[1].start) })
 }
 
 // excessEnd is the position before which dropReleased would drop everything, were

@@ -72,7 +72,9 @@ func TestOnlyUnreleasedEntriesPinTheLog(t *testing.T) {
 	require.Equal(t, []bool{true, false, false}, []bool{idle.Pins(), busy.Pins(), late.Pins()})
 	require.Len(t, allEntries(t, busy), 140)
 
+	require.False(t, r.Pending())
 	idle.Release(1)
+	require.True(t, r.Pending(), "an idle log would keep its space")
 	require.False(t, idle.Pins())
 	r.grow(3, 1)
 	require.InDelta(t, 56<<10, r.Bytes(), 10<<10)
