@@ -7,13 +7,15 @@ MODULE      := github.com/millrace-io/millrace
 # after the others, one package at a time.
 CLUSTER_TESTS := $(addprefix $(MODULE)/,internal/localcluster internal/verify/faults internal/verify e2e)
 UNIT_TESTS     = $(filter-out $(CLUSTER_TESTS),$(shell go list ./...))
-# These share memory between goroutines. The engine itself runs on serial loops.
+# The race detector pays where goroutines meet: in these packages, and between the
+# loops of real nodes, which the end-to-end tests then build with it too.
 RACE_TESTS    := ./client ./internal/bench ./internal/gateway/... ./internal/link ./internal/loop
+RACE_E2E      := KillingEachNode|Snapshot|EveryRoute
 
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
-.PHONY: build demo test test-unit test-race test-cluster lint generate soak fuzz bench
+.PHONY: build demo test test-unit test-race test-cluster test-disk lint generate soak fuzz bench
 .NOTPARALLEL:
 
 build:
@@ -22,23 +24,28 @@ build:
 demo: build
 	bin/millrace demo
 
-test: lint test-unit test-race test-cluster
+test: lint test-unit test-race test-cluster test-disk
 
 test-unit:
 	go test $(UNIT_TESTS)
 
 test-race:
-	@if [ "$$(go env CGO_ENABLED)" = 1 ]; then set -x; go test -race $(RACE_TESTS); \
+	@if [ "$$(go env CGO_ENABLED)" = 1 ]; then set -x; go test -race $(RACE_TESTS) && go test -race -count 1 -run '$(RACE_E2E)' ./e2e; \
 	else echo "The race detector needs a C compiler. Its packages have been tested without it."; fi
 
 # The binary under test is built by the tests, so Go's cache cannot tell when it changes.
 test-cluster:
 	go test -count 1 -p 1 -timeout 20m $(CLUSTER_TESTS)
 
+# The mounts are made in a namespace that ends with the test, however that ends.
+test-disk:
+	@if unshare -rm mount -t tmpfs tmpfs /tmp 2>/dev/null; then set -x; unshare -rm go test -count 1 -tags mount -run FullDisk ./e2e; \
+	else echo "This machine does not let a test mount a small disk. Full disks have been tested by injected errors only."; fi
+
 lint:
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l .) && [ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
-	go vet ./...
-	$(STATICCHECK) ./...
+	go vet -tags mount ./...
+	$(STATICCHECK) -tags mount ./...
 
 generate:
 	$(BUF) generate

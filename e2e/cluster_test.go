@@ -1,0 +1,155 @@
+// Package e2e tests the built program: real processes, sockets and disks.
+//
+// No test says how fast anything must be. They wait for conditions, and run one
+// at a time so that they do not starve each other's nodes.
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/localcluster"
+)
+
+// patience only turns a hang into a message.
+const patience = 2 * time.Minute
+
+var binary string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "millrace-e2e-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	binary = filepath.Join(dir, "millrace")
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	if output, err := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", binary, "../cmd/millrace").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v: %s", err, output))
+	}
+	m.Run()
+}
+
+func patiently(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// await polls until holds does. It may fail the test itself, unlike require.Eventually's.
+func await(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "gave up waiting until %s", what)
+	}
+}
+
+type cluster struct {
+	*localcluster.Cluster
+	t *testing.T
+}
+
+// launch returns a ready cluster with nothing deployed.
+func launch(t *testing.T, config localcluster.Config) *cluster {
+	config.Binary = binary
+	started, err := localcluster.Start(config)
+	require.NoError(t, err)
+	c := &cluster{started, t}
+	t.Cleanup(func() {
+		c.checkLogs()
+		require.NoError(t, c.Close())
+	})
+	require.NoError(t, c.WaitReady(patiently(t)))
+	return c
+}
+
+// found returns a ready cluster with the process "order".
+func found(t *testing.T, nodes int, flags ...string) *cluster {
+	c := launch(t, localcluster.Config{Nodes: nodes, Flags: flags})
+	c.door(0).must(deployment(orderModel))
+	return c
+}
+
+func (c *cluster) door(node int) door { return door{c.t, c.Nodes[node%len(c.Nodes)].HTTP} }
+
+func (c *cluster) log(n *localcluster.Node) []byte {
+	log, err := os.ReadFile(n.LogFile)
+	require.NoError(c.t, err)
+	return log
+}
+
+func (c *cluster) checkLogs() {
+	for _, n := range c.Nodes {
+		log := c.log(n)
+		for _, sign := range []string{"WARNING: DATA RACE", "panic: ", "fatal error: "} {
+			if at := bytes.Index(log, []byte(sign)); at >= 0 {
+				c.t.Errorf("%s: %.6000s", n.Name, log[at:])
+			}
+		}
+		if c.t.Failed() {
+			c.t.Logf("the log of %s ends:\n%s", n.Name, log[max(0, len(log)-3000):])
+		}
+	}
+}
+
+// revive starts nodes by the command lines that they had, and waits until they are ready.
+func (c *cluster) revive(nodes ...*localcluster.Node) {
+	c.t.Helper()
+	for _, n := range nodes {
+		require.NoError(c.t, n.Start())
+	}
+	for _, n := range nodes {
+		require.NoError(c.t, n.WaitReady(patiently(c.t)))
+	}
+}
+
+// killAll freezes every node first, so that none gets to see another die.
+func (c *cluster) killAll() {
+	for _, n := range c.Nodes {
+		n.Pause()
+	}
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+}
+
+// groups returns the replicas of each shard, and of the catalog as shard 0.
+func groups(picture rest.Cluster) map[uint64][]uint64 {
+	all := map[uint64][]uint64{0: picture.CatalogReplicas}
+	for _, shard := range picture.Shards {
+		all[shard.ID] = shard.Replicas
+	}
+	return all
+}
+
+// digests waits for each group's replicas to stand at one index, and requires
+// that they are then alike.
+func (c *cluster) digests() map[uint64]rest.Digest {
+	c.t.Helper()
+	picture, all := c.door(0).cluster(), map[uint64]rest.Digest{}
+	for group, replicas := range groups(picture) {
+		var seen []rest.Digest
+		await(c.t, fmt.Sprintf("the replicas of shard %d have applied the same index", group), func() bool {
+			seen = nil
+			for _, id := range replicas {
+				seen = append(seen, read[rest.Digest](door{c.t, picture.Nodes[id-1].Address}, "/api/v1/shards/%d/digest", group))
+			}
+			return !slices.ContainsFunc(seen, func(d rest.Digest) bool { return d.Applied != seen[0].Applied })
+		})
+		require.Len(c.t, slices.Compact(seen), 1, "the replicas of shard %d differ", group)
+		all[group] = seen[0]
+	}
+	return all
+}

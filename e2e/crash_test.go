@@ -1,0 +1,162 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+func TestKillingEachNodeInTurnLosesNothing(t *testing.T) {
+	c := found(t, 3)
+	l := c.load()
+	for _, n := range c.Nodes {
+		l.advance(300)
+		n.Kill()
+		l.advance(300)
+		c.revive(n)
+	}
+	l.audit()
+}
+
+func TestKillingAllNodesLosesNothing(t *testing.T) {
+	c := found(t, 3)
+	l := c.load()
+	for _, reboot := range []bool{false, true} {
+		l.advance(500)
+		c.killAll()
+		for _, n := range c.Nodes {
+			if reboot {
+				require.NoError(t, os.RemoveAll(n.MarkDir))
+			}
+		}
+		c.revive(c.Nodes...)
+	}
+	l.advance(300)
+	l.audit()
+}
+
+func TestASingleNodeIsACluster(t *testing.T) {
+	c := found(t, 1)
+	require.Equal(t, []uint64{1}, c.door(0).cluster().Shards[0].Replicas)
+	l := c.load()
+	l.advance(300)
+	c.killAll()
+	c.revive(c.Nodes...)
+	l.advance(300)
+	l.audit()
+}
+
+func TestAWipedNodeReturnsByTheSameCommandLine(t *testing.T) {
+	c := found(t, 3)
+	before, l := c.door(0).cluster(), c.load()
+	// The first is the founder, which must not found another cluster.
+	for _, n := range c.Nodes {
+		l.advance(200)
+		n.Kill()
+		require.NoError(t, os.RemoveAll(n.DataDir))
+		c.revive(n)
+	}
+	l.audit()
+	after := c.door(0).cluster()
+	require.Equal(t, before.ID, after.ID)
+	require.Equal(t, before.Self, after.Self)
+	require.Len(t, after.Nodes, 3)
+}
+
+func TestDigestsTellStatesApart(t *testing.T) {
+	c := found(t, 3)
+	before := c.digests()
+	key := c.door(0).start(order{ref: "o-1"})
+	after := c.digests()
+	for _, shard := range c.door(0).cluster().Shards {
+		if shard.FirstKey <= key && key <= shard.LastKey {
+			require.NotEqual(t, before[shard.ID].Digest, after[shard.ID].Digest)
+		}
+	}
+	require.Equal(t, before[0].Digest, after[0].Digest, "the catalog heard of a start")
+}
+
+// bulky is a write that only takes up room.
+func bulky(key rest.Key) request {
+	var filler strings.Builder
+	for filler.Len() < 200<<10 {
+		filler.WriteString(rand.Text())
+	}
+	return write("PUT", object{"variables": object{"filler": filler.String()}}, "/v2/element-instances/%d/variables", key)
+}
+
+func (d door) metric(name string) (value float64) {
+	_, after, found := strings.Cut(d.must(get("/metrics")).body, "\n"+name+" ")
+	require.True(d.t, found, "there is no metric %s", name)
+	_, err := fmt.Sscan(after, &value)
+	require.NoError(d.t, err)
+	return value
+}
+
+func TestAReplicaThatFellBehindTheLogGetsASnapshot(t *testing.T) {
+	const spare = 1 << 20
+	c := found(t, 3, "--test-log-spare", fmt.Sprint(spare))
+	d, o, behind := c.door(0), order{ref: "o-1"}, c.Nodes[2]
+	key := d.start(o)
+	behind.Kill()
+	// This is more than a leader sends ahead, which a link might still hold when the node returns.
+	for range 80 {
+		d.must(bulky(key))
+	}
+	await(t, "the others have cut their logs", func() bool {
+		return max(c.door(0).metric("millrace_log_bytes"), c.door(1).metric("millrace_log_bytes")) <= 2*spare
+	})
+	journal := d.journal(key)
+
+	c.revive(behind)
+	require.True(t, bytes.Contains(c.log(behind), []byte("installing a snapshot")), "it caught up from the log")
+	c.digests()
+	// With another node gone, nothing is committed without the one that was behind.
+	c.Nodes[0].Kill()
+	require.Equal(t, journal, c.door(2).journal(key))
+	c.door(2).finish(key, o)
+}
+
+func TestRecoverExplainsTheLossBeforeItAcceptsIt(t *testing.T) {
+	c := found(t, 3)
+	o, gone, left := order{ref: "o-1"}, c.Nodes[2], c.Nodes[:2]
+	key, goneID, all := c.door(0).start(o), c.door(2).cluster().Self, groups(c.door(0).cluster())
+	c.digests()
+	require.Contains(t, c.door(0).refuses("recover", "--shard", "1"), "nothing to recover")
+	require.Contains(t, c.door(0).refuses("recover", "--shard", "1", "--accept-data-loss"), "INVALID_STATE")
+
+	c.killAll()
+	for _, n := range left {
+		require.NoError(t, os.RemoveAll(n.MarkDir))
+		require.NoError(t, n.Start())
+	}
+	waits := func(d door, shard uint64) bool {
+		return strings.Contains(d.try(get("/api/v1/shards/%d/replica", shard)).body, fmt.Sprintf(`"waitsFor":[%d]`, goneID))
+	}
+	for shard := range all {
+		await(t, "both replicas wait for the third alone", func() bool { return waits(c.door(0), shard) && waits(c.door(1), shard) })
+	}
+	require.Contains(t, c.door(0).try(get("/readyz")).body, "cannot prove")
+	explanation := c.door(0).refuses("recover", "--shard", "1")
+	require.Contains(t, explanation, gone.Peer)
+	require.Contains(t, explanation, "writes to keys 1 to")
+	require.Contains(t, c.door(0).refuses("recover", "--shard", "0"), "deployments")
+	require.True(t, waits(c.door(0), 1))
+
+	for shard := range all {
+		for i := range left {
+			require.Contains(t, c.door(i).run("recover", "--shard", fmt.Sprint(shard), "--accept-data-loss"), fmt.Sprintf("nodes [%d]", goneID))
+		}
+	}
+	c.door(1).finish(key, o)
+	require.NoError(t, os.RemoveAll(gone.DataDir))
+	c.revive(gone)
+	c.digests()
+}

@@ -1,0 +1,100 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+// watched returns a door that passes on what a node's OpenAPI document lists, and
+// fails the test at its end if any of that was never asked for.
+func watched(d door) door {
+	var mux http.ServeMux
+	var unused sync.Map
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.address})
+	for path, methods := range read[struct{ Paths map[string]object }](d, "/openapi.json").Paths {
+		for method := range methods {
+			pattern := strings.ToUpper(method) + " " + path
+			unused.Store(pattern, true)
+			mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+				unused.Delete(pattern)
+				proxy.ServeHTTP(w, r)
+			})
+		}
+	}
+	server := httptest.NewServer(&mux)
+	d.t.Cleanup(func() {
+		server.Close()
+		for pattern := range unused.Range {
+			assert.Fail(d.t, fmt.Sprint(pattern, " was not tested"))
+		}
+	})
+	return door{d.t, server.Listener.Addr().String()}
+}
+
+func TestEveryRouteWorks(t *testing.T) {
+	d := watched(found(t, 3).door(2))
+	definition := answer[rest.Deployment](d, deployment(orderModel)).Deployments[0].ProcessDefinition
+	require.EqualValues(t, 1, definition.ProcessDefinitionVersion, "an unchanged file got a new version")
+	o := order{ref: "o-1", hold: "PT1H"}
+	start := post(object{"processDefinitionKey": definition.ProcessDefinitionKey, "variables": o.variables()}, "/v2/process-instances")
+	key := answer[rest.Started](d, start).ProcessInstanceKey
+
+	useJobRoutes(d, key)
+	useEventRoutes(d, key, o)
+	d.must(post(nil, "/v2/process-instances/%d/cancellation", key))
+	require.Equal(t, "TERMINATED", d.instance(key).State)
+	require.Equal(t, requireFolds(d, key)[2:5], read[rest.Journal](d, "/api/v1/instances/%d/journal?from=3&limit=3", key).Events)
+	require.Equal(t, []rest.Key{key}, d.census())
+	require.Equal(t, 501, d.send(post(nil, "/v2/process-instances/search")).status)
+	useNodeRoutes(d)
+}
+
+func useJobRoutes(d door, key rest.Key) {
+	job := d.nextJob("o-1")
+	require.Equal(d.t, "O-1", job.Variables["label"])
+	d.must(post(object{"retries": 2}, "/v2/jobs/%d/failure", job.JobKey))
+	d.must(post(object{"errorCode": "too-heavy"}, "/v2/jobs/%d/error", job.JobKey))
+	d.must(write("PATCH", object{"changeset": object{"retries": 7}}, "/v2/jobs/%d", job.JobKey))
+	incident := d.waitOf(key, "INCIDENT")
+	d.must(write("PUT", object{"variables": object{"label": "HEAVY"}, "local": true}, "/v2/element-instances/%d/variables", incident.ElementInstanceKey))
+	d.must(post(nil, "/v2/incidents/%d/resolution", incident.Key))
+	job = d.nextJob("o-1")
+	require.Equal(d.t, []any{7, "HEAVY"}, []any{job.Retries, job.Variables["label"]})
+	d.must(completion(job.JobKey))
+}
+
+func useEventRoutes(d door, key rest.Key, o order) {
+	remark := post(object{"name": "remark"}, "/api/v1/instances/%d/messages", key)
+	d.must(remark)
+	require.Equal(d.t, 1, causedBy(d.journal(key), remark.id))
+
+	signal := answer[rest.Broadcast](d, post(object{"signalName": "recall-o-1"}, "/v2/signals/broadcast")).SignalKey
+	await(d.t, "the signal is complete", func() bool { return read[object](d, "/api/v1/signals/%d", signal)["complete"] == true })
+	require.EqualValues(d.t, 1, read[object](d, "/api/v1/signals/%d", signal)["delivered"])
+
+	message := answer[rest.Published](d, o.payment(object{"price": 2})).MessageKey
+	await(d.t, "the message is delivered", func() bool { return read[object](d, "/api/v1/messages/%d", message)["state"] == "DELIVERED" })
+	require.Contains(d.t, d.must(get("/api/v1/messages/%d", message)).body, fmt.Sprint(key))
+}
+
+func useNodeRoutes(d door) {
+	for path, want := range map[string]string{
+		"/": "Millrace", "/healthz": "alive", "/readyz": "ready", "/openapi.json": `"openapi":"3.1.0"`,
+		"/metrics": `millrace_request_seconds_count{operation="start"}`, "/debug/pprof/": "goroutine",
+		"/v2/topology": `"clusterSize":3`, "/api/v1/shards/1/replica": `"waitsFor":[]`, "/api/v1/shards/1/digest": `"applied":`,
+	} {
+		require.Contains(d.t, d.must(get("%s", path)).body, want)
+	}
+	require.Contains(d.t, d.send(post(nil, "/api/v1/shards/1/accept-data-loss")).body, "INVALID_STATE")
+}
