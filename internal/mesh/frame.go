@@ -37,10 +37,14 @@ type header struct {
 	// The boot and sent of the receiver's latest frame, and how long ago the sender read it.
 	echoBoot   uint64
 	echo, held time.Duration
+	// previous is the sent of the frame before this one, by which the receiver notices
+	// a gap, and gaps counts those that the sender has noticed.
+	previous time.Duration
+	gaps     uint64
 }
 
 const (
-	headerSize = 1 + 9*8
+	headerSize = 1 + 11*8
 	prefixSize = 1 + 4
 )
 
@@ -48,6 +52,7 @@ func (h *header) put(frame []byte) {
 	frame[0] = Version
 	for i, field := range [...]uint64{
 		h.cluster, h.from, h.to, h.boot, uint64(h.sent), uint64(h.wall), h.echoBoot, uint64(h.echo), uint64(h.held),
+		uint64(h.previous), h.gaps,
 	} {
 		binary.LittleEndian.PutUint64(frame[1+8*i:], field)
 	}
@@ -62,6 +67,7 @@ func parseHeader(frame []byte) (h header, ok bool) {
 		cluster: field(0), from: field(1), to: field(2), boot: field(3),
 		sent: time.Duration(field(4)), wall: time.Duration(field(5)),
 		echoBoot: field(6), echo: time.Duration(field(7)), held: time.Duration(field(8)),
+		previous: time.Duration(field(9)), gaps: field(10),
 	}, true
 }
 

@@ -78,8 +78,9 @@ type peer struct {
 	boot          uint64
 	sent, heardAt time.Duration
 	owedEcho      bool
-	// bootSeenAt is when boot last changed.
-	bootSeenAt time.Duration
+	// The gaps that we have seen in its frames and it in ours, and when the last came to light.
+	gaps, itsGaps uint64
+	lossAt        time.Duration
 
 	// The latest of our frames that needs an echo, the latest that got one, and
 	// since when we have waited without the second moving.
@@ -211,12 +212,13 @@ func (m *Mesh) flush(p *peer) {
 		}
 		p.asked, p.lastSize = now, min(len(frame), 64<<10)
 	}
-	p.frame, p.lastFlush, p.owedEcho = nil, now, false
 	h := header{
 		cluster: m.Cluster, from: m.Self, to: p.id, boot: m.Boot,
 		sent: now, wall: time.Duration(m.Runtime.Wall().UnixNano()),
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
+		previous: p.lastFlush, gaps: p.gaps,
 	}
+	p.frame, p.lastFlush, p.owedEcho = nil, now, false
 	h.put(frame)
 	m.Network.Send(m.Address(p.id), frame)
 }
@@ -239,10 +241,8 @@ func (m *Mesh) Receive(frame []byte) {
 	if p == nil {
 		return
 	}
-	if h.boot != p.boot {
-		p.bootSeenAt = now
-	}
 	if h.boot != p.boot || h.sent > p.sent {
+		p.noteLoss(&h, now)
 		p.boot, p.sent, p.heardAt = h.boot, h.sent, now
 		if h.echoBoot == m.Boot && h.echo <= p.lastFlush {
 			p.clock.sample(h.wall, h.echo+h.held, now)
@@ -274,11 +274,21 @@ func (m *Mesh) Suspect(node uint64) bool {
 	return p.suspect(p.wantedAt)
 }
 
-// RestartedSince reports whether a new process of a node was first heard after a
-// time. What it was sent before then may be lost, though it was never suspect.
-func (m *Mesh) RestartedSince(node uint64, t time.Duration) bool {
+// LostSince reports whether it came to light after some time that a node had restarted,
+// or that a frame to or from it was missing. Either can be over too soon for suspicion.
+func (m *Mesh) LostSince(node uint64, t time.Duration) bool {
 	p := m.peers[node]
-	return p != nil && p.bootSeenAt > t
+	return p != nil && p.lossAt > t
+}
+
+// noteLoss compares a peer's newest frame with the one before.
+func (p *peer) noteLoss(h *header, now time.Duration) {
+	if h.previous > p.sent {
+		p.gaps++
+	}
+	if h.previous > p.sent || h.gaps != p.itsGaps || h.boot != p.boot {
+		p.itsGaps, p.lossAt = h.gaps, now
+	}
 }
 
 func (p *peer) suspect(now time.Duration) bool {

@@ -181,7 +181,7 @@ func (r *Router) receiveReply(from uint64, reply *wire.Reply) {
 		fallthrough
 	case wire.Reply_NOT_LEADER:
 		// Only the leader's own process would know of another copy of the frame.
-		req.InDoubt = req.InDoubt || req.relayed || r.Mesh.RestartedSince(req.via, req.sentAt)
+		req.InDoubt = req.InDoubt || req.relayed || r.Mesh.LostSince(req.via, req.sentAt)
 		if route := r.routes[req.Group]; route.via == req.via && route.term == req.term {
 			route.lose()
 		}
@@ -260,9 +260,11 @@ func (r *Router) reviewAttempts() {
 		if lost && route.via == req.via && route.via != route.leader {
 			route.lose()
 		}
-		// A leader that is merely slow answers in the end, and one that is replaced never may.
-		replaced := route.via != 0 && route.via != req.via && now-req.sentAt > 10*tick
-		if lost || replaced || now >= req.Deadline || r.Mesh.Suspect(req.via) || r.Mesh.RestartedSince(req.via, req.sentAt) {
+		// A leader that is merely slow answers in the end. One that is replaced, or has
+		// missed a frame, never may.
+		replaced := route.via != 0 && route.via != req.via
+		unlikely := now-req.sentAt > 10*tick && (replaced || r.Mesh.LostSince(req.via, req.sentAt))
+		if lost || unlikely || now >= req.Deadline || r.Mesh.Suspect(req.via) {
 			r.attempts[i], overdue = nil, append(overdue, req)
 		}
 	}
