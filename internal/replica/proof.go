@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/mesh"
@@ -21,6 +22,10 @@ import (
 //     next leader forget how much of the log it once had;
 //   - it votes for no log shorter than the best of theirs, its own included, until
 //     its own has got that far.
+//
+// The best of them may end in entries that were never committed, and that are gone
+// with that replica's disk. So while there is no leader, the replica asks again. A
+// later answer proves as much as the first.
 type proof struct {
 	// lost says that the replica is known to have forgotten something.
 	lost bool
@@ -28,7 +33,10 @@ type proof struct {
 	nonce   uint64
 	awaited []uint64
 	term    uint64
-	floor   store.Position
+	// ends has the shortest log that each of the others has answered with, and floor
+	// is the best of those.
+	ends  map[uint64]store.Position
+	floor store.Position
 	// bound says that the replica runs, held to the floor.
 	bound bool
 }
@@ -48,7 +56,7 @@ func (g *group) prove() {
 		g.then(g.start)
 	default:
 		g.applier.noteLost(p.lost, func() {
-			p.nonce, p.awaited = g.host.Rand.Uint64(), g.others()
+			p.nonce, p.awaited, p.ends = g.host.Rand.Uint64(), g.others(), map[uint64]store.Position{}
 			g.sendProbes()
 			g.concludeIfAnswered()
 		})
@@ -56,22 +64,31 @@ func (g *group) prove() {
 }
 
 func (g *group) sendProbes() {
-	for _, id := range g.proof.awaited {
+	asked := g.proof.awaited
+	if g.proof.bound && g.run.leader == 0 {
+		asked = g.others()
+	}
+	for _, id := range asked {
 		g.host.Mesh.Send(id, mesh.Probe, mesh.Now, &wire.Probe{Group: g.ID, Nonce: g.proof.nonce})
 	}
 }
 
 func (g *group) receiveProbe(from uint64, probe *wire.Probe) {
 	p := &g.proof
-	if at := slices.Index(p.awaited, from); probe.Answer && at >= 0 && probe.Nonce == p.nonce {
-		p.awaited = slices.Delete(p.awaited, at, at+1)
-		p.term = max(p.term, probe.Term)
-		if theirs := (store.Position{Index: probe.LastIndex, Term: probe.LastTerm}); comparePositions(theirs, p.floor) > 0 {
-			p.floor = theirs
-		}
-		g.concludeIfAnswered()
-	} else if !probe.Answer && g.squared {
+	if !probe.Answer && g.squared {
 		g.answerProbe(from, probe.Nonce)
+	}
+	if !probe.Answer || p.ends == nil || probe.Nonce != p.nonce {
+		return
+	}
+	theirs := store.Position{Index: probe.LastIndex, Term: probe.LastTerm}
+	if before, known := p.ends[from]; !known || comparePositions(theirs, before) < 0 {
+		p.ends[from] = theirs
+		p.floor = slices.MaxFunc(slices.Collect(maps.Values(p.ends)), comparePositions)
+	}
+	if at := slices.Index(p.awaited, from); at >= 0 {
+		p.awaited, p.term = slices.Delete(p.awaited, at, at+1), max(p.term, probe.Term)
+		g.concludeIfAnswered()
 	}
 }
 
