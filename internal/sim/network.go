@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+)
+
+// maxNodes bounds the machines of a run.
+const maxNodes = 10
+
+// A link carries frames one way. Without faults it keeps them in order.
+type link struct {
+	// cuts counts the faults that block it.
+	cuts int
+	// weather is set while it is lossy and slow.
+	weather     *weather
+	lastArrival time.Duration
+}
+
+// weather is the odds that a frame is lost, repeated or overtaken, and the most by
+// which a repeated or overtaken one is late.
+type weather struct {
+	loss, repeats, detours float64
+	delay                  time.Duration
+}
+
+func (w *world) transmit(from, to *node, frame []byte) {
+	w.observe(frame)
+	if to == nil {
+		return
+	}
+	l := &w.links[from.index][to.index]
+	odds := &w.climate
+	if l.weather != nil {
+		odds = l.weather
+	}
+	if l.cuts > 0 || w.chance(odds.loss) {
+		return
+	}
+	l.lastArrival = max(l.lastArrival, w.now+w.between(w.linkLatency/2, w.linkLatency))
+	delay := l.lastArrival - w.now
+	if w.chance(odds.repeats) {
+		w.deliver(to, bytes.Clone(frame), delay+w.between(0, odds.delay))
+	}
+	if w.chance(odds.detours) {
+		delay += w.between(0, odds.delay)
+	}
+	w.deliver(to, frame, delay)
+}
+
+// deliver hands a frame to whichever process the node runs by then.
+func (w *world) deliver(to *node, frame []byte, delay time.Duration) {
+	w.after(delay, func() {
+		if to.process != nil {
+			to.process.engine.Receive(frame, func() {})
+		}
+	})
+}
+
+// cut blocks what some nodes send to others, until heal is called.
+func (w *world) cut(senders, receivers []*node) (heal func()) {
+	w.eachLink(senders, receivers, func(l *link) { l.cuts++ })
+	return func() { w.eachLink(senders, receivers, func(l *link) { l.cuts-- }) }
+}
+
+// sever is cut in both directions.
+func (w *world) sever(these, those []*node) (heal func()) {
+	there, back := w.cut(these, those), w.cut(those, these)
+	return func() {
+		there()
+		back()
+	}
+}
+
+func (w *world) eachLink(senders, receivers []*node, f func(*link)) {
+	for _, from := range senders {
+		for _, to := range receivers {
+			f(&w.links[from.index][to.index])
+		}
+	}
+}
+
+// observe adds a frame or an answer, and its time, to the run's trace.
+func (w *world) observe(data []byte) {
+	var now [8]byte
+	binary.LittleEndian.PutUint64(now[:], uint64(w.now))
+	_, _ = w.trace.Write(now[:]) // A hash takes all that it is given.
+	_, _ = w.trace.Write(data)
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/engine"
+)
+
+// The node's defaults.
+const dedupWindow, retention = 24 * time.Hour, 7 * 24 * time.Hour
+
+// A plan is all that sets one run apart from another.
+type plan struct {
+	seed uint64
+
+	size       int
+	cores      uint32
+	sizes      engine.Sizes
+	trustDisks bool
+
+	// These hold all the time, and excuse no deadline.
+	linkLatency, syncLatency time.Duration
+	climate                  weather
+	lostReplies              float64
+
+	// For this long, stories and faults begin at random, so far apart on average.
+	length, storyGap, faultGap time.Duration
+	// deck has the kinds of fault, some of them more than once.
+	deck []fault
+	// roughStart lets the faults begin before the cluster is founded.
+	roughStart bool
+
+	// These break the system on purpose, to show that the checks notice.
+	skipLogSyncs, dropRequestIDs bool
+}
+
+// plainPlan is for scripts, which bring their own faults.
+func plainPlan(seed uint64, size int) plan {
+	return plan{
+		seed: seed, size: size, cores: 1,
+		sizes: engine.Sizes{
+			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,
+			LogSegment: 16 << 10, LogSpare: 64 << 10,
+		},
+		linkLatency: 500 * time.Microsecond, syncLatency: 2 * time.Millisecond,
+		storyGap: 300 * time.Millisecond, lostReplies: 0.03,
+	}
+}
+
+// drawPlan leaves half of the kinds of fault out, so that a rare one is not always
+// drowned by the others.
+func drawPlan(seed uint64) plan {
+	const ms = time.Millisecond
+	r := rand.New(rand.NewPCG(seed, 0))
+	p := plainPlan(seed, oneOf(r, 1, 3, 3, 3, 3, 4, 4, 5, 5, 7))
+	if p.size <= 3 {
+		p.cores = oneOf[uint32](r, 1, 1, 8)
+	}
+	p.sizes = engine.Sizes{
+		BlockCache: oneOf(r, 64<<10, 4<<20), InstanceCache: oneOf(r, 0, 16<<10, 1<<20),
+		CheckpointBytes: oneOf(r, 24<<10, 64<<10, 1<<20), CheckpointEvery: oneOf(r, 2000*ms, 5000*ms, 15000*ms),
+		LogSegment: oneOf[int64](r, 8<<10, 16<<10, 64<<10), LogSpare: oneOf[int64](r, 16<<10, 16<<10, 64<<10, 1<<20),
+	}
+	p.trustDisks, p.roughStart = r.IntN(6) == 0, r.IntN(6) == 0
+	p.linkLatency, p.syncLatency = oneOf(r, ms/5, ms, 10*ms), oneOf(r, ms/2, 4*ms, 20*ms)
+	p.climate = oneOf(r, weather{}, weather{detours: 0.05, delay: 20 * ms}, weather{repeats: 0.02, delay: 15000 * ms})
+	p.lostReplies = oneOf(r, 0.01, 0.05, 0.3)
+	p.length, p.storyGap, p.faultGap = oneOf[time.Duration](r, 20, 30, 60)*time.Second, oneOf(r, 150*ms, 300*ms, 600*ms), oneOf(r, 1000*ms, 3000*ms, 8000*ms)
+	for len(p.deck) == 0 {
+		for _, f := range faults {
+			if p.size >= f.leastNodes {
+				p.deck = append(p.deck, slices.Repeat([]fault{f}, oneOf(r, 0, 0, 1, 2))...)
+			}
+		}
+	}
+	return p
+}
+
+func (p plan) String() string {
+	return fmt.Sprintf("seed %d: %d nodes of %d cores, %+v, trust disks %t, rough start %t, links %s %+v, syncs %s, %s of stories %s and faults %s apart",
+		p.seed, p.size, p.cores, p.sizes, p.trustDisks, p.roughStart, p.linkLatency, p.climate, p.syncLatency, p.length, p.storyGap, p.faultGap)
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	onlySeed  = flag.Uint64("seed", 0, "run only this seed")
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed to run")
+	seedCount = flag.Uint64("seeds", 300, "how many seeds to run")
+	showLogs  = flag.Bool("log", false, "print the logs of the nodes and the faults")
+)
+
+func TestMain(m *testing.M) {
+	// A run's heap is small and its garbage is not.
+	debug.SetGCPercent(800)
+	os.Exit(m.Run())
+}
+
+func logs() io.Writer {
+	if *showLogs {
+		return os.Stdout
+	}
+	return nil
+}
+
+func TestSeeds(t *testing.T) {
+	first, count := *firstSeed, *seedCount
+	if *onlySeed != 0 {
+		first, count = *onlySeed, 1
+	}
+	var mu sync.Mutex
+	cases, struck := map[string]int{}, map[string]int{}
+	var latest, longest int64
+	t.Run("all", func(t *testing.T) {
+		for seed := first; seed < first+count; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				w := simulate(t, drawPlan(seed), logs(), (*world).storm)
+				v := w.judge()
+				if v.details != "" {
+					t.Fatalf("%s\n%s\nreplay: go test ./internal/sim -run Seeds -seed %d -log -v", w.plan, v.details, seed)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				for name, rule := range v.rules {
+					cases[name] += rule.Cases
+				}
+				for _, f := range v.report.Faults {
+					struck[string(f.Kind)] += f.Injected
+				}
+				latest, longest = max(latest, v.report.TimerLateMaxMs), max(longest, v.report.LongestWaitMs)
+			})
+		}
+	})
+	t.Logf("faults: %v\ncases: %v\nwith a live majority, the latest timer: %d ms, the longest wait: %d ms", struck, cases, latest, longest)
+	if count >= 100 {
+		maps.DeleteFunc(cases, func(_ string, n int) bool { return n > 0 })
+		require.Subset(t, rulesOutOfReach, slices.Collect(maps.Keys(cases)), "these rules had no case")
+	}
+}
+
+// Search is not among the engine's requests.
+var rulesOutOfReach = []string{"search-never-goes-back"}
+
+func TestASeedGivesTheSameRunEveryTime(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/20); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			trace := func() uint64 { return simulate(t, drawPlan(seed), logs(), (*world).storm).trace.Sum64() }
+			require.Equal(t, trace(), trace())
+		})
+	}
+}
