@@ -187,15 +187,19 @@ func lockFolder(dir string) (unlock func(), err error) {
 	return func() { _ = lock.Close() }, nil
 }
 
+// hugeHeap is about the largest that the heap gets.
+const hugeHeap = 1 << 30
+
 // tuneRuntime sets what the environment has not.
 func tuneRuntime() {
+	preferHugePages(hugeHeap)
 	// With one thread, a commit queues behind a whole compaction. With a few, the
 	// kernel shares even a single core fairly between them.
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(max(4, runtime.GOMAXPROCS(0)))
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(300)
+		debug.SetGCPercent(100)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(1500 << 20)

@@ -28,7 +28,7 @@ func (s *Shard) saveChanges() {
 		return
 	}
 	s.meta.LastChange++
-	s.rows.Insert(in(tableChange).number(s.meta.LastChange), append([]byte(nil), s.changes...))
+	s.rows.Insert(in(tableChange).number(s.meta.LastChange), s.changes)
 	s.changes = s.changes[:0]
 	if s.meta.Now >= s.meta.TrimScheduledAt+trimEvery {
 		s.scheduleTrim()

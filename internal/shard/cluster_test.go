@@ -41,42 +41,6 @@ var testSalt = func() (salt uint64) {
 	return salt
 }()
 
-// strictRows fails where the store would only go wrong later, and on some replicas.
-type strictRows struct {
-	*store.Store
-	scans int
-}
-
-func (r *strictRows) Insert(key, value []byte) {
-	if r.Get(key) != nil {
-		panic(fmt.Sprintf("inserting %q, which exists", key))
-	}
-	r.mustNotBeScanning()
-	r.Store.Insert(key, value)
-}
-
-func (r *strictRows) Put(key, value []byte) {
-	r.mustNotBeScanning()
-	r.Store.Put(key, value)
-}
-
-func (r *strictRows) Delete(key []byte) {
-	r.mustNotBeScanning()
-	r.Store.Delete(key)
-}
-
-func (r *strictRows) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	r.scans++
-	r.Store.Scan(from, to, visit)
-	r.scans--
-}
-
-func (r *strictRows) mustNotBeScanning() {
-	if r.scans > 0 {
-		panic("writing during a scan")
-	}
-}
-
 // An entry is one commit as the log has it.
 type entry struct {
 	earliest, latest int64
@@ -101,9 +65,9 @@ func newReplica(t testing.TB, slots keys.Range, cacheBytes int) *replica {
 
 func (r *replica) open(config Config) {
 	var err error
-	r.store, err = store.Open("shard", store.Options{FS: r.fs})
+	r.store, err = store.Open("shard", store.Options{FS: r.fs, Strict: true})
 	require.NoError(r.t, err)
-	r.Shard, err = Open(&strictRows{Store: r.store}, config)
+	r.Shard, err = Open(r.store, config)
 	require.NoError(r.t, err)
 }
 
@@ -177,7 +141,7 @@ func (c *cluster) home(key uint64) *replica { return c.owner(keys.Slot(key)) }
 func (c *cluster) commit(r *replica, commands ...*record.Command) []Result {
 	e := entry{earliest: c.now, latest: c.now + c.doubt}
 	for _, cmd := range commands {
-		e.commands = append(e.commands, encode(cmd))
+		e.commands = append(e.commands, marshal(cmd))
 	}
 	results, effects := r.apply(e)
 	if c.committed != nil {
@@ -209,7 +173,7 @@ func (c *cluster) deploy(processID, sketch string) {
 
 // command wraps a request as a node does. A start goes to the slot of the name place.
 func (c *cluster) command(id, place string, req *api.Request) *record.Command {
-	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(encode(req)) | 1}
+	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(marshal(req)) | 1}
 	req.RequestId = id
 	switch op := req.Op.(type) {
 	case *api.Request_Start:
@@ -400,3 +364,5 @@ func updateJob(job uint64, retries int32) *api.Request {
 func resolve(incident uint64) *api.Request {
 	return &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: incident}}}
 }
+
+func marshal(m message) []byte { return new(Shard).encode(m) }

@@ -18,7 +18,7 @@ func (s *Shard) hearOfInterest(news *record.InterestNews) {
 	switch {
 	case known.GetEpoch() >= news.Epoch:
 	case !news.Withdrawn:
-		s.rows.Put(key, encode(news))
+		s.rows.Put(key, s.encode(news))
 	case known != nil:
 		s.rows.Delete(key)
 	}
@@ -52,7 +52,7 @@ func (s *Shard) broadcast(cmd *record.Command, op *api.Broadcast) Result {
 	for _, slot := range b.Delivering {
 		s.post(&record.Mail{Slot: slot, Variables: op.Variables, Signal: &record.Signal{Key: key, Name: op.Name, RequestId: id}})
 	}
-	s.rows.Insert(signalIDKey(op.Name, id), encode(&record.Answer{Key: key, Fingerprint: cmd.Fingerprint}))
+	s.rows.Insert(signalIDKey(op.Name, id), s.encode(&record.Answer{Key: key, Fingerprint: cmd.Fingerprint}))
 	s.saveBroadcast(key, b)
 	return broadcastResult(key, b)
 }
@@ -71,7 +71,7 @@ func (s *Shard) saveBroadcast(key uint64, b *record.Broadcast) {
 			s.sweepAt(s.meta.Now+s.meta.Settings.DedupWindow, sweepBroadcast, numberValue(key))
 		}
 	}
-	s.rows.Put(in(tableBroadcast).key(key), encode(b))
+	s.rows.Put(in(tableBroadcast).key(key), s.encode(b))
 }
 
 func (s *Shard) signalLogged(key uint64) {

@@ -23,7 +23,7 @@ func (s *Shard) suspectGhost(news *record.WaitNews) {
 	case news.Took != 0:
 	// The closing of a wait on this shard may have passed the outbox by.
 	case t.OpenedAt <= s.meta.ClosedThrough || s.Slots.Contains(keys.Slot(t.Instance)):
-		s.sweepAt(s.meta.Now+reviewAfter, sweepTaker, encode(news))
+		s.sweepAt(s.meta.Now+reviewAfter, sweepTaker, s.encode(news))
 	}
 }
 

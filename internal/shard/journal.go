@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -18,6 +19,8 @@ import (
 const (
 	maxTail         = 4 << 10
 	minSnapshotSpan = 16 << 10
+	// stepRoom is left after a row for the step that it was loaded for.
+	stepRoom = 192
 )
 
 // The kinds of row in an instance's annex.
@@ -35,7 +38,7 @@ func annex(instance uint64, kind byte) rowKey { return in(tableAnnex).key(instan
 type instance struct {
 	*process.Instance
 	// row is the four numbers of head, then the tail. It is only ever appended to,
-	// because the store shares it.
+	// because the instance's variables are slices of it.
 	row    []byte
 	tailAt int
 	head   head
@@ -77,7 +80,7 @@ func (s *Shard) instance(key uint64) *instance {
 	if row == nil {
 		return nil
 	}
-	i := &instance{row: row[:len(row):len(row)]}
+	i := &instance{row: append(make([]byte, 0, len(row)+stepRoom), row...)}
 	for _, f := range i.head.fields() {
 		value, n := binary.Uvarint(row[i.tailAt:])
 		if n <= 0 {
@@ -97,7 +100,7 @@ func (s *Shard) fold(i *instance, key uint64) {
 		i.Instance = process.New(key, m)
 	} else {
 		var err error
-		i.Instance, err = process.Restore(key, m, s.rows.Get(annex(key, annexSnapshot)))
+		i.Instance, err = process.Restore(key, m, bytes.Clone(s.rows.Get(annex(key, annexSnapshot))))
 		check(err)
 	}
 	if i.head.chunked > i.head.snapshot {
@@ -112,17 +115,15 @@ func (s *Shard) fold(i *instance, key uint64) {
 // chunks visits an instance's chunks, beginning with the one that holds version.
 func (s *Shard) chunks(key, version uint64, visit func(first uint64, steps []byte) bool) {
 	s.rows.Scan(annex(key, annexChunk).number(version), annex(key, annexChunk).end(), func(_, value []byte) bool {
-		return visit(number(value), append([]byte(nil), value[8:]...))
+		return visit(number(value), bytes.Clone(value[8:]))
 	})
 }
 
 // create stores a new instance with its first step.
 func (s *Shard) create(inst *process.Instance, step []byte) *instance {
 	i := &instance{Instance: inst, head: head{definition: inst.DefinitionKey}}
-	// Room for the steps that a typical instance has ahead of it.
-	i.beginRow(len(step) + 512)
+	i.beginRow(len(step) + stepRoom)
 	s.rows.Insert(in(tableInstance).key(i.Key), i.row)
-	s.instances.put(i)
 	s.record(i, step)
 	return i
 }
@@ -158,7 +159,7 @@ func (s *Shard) spill(i *instance) {
 		s.rows.Put(annex(i.Key, annexSnapshot), i.Snapshot())
 		i.head.snapshot, i.head.span = i.Version, 0
 	}
-	i.beginRow(512)
+	i.beginRow(stepRoom)
 }
 
 // fileReceipts gives the request ids in the tail rows of their own.
@@ -204,7 +205,10 @@ func (s *Shard) owner(member uint64) (uint64, *instance) {
 	return key, nil
 }
 
-// instanceCache keeps the instances used lately, in two generations: when the
+// instanceCache keeps instances from a step until the view has seen it, and long
+// ones beyond that. A short journal is folded again in microseconds, which is cheaper
+// than having the garbage collector visit it while it waits. The cache is
+// in two generations: when the
 // young one is full, the old one is dropped whole.
 type instanceCache struct {
 	young, old  map[uint64]*instance

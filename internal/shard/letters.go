@@ -27,7 +27,7 @@ func (s *Shard) letterWithID(b *mailbox, id string) *record.Letter {
 
 func (s *Shard) addLetter(b *mailbox, letter *record.Letter) {
 	if older := b.Newest; older != nil {
-		value := encode(older)
+		value := s.encode(older)
 		s.rows.Insert(letterKey(b, older.Position), value)
 		s.rows.Insert(messageIDKey(b, older.MessageId), value)
 		b.Filed++

@@ -50,9 +50,9 @@ func (s *Shard) file(m *record.Mail) {
 	variables := m.Variables
 	m.Serial, m.Variables = s.nextSerial(), nil
 	if key := OutboxKey(m); s.rows.Get(key) == nil {
-		s.rows.Insert(key, encode(m))
+		s.rows.Insert(key, s.encode(m))
 	} else {
-		s.rows.Put(key, encode(m))
+		s.rows.Put(key, s.encode(m))
 	}
 	m.Variables = variables
 	s.effects.Mail = append(s.effects.Mail, m)

@@ -43,9 +43,9 @@ func (s *Shard) saveMailbox(b *mailbox) {
 	}
 	switch empty := b.Newest == nil && b.Filed == 0 && len(b.Lanes) == 0; {
 	case !empty && b.stored:
-		s.rows.Put(b.key, encode(b))
+		s.rows.Put(b.key, s.encode(b))
 	case !empty:
-		s.rows.Insert(b.key, encode(b))
+		s.rows.Insert(b.key, s.encode(b))
 	case b.stored:
 		s.rows.Delete(b.key)
 	}
@@ -77,7 +77,7 @@ func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 
 	key, expiresAt := s.newKey(cmd.Slot), s.meta.Now+op.TimeToLive
 	s.addLetter(b, &record.Letter{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id, ExpiresAt: expiresAt})
-	s.rows.Insert(in(tableMessage).key(key), encode(&record.Message{
+	s.rows.Insert(in(tableMessage).key(key), s.encode(&record.Message{
 		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
 		PublishedAt: s.meta.Now, ExpiresAt: expiresAt, Position: b.Last, Starts: cmd.Definitions,
 	}))
@@ -157,7 +157,7 @@ func (s *Shard) startedBy(msg *record.Message, processID string) *model {
 
 func (s *Shard) taken(l *record.Lane, position, key uint64, msg *record.Message, instance uint64) {
 	msg.Deliveries = append(msg.Deliveries, &api.Delivery{ProcessId: l.ProcessId, InstanceKey: instance})
-	s.rows.Put(in(tableMessage).key(key), encode(msg))
+	s.rows.Put(in(tableMessage).key(key), s.encode(msg))
 	if position == l.Cursor+1 {
 		l.Cursor = position
 	}
@@ -204,7 +204,7 @@ func (s *Shard) addTaker(b *mailbox, l *record.Lane, t *record.Taker) {
 	if firstKey := takerKey(b, l, l.First); bytes.Compare(key, firstKey) < 0 {
 		l.First, t, key = t, l.First, firstKey
 	}
-	s.rows.Insert(key, encode(t))
+	s.rows.Insert(key, s.encode(t))
 	l.Queued++
 }
 

@@ -55,7 +55,7 @@ func (s *Shard) loadPasses() {
 func (s *Shard) savePasses() {
 	for _, p := range s.passes.queue {
 		if p.changed {
-			s.rows.Put(in(tablePass).number(p.Serial), encode(p))
+			s.rows.Put(in(tablePass).number(p.Serial), s.encode(p))
 			p.changed, p.stored = false, true
 		}
 	}

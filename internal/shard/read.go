@@ -62,13 +62,13 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 func (s *Shard) Definition(key uint64) *api.Definition { return s.model(key).definition }
 
 // Summary returns the fold of an instance's journal in brief, or nil. Views are
-// the last to look at an ended instance, so it leaves the cache here.
+// the last to look at a step, so a short or ended instance leaves the cache here.
 func (s *Shard) Summary(key uint64) *api.View {
 	i := s.instance(key)
 	if i == nil {
 		return nil
 	}
-	if i.State != api.State_ACTIVE {
+	if i.State != api.State_ACTIVE || i.head.chunked == 0 {
 		s.instances.drop(key)
 	}
 	summary := i.Summary()

@@ -3,19 +3,11 @@ package shard
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/store"
 )
-
-// Rows is where a shard keeps its state; see store.Store.
-type Rows interface {
-	Get(key []byte) []byte
-	Put(key, value []byte)
-	Insert(key, value []byte)
-	Delete(key []byte)
-	Scan(from, to []byte, visit func(key, value []byte) bool)
-}
 
 // The tables, and what their keys are made of. Every row names a slot or a key
 // that holds one, so that a split can part them; meta, models, interests,
@@ -88,7 +80,8 @@ func instanceAndWait(key []byte) (instance, wait uint64) {
 }
 
 type message interface {
-	MarshalVT() ([]byte, error)
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
 }
 
@@ -96,7 +89,7 @@ type message interface {
 func load[T any, P interface {
 	*T
 	message
-}](rows Rows, key []byte) P {
+}](rows *store.Store, key []byte) P {
 	value := rows.Get(key)
 	if value == nil {
 		return nil
@@ -110,13 +103,13 @@ func decode(value []byte, m message) {
 	check(m.UnmarshalVT(value))
 }
 
-func encode(m message) []byte {
-	b, err := m.MarshalVT()
+// encode returns bytes that are valid until its next call.
+func (s *Shard) encode(m message) []byte {
+	size := m.SizeVT()
+	s.encoded = slices.Grow(s.encoded[:0], size)[:size]
+	_, err := m.MarshalToSizedBufferVT(s.encoded)
 	check(err)
-	if b == nil {
-		return []byte{}
-	}
-	return b
+	return s.encoded
 }
 
 // check stops the node if its own rows make no sense. They have passed the store's

@@ -14,6 +14,7 @@ import (
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/store"
 )
 
 // format is the version of the rows that this build reads and writes.
@@ -54,7 +55,7 @@ type Effects struct {
 // A Shard must be used by one goroutine at a time.
 type Shard struct {
 	Config
-	rows   Rows
+	rows   *store.Store
 	meta   *record.Meta
 	runner *process.Runner
 
@@ -63,6 +64,8 @@ type Shard struct {
 	instances instanceCache
 	interests map[string]*record.Interest
 	passes    passList
+
+	encoded []byte
 
 	// The commit under way.
 	effects    Effects
@@ -80,7 +83,7 @@ type model struct {
 }
 
 // Open returns the shard that rows hold, which may be none yet.
-func Open(rows Rows, config Config) (*Shard, error) {
+func Open(rows *store.Store, config Config) (*Shard, error) {
 	s := &Shard{
 		Config:    config,
 		rows:      rows,
@@ -147,7 +150,7 @@ func (s *Shard) Commit() *Effects {
 	s.saveChanges()
 	s.saveSweeps()
 	s.savePasses()
-	s.rows.Put(in(tableMeta), encode(s.meta))
+	s.rows.Put(in(tableMeta), s.encode(s.meta))
 	return &s.effects
 }
 
@@ -186,7 +189,7 @@ func (s *Shard) Backlog() Backlog {
 
 func (s *Shard) install(m *record.Model) {
 	if s.model(m.Definition.GetKey()) == nil {
-		s.rows.Insert(in(tableModel).number(m.Definition.GetKey()), encode(m))
+		s.rows.Insert(in(tableModel).number(m.Definition.GetKey()), s.encode(m))
 	}
 }
 

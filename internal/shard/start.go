@@ -50,11 +50,10 @@ func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
 	if refusal != nil {
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
-	answer := encode(&record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key})
 	if latest != nil {
-		s.rows.Put(startKey(cmd.Slot, startEarlier, m.ID, op.BusinessId).text(latest.RequestId), encode(latest))
+		s.rows.Put(startKey(cmd.Slot, startEarlier, m.ID, op.BusinessId).text(latest.RequestId), s.encode(latest))
 	}
-	s.rows.Put(key, answer)
+	s.rows.Put(key, s.encode(&record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key}))
 	return Result{Key: inst.Key, Definition: m.definition, Hold: s.create(inst, step).hold()}
 }
 
@@ -72,7 +71,7 @@ func (s *Shard) startByMessage(m *model, key uint64, msg *record.Message) *insta
 	inst, step := s.runner.StartByMessage(s.newKey(slot), m.definition.Key, m.Process,
 		process.Cause{Time: s.meta.Now, RequestID: msg.MessageId},
 		process.Message{Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, Variables: msg.Variables})
-	s.rows.Insert(in(tableStart).slot(slot).kind(startByMessage).key(inst.Key), encode(&record.Answer{Key: inst.Key}))
+	s.rows.Insert(in(tableStart).slot(slot).kind(startByMessage).key(inst.Key), s.encode(&record.Answer{Key: inst.Key}))
 	return s.create(inst, step)
 }
 

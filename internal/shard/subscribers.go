@@ -39,7 +39,7 @@ func (s *Shard) interest(name string) *record.Interest {
 
 func (s *Shard) saveInterest(name string, interest *record.Interest) {
 	s.interests[name] = interest
-	s.rows.Put(in(tableInterest).text(name), encode(interest))
+	s.rows.Put(in(tableInterest).text(name), s.encode(interest))
 }
 
 func (s *Shard) subscribe(inst *process.Instance, w *process.Wait) {

@@ -26,23 +26,24 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	}
 	s.checkpoint = &Checkpoint{disk: s.disk, rows: s.active, at: at}
 	s.frozen, s.active = s.active, new(layer)
-	clear(s.lastSizes)
+	s.recent = new(layer)
 	for number, t := range &s.frozen.tables {
-		if t != nil {
-			s.lastSizes[byte(number)] = tableSize{len(t.rows), len(t.keys)}
+		if s.lastRows[number] = 0; t != nil {
+			s.lastRows[number] = t.rows
 		}
 	}
 	clear(s.frozenGaps)
 	return s.checkpoint
 }
 
-// Finish releases the memory of a checkpoint whose Write has succeeded.
+// Finish ends a checkpoint whose Write has succeeded.
 func (s *Store) Finish(c *Checkpoint) {
 	if c != s.checkpoint || !c.written {
 		panic(fmt.Sprintf("store: finishing checkpoint %v, which is unwritten or not the outstanding one", c.at))
 	}
-	s.Idle() // The readers see the disk as it was before.
+	s.closeReaders() // The readers see the disk as it was before.
 	clear(s.diskGaps)
+	s.recent, s.recentFor = s.frozen, recentCalls
 	s.durable, s.frozen, s.checkpoint, c.rows = c.at, new(layer), nil, nil
 }
 
@@ -83,20 +84,20 @@ func (c *Checkpoint) fill(parts *parts) error {
 // their own, if they are many. It overlaps nothing, so Pebble puts it straight
 // in the bottom level and has no reason to rewrite it.
 func (c *Checkpoint) fillTable(parts *parts, number byte, t *table) error {
-	ids := t.sorted(func(_, _ []byte) bool { return true })
-	if t.bytesOf(ids) < ownFileBytes {
-		parts.addRows(t, ids)
+	rows := t.sorted(func(cell) bool { return true })
+	if !t.deserveFile(rows) {
+		parts.addRows(t, rows)
 		return nil
 	}
 	last, err := c.disk.lastKey(number)
 	if err != nil {
 		return err
 	}
-	old := sort.Search(len(ids), func(i int) bool { return bytes.Compare(t.key(ids[i]), last) > 0 })
-	if t.bytesOf(ids[old:]) < ownFileBytes {
-		old = len(ids)
+	old := sort.Search(len(rows), func(i int) bool { return bytes.Compare(t.cell(rows[i].row).key(), last) > 0 })
+	if !t.deserveFile(rows[old:]) {
+		old = len(rows)
 	}
-	for _, piece := range [][]uint32{ids[:old], ids[old:]} {
+	for _, piece := range [][]entry{rows[:old], rows[old:]} {
 		parts.cut()
 		parts.addRows(t, piece)
 	}
@@ -104,9 +105,14 @@ func (c *Checkpoint) fillTable(parts *parts, number byte, t *table) error {
 	return nil
 }
 
-func (t *table) bytesOf(ids []uint32) (n int) {
-	for _, id := range ids {
-		n += int(t.rows[id].keyLen) + len(t.rows[id].value)
+// deserveFile reports whether the rows come to ownFileBytes.
+func (t *table) deserveFile(rows []entry) bool {
+	size := 0
+	for _, e := range rows {
+		c := t.cell(e.row)
+		if size += len(c.key()) + len(c.value()); size >= ownFileBytes {
+			return true
+		}
 	}
-	return n
+	return false
 }

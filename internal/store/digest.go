@@ -12,12 +12,7 @@ import (
 // files of that moment on the disk. Equal rows give equal digests, wherever the
 // checkpoints fell.
 func (s *Store) Digest() func() (uint64, error) {
-	layers := []*layer{new(layer), s.frozen}
-	for number, t := range s.active.tables[:Local] {
-		if t != nil {
-			layers[0].tables[number] = t.snapshot()
-		}
-	}
+	layers := []*layer{s.active.snapshot(Local), s.frozen}
 	v, err := s.disk.view()
 	return sync.OnceValues(func() (uint64, error) {
 		if err != nil {
@@ -68,9 +63,9 @@ func (s *rowSum) addLayer(l *layer, above []*layer) {
 		if t == nil {
 			continue
 		}
-		for id, r := range t.rows {
-			if key := t.key(uint32(id)); r.value != nil && !hides(above, key) {
-				s.add(key, r.value)
+		for _, c := range t.all() {
+			if c.value() != nil && !hides(above, c.key()) {
+				s.add(c.key(), c.value())
 			}
 		}
 	}

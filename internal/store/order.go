@@ -8,86 +8,118 @@ import (
 	"sort"
 )
 
-// pageRows makes an insert move half a kilobyte at most.
-const pageRows = 128
+// pageRows makes an insert move a kilobyte and a half at most.
+const pageRows = 64
 
 // An order lists rows of a table by key. It is a B-tree of two levels, which
 // is enough for what fits between two checkpoints. Unlike the libraries' trees
 // it holds no pointer per row, and it has a cursor, which merging needs.
 type order struct {
 	table *table
-	pages [][]uint32 // none is empty
+	pages []page // none is empty
+}
+
+type page struct {
+	// last repeats the last of the entries, so that a search visits only one page.
+	last    entry
+	entries []entry
+}
+
+// An entry has the start of its row's key, so few comparisons have to visit the row.
+type entry struct {
+	head head
+	row  rowID
+}
+
+// A head is the 24 bytes of a key that follow its table.
+type head [3]uint64
+
+func headOf(key []byte) head {
+	var b [24]byte
+	copy(b[:], key[1:])
+	return head{binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:]), binary.BigEndian.Uint64(b[16:])}
+}
+
+func (h *head) compare(other *head) int {
+	for i := range h {
+		if h[i] != other[i] {
+			return cmp.Compare(h[i], other[i])
+		}
+	}
+	return 0
 }
 
 // locate returns the place of the first row at or after key. Past the last
 // row, page is len(o.pages).
 func (o *order) locate(key []byte) (page, at int) {
-	page = sort.Search(len(o.pages), func(p int) bool {
-		ids := o.pages[p]
-		return bytes.Compare(o.table.key(ids[len(ids)-1]), key) >= 0
-	})
+	if len(o.pages) == 0 {
+		return 0, 0
+	}
+	h := headOf(key)
+	reaches := func(e *entry) bool {
+		if c := e.head.compare(&h); c != 0 {
+			return c > 0
+		}
+		return bytes.Compare(o.table.cell(e.row).key(), key) >= 0
+	}
+	page = sort.Search(len(o.pages), func(p int) bool { return reaches(&o.pages[p].last) })
 	if page == len(o.pages) {
 		return page, 0
 	}
-	ids := o.pages[page]
-	return page, sort.Search(len(ids), func(i int) bool {
-		return bytes.Compare(o.table.key(ids[i]), key) >= 0
-	})
+	entries := o.pages[page].entries
+	return page, sort.Search(len(entries), func(i int) bool { return reaches(&entries[i]) })
 }
 
-func (o *order) add(id uint32) {
-	if len(o.pages) == 0 {
-		o.pages = append(o.pages, []uint32{id})
-		return
+func pageOf(entries []entry) page { return page{entries[len(entries)-1], entries} }
+
+func (o *order) add(id rowID) {
+	key := o.table.cell(id).key()
+	e := entry{headOf(key), id}
+	at, place := o.locate(key)
+	if at == len(o.pages) {
+		// A queue grows at its end, and then leaves its pages full.
+		if at == 0 || len(o.pages[at-1].entries) == pageRows-1 {
+			o.pages = append(o.pages, pageOf(append(make([]entry, 0, pageRows), e)))
+			return
+		}
+		at--
+		place = len(o.pages[at].entries)
 	}
-	page, at := o.locate(o.table.key(id))
-	if page == len(o.pages) {
-		page--
-		at = len(o.pages[page])
+	entries := slices.Insert(o.pages[at].entries, place, e)
+	if len(entries) == pageRows {
+		o.pages = slices.Insert(o.pages, at+1, pageOf(append(make([]entry, 0, pageRows), entries[pageRows/2:]...)))
+		entries = entries[:pageRows/2]
 	}
-	ids := slices.Insert(o.pages[page], at, id)
-	if len(ids) >= pageRows {
-		upper := append(make([]uint32, 0, pageRows), ids[pageRows/2:]...)
-		o.pages = slices.Insert(o.pages, page+1, upper)
-		ids = ids[:pageRows/2]
-	}
-	o.pages[page] = ids
+	o.pages[at] = pageOf(entries)
 }
 
-func (o *order) remove(id uint32) {
-	page, at := o.locate(o.table.key(id))
-	o.pages[page] = slices.Delete(o.pages[page], at, at+1)
-	if len(o.pages[page]) == 0 {
-		o.pages = slices.Delete(o.pages, page, page+1)
+func (o *order) remove(key []byte) {
+	at, place := o.locate(key)
+	switch entries := o.pages[at].entries; {
+	case len(entries) == 1:
+		o.pages = slices.Delete(o.pages, at, at+1)
+	case place == 0:
+		o.pages[at].entries = entries[1:]
+	default:
+		o.pages[at] = pageOf(slices.Delete(entries, place, place+1))
 	}
 }
 
 // sorted returns the rows and tombstones that keep accepts, by key.
-func (t *table) sorted(keep func(key, value []byte) bool) []uint32 {
-	// With the start of the key at hand, few comparisons have to visit a row.
-	type entry struct {
-		head uint64
-		id   uint32
-	}
-	entries := make([]entry, 0, len(t.rows)-len(t.free))
-	for id := range uint32(len(t.rows)) {
-		if key := t.key(id); len(key) > 0 && keep(key, t.rows[id].value) {
-			var head [8]byte
-			copy(head[:], key[1:])
-			entries = append(entries, entry{binary.BigEndian.Uint64(head[:]), id})
+func (t *table) sorted(keep func(cell) bool) []entry {
+	entries := make([]entry, 0, t.rows)
+	for id, c := range t.all() {
+		if keep(c) {
+			entries = append(entries, entry{headOf(c.key()), id})
 		}
 	}
 	slices.SortFunc(entries, func(a, b entry) int {
-		if a.head != b.head {
-			return cmp.Compare(a.head, b.head)
+		if c := a.head.compare(&b.head); c != 0 {
+			return c
 		}
-		return bytes.Compare(t.key(a.id), t.key(b.id))
+		return bytes.Compare(t.cell(a.row).key(), t.cell(b.row).key())
 	})
-	ids := make([]uint32, len(entries))
-	for i, e := range entries {
-		ids[i] = e.id
-	}
-	return ids
+	return entries
 }
 
 // orderOf returns an order that has at least the table's rows in [from, to).
@@ -98,10 +130,13 @@ func orderOf(t *table, from, to []byte) *order {
 	if t.order != nil {
 		return t.order
 	}
-	ids := t.sorted(func(key, value []byte) bool {
-		return value != nil && bytes.Compare(from, key) <= 0 && bytes.Compare(key, to) < 0
+	entries := t.sorted(func(c cell) bool {
+		return c.value() != nil && bytes.Compare(from, c.key()) <= 0 && bytes.Compare(c.key(), to) < 0
 	})
-	return &order{table: t, pages: slices.Collect(slices.Chunk(ids, pageRows))}
+	if len(entries) == 0 {
+		return &order{}
+	}
+	return &order{table: t, pages: []page{pageOf(entries)}}
 }
 
 // An orderCursor is the source for a layer.
@@ -116,19 +151,21 @@ func (c *orderCursor) seek(key []byte) []byte {
 }
 
 func (c *orderCursor) next() []byte {
-	if c.at++; c.at == len(c.pages[c.page]) {
+	if c.at++; c.at == len(c.pages[c.page].entries) {
 		c.page, c.at = c.page+1, 0
 	}
 	return c.key()
 }
 
+func (c *orderCursor) cell() cell { return c.table.cell(c.pages[c.page].entries[c.at].row) }
+
 func (c *orderCursor) key() []byte {
 	if c.page == len(c.pages) {
 		return nil
 	}
-	return c.table.key(c.pages[c.page][c.at])
+	return c.cell().key()
 }
 
-func (c *orderCursor) value() []byte { return c.table.rows[c.pages[c.page][c.at]].value }
+func (c *orderCursor) value() []byte { return c.cell().value() }
 
 func (c *orderCursor) tombstones() int { return 0 }

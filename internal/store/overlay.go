@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"hash/maphash"
+	"iter"
 	"math/bits"
 	"slices"
 )
@@ -11,19 +12,35 @@ import (
 // A layer is the writes between two checkpoints.
 type layer struct {
 	tables [tableCount]*table
-	bytes  int
+	arena  arena
+	rows   int
 }
 
+// slotBytes is a row's share of its table's slots.
+const slotBytes = 24
+
+func (l *layer) bytes() int { return l.arena.bytes + l.rows*slotBytes }
+
 // find returns what the layer says about key, or nil if it says nothing.
-func (l *layer) find(key []byte, hash uint32) *row {
+func (l *layer) find(key []byte, hash uint32) cell {
 	t := l.tables[key[0]]
 	if t == nil {
 		return nil
 	}
-	if at, ok := t.probe(key, hash); ok {
-		return &t.rows[t.slots[at].row-1]
+	_, c := t.probe(key, hash)
+	return c
+}
+
+// snapshot returns a copy of the tables below end that later writes leave alone,
+// without their order.
+func (l *layer) snapshot(end int) *layer {
+	copied := &layer{arena: l.arena.snapshot()}
+	for number, t := range l.tables[:end] {
+		if t != nil {
+			copied.tables[number] = &table{layer: copied, slots: slices.Clone(t.slots)}
+		}
 	}
-	return nil
+	return copied
 }
 
 // hides reports whether any of the layers has a row or a tombstone for key.
@@ -43,121 +60,104 @@ var hashSeed = maphash.MakeSeed()
 
 func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) }
 
-// A table is one table's part of a layer: a hash table with linear probing.
-// Go's map would cost an allocation and a pointer for every key; here keys lie
-// end to end in one array, and a row's only pointer is to the caller's value.
+// A table is one table's part of a layer: a hash table with linear probing, whose
+// rows are in the layer's arena.
 type table struct {
+	layer *layer
 	slots []slot // a power of two, at most half full
-	rows  []row
-	keys  []byte
-	free  []uint32 // cancelled rows, to be reused with their room in keys
-	order *order   // of the rows that have a value; nil unless Ordered
+	rows  int
+	order *order // of the rows that have a value; nil unless Ordered
 }
 
 type slot struct {
 	hash uint32
-	row  uint32 // index into rows plus one; 0 in an empty slot
+	row  rowID
 }
 
-type row struct {
-	value   []byte // nil in a tombstone
-	keyAt   uint32
-	keyLen  uint32 // 0 in a cancelled row
-	keyRoom uint32
-	fresh   bool // nothing below this layer has the row
-}
-
-// rowOverhead is the size of a row and its share of the slots.
-const rowOverhead = 64
-
-// tableSize lets a table start as large as it was at the last checkpoint.
-type tableSize struct{ rows, keyBytes int }
-
-func newTable(number byte, expect tableSize) *table {
+func (l *layer) newTable(number byte, expectRows int) *table {
 	if number < firstTable || number > lastTable {
 		panic(fmt.Sprintf("store: table %#x is reserved", number))
 	}
-	t := &table{
-		slots: make([]slot, max(8, 2<<bits.Len(uint(expect.rows)))),
-		rows:  make([]row, 0, expect.rows+expect.rows/8),
-		keys:  make([]byte, 0, expect.keyBytes+expect.keyBytes/8),
-	}
+	t := &table{layer: l, slots: make([]slot, max(8, 2<<bits.Len(uint(expectRows))))}
 	if number&Ordered != 0 {
 		t.order = &order{table: t}
 	}
+	l.tables[number] = t
 	return t
 }
 
-// snapshot returns a copy that later writes leave alone, without the order.
-func (t *table) snapshot() *table {
-	return &table{slots: slices.Clone(t.slots), rows: slices.Clone(t.rows), keys: slices.Clone(t.keys)}
-}
+func (t *table) cell(id rowID) cell { return t.layer.arena.cell(id) }
 
-func (t *table) key(id uint32) []byte {
-	r := &t.rows[id]
-	end := r.keyAt + r.keyLen
-	return t.keys[r.keyAt:end:end]
-}
-
-// probe returns the slot that holds key, or else the one that would.
-func (t *table) probe(key []byte, hash uint32) (at uint32, found bool) {
-	mask := uint32(len(t.slots) - 1)
-	for at = hash & mask; t.slots[at].row != 0; at = (at + 1) & mask {
-		if s := t.slots[at]; s.hash == hash && bytes.Equal(t.key(s.row-1), key) {
-			return at, true
+// all yields the rows and tombstones, in no order.
+func (t *table) all() iter.Seq2[rowID, cell] {
+	return func(yield func(rowID, cell) bool) {
+		for _, s := range t.slots {
+			if s.row != 0 && !yield(s.row, t.cell(s.row)) {
+				return
+			}
 		}
 	}
-	return at, false
 }
 
-// set stores a value, or a tombstone for nil, and returns the change in memory.
-// fresh counts only if the layer knew nothing of the key: after a tombstone the
-// row may well exist below.
-func (t *table) set(key, value []byte, fresh bool) (grown int) {
-	hash := hashKey(key)
-	at, found := t.probe(key, hash)
-	if !found {
-		var id uint32
-		id, grown = t.allocate(key, fresh)
-		t.slots[at] = slot{hash, id + 1}
+// probe returns the slot that holds key and its cell, or else the slot that would.
+func (t *table) probe(key []byte, hash uint32) (uint32, cell) {
+	mask := uint32(len(t.slots) - 1)
+	at := hash & mask
+	for ; t.slots[at].row != 0; at = (at + 1) & mask {
+		if s := t.slots[at]; s.hash == hash {
+			if c := t.cell(s.row); bytes.Equal(c.key(), key) {
+				return at, c
+			}
+		}
 	}
-	id := t.slots[at].row - 1
-	r := &t.rows[id]
+	return at, nil
+}
+
+// set stores a value, or a tombstone for nil. The fresh flag counts only if the
+// layer knew nothing of the key: after a tombstone the row may well exist below.
+func (t *table) set(key, value []byte, flags byte) {
+	hash, arena := hashKey(key), &t.layer.arena
+	at, old := t.probe(key, hash)
+	if old == nil {
+		t.slots[at] = slot{hash, arena.add(key, value, flags)}
+		t.list(t.slots[at].row, value)
+		t.count(1)
+		return
+	}
+
+	id, listed := t.slots[at].row, old.value() != nil
+	fits := headerBytes+len(key)+len(value) <= old.size()
+	if listed && t.order != nil && (value == nil || !fits) {
+		t.order.remove(key)
+		listed = false
+	}
 	switch {
-	case t.order == nil:
-	case r.value == nil && value != nil:
-		t.order.add(id)
-	case r.value != nil && value == nil:
-		t.order.remove(id)
-	}
-	grown += len(value) - len(r.value)
-	r.value = value
-	if value == nil && r.fresh {
-		r.keyLen = 0
-		t.free = append(t.free, id)
+	case value == nil && old[flagsAt]&fresh != 0:
+		arena.release(id)
 		t.vacate(at)
-	} else if 2*len(t.rows) > len(t.slots) {
+		t.count(-1)
+	case fits:
+		old.setValue(value)
+	default:
+		t.slots[at].row = arena.add(key, value, old[flagsAt])
+		arena.release(id)
+	}
+	if !listed {
+		t.list(t.slots[at].row, value)
+	}
+}
+
+func (t *table) list(id rowID, value []byte) {
+	if t.order != nil && value != nil {
+		t.order.add(id)
+	}
+}
+
+func (t *table) count(rows int) {
+	t.layer.rows += rows
+	if t.rows += rows; 2*t.rows > len(t.slots) {
 		t.doubleSlots()
 	}
-	return grown
-}
-
-func (t *table) allocate(key []byte, fresh bool) (id uint32, grown int) {
-	if n := len(t.free); n > 0 {
-		id, t.free = t.free[n-1], t.free[:n-1]
-	} else {
-		id, grown = uint32(len(t.rows)), rowOverhead
-		t.rows = append(t.rows, row{})
-	}
-	r := &t.rows[id]
-	r.keyLen, r.fresh = uint32(len(key)), fresh
-	if r.keyLen <= r.keyRoom {
-		copy(t.keys[r.keyAt:], key)
-		return id, grown
-	}
-	r.keyAt, r.keyRoom = uint32(len(t.keys)), r.keyLen
-	t.keys = append(t.keys, key...)
-	return id, grown + len(key)
 }
 
 // vacate empties a slot and moves back those that had probed past it, so that

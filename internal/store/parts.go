@@ -45,9 +45,10 @@ func (p *parts) add(key, value []byte) {
 	p.bytes += len(key) + len(value)
 }
 
-func (p *parts) addRows(t *table, ids []uint32) {
-	for _, id := range ids {
-		p.add(t.key(id), t.rows[id].value)
+func (p *parts) addRows(t *table, rows []entry) {
+	for _, e := range rows {
+		c := t.cell(e.row)
+		p.add(c.key(), c.value())
 	}
 }
 

@@ -21,7 +21,11 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 		return
 	}
 	onDisk := &diskCursor{store: s, table: table}
-	defer onDisk.close()
+	s.scans++
+	defer func() {
+		s.scans--
+		onDisk.close()
+	}()
 	upper := []*layer{s.active, s.frozen}
 	runs := [...]run{
 		{source: &orderCursor{order: orderOf(s.active.tables[table], from, to)}},

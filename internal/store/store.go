@@ -12,6 +12,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +32,8 @@ const (
 	firstTable = 1
 	lastTable  = 0xFE
 	tableCount = 256
+
+	recentCalls = 5
 )
 
 var (
@@ -58,6 +61,9 @@ type Options struct {
 	FS     vfs.FS       // default: the operating system's
 	Cache  *Cache       // default: a small one of its own
 	Logger *slog.Logger // default: none
+	// Strict, for tests, makes an Insert of a row that exists panic. Otherwise that
+	// goes wrong only later, and only on some replicas.
+	Strict bool
 }
 
 func (o Options) withDefaults() Options {
@@ -79,7 +85,16 @@ type Store struct {
 	active     *layer
 	frozen     *layer // empty unless a checkpoint is outstanding
 	checkpoint *Checkpoint
-	lastSizes  map[byte]tableSize
+	// lastRows lets a table start as large as it was at the last checkpoint.
+	lastRows [tableCount]int
+	// recent is the last checkpoint's layer, kept for recentFor more calls of Idle.
+	// The disk says the same, but the rows last written are the next to be read.
+	recent    *layer
+	recentFor int
+
+	strict bool
+	scans  int
+	seek   []byte
 
 	// readers serve Get. Each table has its own because an iterator is only
 	// cheap to reuse while it stays in the same files.
@@ -102,7 +117,8 @@ func Open(dir string, opts Options) (*Store, error) {
 		disk:       d,
 		active:     new(layer),
 		frozen:     new(layer),
-		lastSizes:  map[byte]tableSize{},
+		recent:     new(layer),
+		strict:     opts.Strict,
 		diskGaps:   map[byte]*gaps{},
 		frozenGaps: map[byte]*gaps{},
 	}
@@ -115,16 +131,15 @@ func Open(dir string, opts Options) (*Store, error) {
 	return s, nil
 }
 
-// Get returns the row's value, or nil if there is no such row. The result
-// stays valid and must not be modified, though it may be appended to and Put.
+// Get returns the row's value, or nil if there is no such row. The result must
+// not be modified, and is valid until the row is next written or deleted.
 func (s *Store) Get(key []byte) []byte {
 	s.check(nil)
 	hash := hashKey(key)
-	if r := s.active.find(key, hash); r != nil {
-		return r.value
-	}
-	if r := s.frozen.find(key, hash); r != nil {
-		return r.value
+	for _, l := range [...]*layer{s.active, s.frozen, s.recent} {
+		if c := l.find(key, hash); c != nil {
+			return c.value()
+		}
 	}
 	return s.read(key)
 }
@@ -137,7 +152,8 @@ func (s *Store) read(key []byte) []byte {
 		it = s.openTable(key[0])
 		s.readers[key[0]] = it
 	}
-	if !it.SeekPrefixGE(key) {
+	// Pebble would keep the key, and so move every caller's to the heap.
+	if s.seek = append(s.seek[:0], key...); !it.SeekPrefixGE(s.seek) {
 		s.check(it.Error())
 		return nil
 	}
@@ -164,24 +180,30 @@ func (s *Store) check(readErr error) {
 	}
 }
 
-// Put sets a row. It copies key but keeps value, whose bytes must not change;
-// the caller may still append to it and Put the longer slice.
-func (s *Store) Put(key, value []byte) { s.write(key, present(value), false) }
+// Put sets a row to a copy of value.
+func (s *Store) Put(key, value []byte) { s.write(key, present(value), 0) }
 
 // Insert is Put for a row that the caller knows not to exist, which lets a
 // Delete before the next checkpoint cancel it without a tombstone.
-func (s *Store) Insert(key, value []byte) { s.write(key, present(value), true) }
+func (s *Store) Insert(key, value []byte) {
+	if s.strict && s.Get(key) != nil {
+		panic(fmt.Sprintf("store: inserting %q, which exists", string(key)))
+	}
+	s.write(key, present(value), fresh)
+}
 
 // Delete removes a row, if there is one.
-func (s *Store) Delete(key []byte) { s.write(key, nil, false) }
+func (s *Store) Delete(key []byte) { s.write(key, nil, 0) }
 
-func (s *Store) write(key, value []byte, fresh bool) {
+func (s *Store) write(key, value []byte, flags byte) {
+	if s.scans > 0 {
+		panic("store: writing during a scan")
+	}
 	t := s.active.tables[key[0]]
 	if t == nil {
-		t = newTable(key[0], s.lastSizes[key[0]])
-		s.active.tables[key[0]] = t
+		t = s.active.newTable(key[0], s.lastRows[key[0]])
 	}
-	s.active.bytes += t.set(key, value, fresh)
+	t.set(key, value, flags)
 }
 
 // present keeps an empty value apart from nil, which stands for no row.
@@ -196,11 +218,18 @@ func present(value []byte) []byte {
 func (s *Store) Durable() Position { return s.durable }
 
 // DirtyBytes estimates the memory held by rows that await a checkpoint.
-func (s *Store) DirtyBytes() int { return s.active.bytes + s.frozen.bytes }
+func (s *Store) DirtyBytes() int { return s.active.bytes() + s.frozen.bytes() }
 
 // Idle lets go of the files that Get holds open, so that those which a
 // compaction has replaced can be deleted. Call it about once a second.
 func (s *Store) Idle() {
+	if s.recentFor--; s.recentFor == 0 {
+		s.recent = new(layer)
+	}
+	s.closeReaders()
+}
+
+func (s *Store) closeReaders() {
 	for table, it := range &s.readers {
 		if it != nil {
 			_ = it.Close() // It only repeats an error that Get has raised.
@@ -234,7 +263,7 @@ func (s *Store) Health() Health {
 // Close drops every row that no checkpoint has written. It waits for calls of
 // Checkpoint.Write, Export.Next and digests that are running; later ones fail.
 func (s *Store) Close() error {
-	s.Idle()
-	s.active, s.frozen = new(layer), new(layer)
+	s.closeReaders()
+	s.active, s.frozen, s.recent = new(layer), new(layer), new(layer)
 	return s.disk.close()
 }

@@ -8,6 +8,7 @@ package view
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
@@ -23,15 +24,18 @@ const (
 // A View belongs to the goroutine of its shard.
 type View struct {
 	shard  *shard.Shard
-	rows   shard.Rows
+	rows   *store.Store
 	cursor uint64
 
-	changes []shard.Change
-	done    map[uint64]struct{}
+	// Scratch.
+	changes    []shard.Change
+	done       map[uint64]struct{}
+	row        []byte
+	definition api.Definition
 }
 
 // Open returns the view of s that rows hold.
-func Open(s *shard.Shard, rows shard.Rows) *View {
+func Open(s *shard.Shard, rows *store.Store) *View {
 	v := &View{shard: s, rows: rows, done: map[uint64]struct{}{}}
 	v.cursor, _ = binary.Uvarint(rows.Get([]byte{tableCursor}))
 	return v
@@ -69,9 +73,12 @@ func (v *View) project(instance uint64) {
 		return
 	}
 	// The row's key and the shard's models have the rest.
-	summary.InstanceKey, summary.Definition = 0, &api.Definition{Key: summary.Definition.Key}
-	row, _ := summary.MarshalVT()
-	v.rows.Put(rowKey(instance), row)
+	v.definition.Key = summary.Definition.Key
+	summary.InstanceKey, summary.Definition = 0, &v.definition
+	size := summary.SizeVT()
+	v.row = slices.Grow(v.row[:0], size)[:size]
+	_, _ = summary.MarshalToSizedBufferVT(v.row)
+	v.rows.Put(rowKey(instance), v.row)
 }
 
 // Instance returns the view of an instance, or nil if the view has not reached it.

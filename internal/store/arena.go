@@ -1,0 +1,126 @@
+package store
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// An arena holds a layer's rows in a few large arrays. The garbage collector has
+// nothing to follow in them, which matters because marking a million small rows
+// would take a fifth of a second from requests on every cycle.
+//
+// A row is a header, its key and its value, in a cell of one of a few sizes. A cell
+// that is given up goes to the next row of its size.
+type arena struct {
+	chunks [][]byte
+	// open is the chunk that cells are being cut from.
+	open  int
+	free  map[int][]rowID
+	bytes int
+}
+
+// A rowID is a chunk's number and a place in it. Zero is no row.
+type rowID uint32
+
+const (
+	cellAlign = 16
+	placeBits = 16
+	maxChunk  = cellAlign << placeBits
+	minChunk  = 4 << 10
+
+	// The header is the lengths of the cell, of the key and of the value, and flags.
+	headerBytes = 4 + 4 + 4 + 1
+	flagsAt     = headerBytes - 1
+
+	tombstone = 1 << 0
+	// fresh says that nothing below this layer has the row.
+	fresh = 1 << 1
+)
+
+// cellSize rounds up by at most an eighth.
+func cellSize(key, value []byte) int {
+	need := headerBytes + len(key) + len(value)
+	step := max(cellAlign, 1<<bits.Len(uint(need))>>4)
+	return (need + step - 1) &^ (step - 1)
+}
+
+// A cell is a row's bytes, and whatever follows them.
+type cell []byte
+
+func (a *arena) cell(id rowID) cell {
+	return a.chunks[id>>placeBits-1][int(id&(1<<placeBits-1))*cellAlign:]
+}
+
+func (c cell) size() int { return int(binary.LittleEndian.Uint32(c)) }
+
+func (c cell) key() []byte {
+	end := headerBytes + binary.LittleEndian.Uint32(c[4:])
+	return c[headerBytes:end:end]
+}
+
+// value returns nil for a tombstone.
+func (c cell) value() []byte {
+	if c[flagsAt]&tombstone != 0 {
+		return nil
+	}
+	from := headerBytes + binary.LittleEndian.Uint32(c[4:])
+	end := from + binary.LittleEndian.Uint32(c[8:])
+	return c[from:end:end]
+}
+
+func (c cell) setValue(value []byte) {
+	if c[flagsAt] &^= tombstone; value == nil {
+		c[flagsAt] |= tombstone
+	}
+	binary.LittleEndian.PutUint32(c[8:], uint32(len(value)))
+	copy(c[headerBytes+len(c.key()):], value)
+}
+
+func (a *arena) add(key, value []byte, flags byte) rowID {
+	size := cellSize(key, value)
+	id := a.allocate(size)
+	c := a.cell(id)
+	binary.LittleEndian.PutUint32(c, uint32(size))
+	binary.LittleEndian.PutUint32(c[4:], uint32(len(key)))
+	c[flagsAt] = flags
+	copy(c[headerBytes:], key)
+	c.setValue(value)
+	return id
+}
+
+func (a *arena) allocate(size int) rowID {
+	if spare := a.free[size]; len(spare) > 0 {
+		a.free[size] = spare[:len(spare)-1]
+		return spare[len(spare)-1]
+	}
+	a.bytes += size
+	if size > maxChunk/8 {
+		a.chunks = append(a.chunks, make([]byte, size))
+		return rowID(len(a.chunks) << placeBits)
+	}
+	if a.open == 0 || cap(a.chunks[a.open-1])-len(a.chunks[a.open-1]) < size {
+		a.chunks = append(a.chunks, make([]byte, 0, max(size, min(max(minChunk, a.bytes), maxChunk))))
+		a.open = len(a.chunks)
+	}
+	chunk := a.chunks[a.open-1]
+	a.chunks[a.open-1] = chunk[:len(chunk)+size]
+	return rowID(a.open<<placeBits | len(chunk)/cellAlign)
+}
+
+func (a *arena) release(id rowID) {
+	if a.free == nil {
+		a.free = map[int][]rowID{}
+	}
+	size := a.cell(id).size()
+	a.free[size] = append(a.free[size], id)
+}
+
+// snapshot returns a copy for reading, which later writes leave alone.
+func (a *arena) snapshot() arena {
+	chunks := make([][]byte, len(a.chunks))
+	for i, chunk := range a.chunks {
+		chunks[i] = slices.Clone(chunk)
+	}
+	return arena{chunks: chunks}
+}
