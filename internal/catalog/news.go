@@ -14,8 +14,8 @@ import (
 const (
 	gossipEvery = 2 * time.Second
 	askEvery    = 200 * time.Millisecond
-	// announceFor is how long a deployment waits for every node to have it.
-	announceFor = 2 * time.Second
+	// AnnounceFor is how long a deployment waits for every node to have it.
+	AnnounceFor = 2 * time.Second
 	// catalogPatience is how long a node waits for the catalog before it does without.
 	catalogPatience = 3 * time.Second
 )
@@ -143,14 +143,14 @@ func (n *Newsroom) review() {
 // Announce brings a version to every node, and names those not reached in time.
 func (n *Newsroom) Announce(version uint64, done func(unreached []uint64)) {
 	began := n.Runtime.Now()
-	n.await(version, []uint64{n.Self}, announceFor, func([]uint64) {
+	n.await(version, []uint64{n.Self}, AnnounceFor, func([]uint64) {
 		var everyone []uint64
 		for _, member := range n.Copy.Map().Members {
 			everyone = append(everyone, member.Id)
 			// A node that had it may have lost it with its disk.
 			delete(n.has, member.Id)
 		}
-		n.await(version, everyone, began+announceFor-n.Runtime.Now(), done)
+		n.await(version, everyone, began+AnnounceFor-n.Runtime.Now(), done)
 	})
 }
 
@@ -180,7 +180,7 @@ func (n *Newsroom) refresh() {
 				finish(false)
 				return
 			}
-			n.await(reply.Response.Key, []uint64{n.Self}, announceFor, func(lacking []uint64) { finish(len(lacking) == 0) })
+			n.await(reply.Response.Key, []uint64{n.Self}, AnnounceFor, func(lacking []uint64) { finish(len(lacking) == 0) })
 		},
 	})
 }

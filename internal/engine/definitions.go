@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/bpmn"
@@ -17,14 +18,14 @@ import (
 const maxUnsettled = 10_000
 
 // deploy checks the files here, so that the catalog only ever logs sound ones.
-func (e *Engine) deploy(cmd *record.Command, op *api.Deploy, done func(*api.Response)) {
+func (e *Engine) deploy(cmd *record.Command, op *api.Deploy, deadline time.Duration, done func(*api.Response)) {
 	sources, err := parseResources(op.Resources)
 	if err != nil {
 		done(api.Failure(api.Code_INVALID_ARGUMENT, "%v", err))
 		return
 	}
 	body := marshal(&record.CatalogCommand{RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint, Deploy: sources})
-	e.send(catalog.Group, wire.Call_WRITE, body, nil, func(response *api.Response) {
+	e.send(catalog.Group, wire.Call_WRITE, body, nil, deadline-catalog.AnnounceFor, func(response *api.Response) {
 		deployment := response.GetDeployment()
 		if deployment == nil {
 			done(response)
@@ -94,18 +95,18 @@ func (e *Engine) whenSettled(f func(), refuse func(*api.Response)) {
 
 // startUnknown handles a start that this node cannot place yet. Only the catalog
 // can say that a process does not exist.
-func (e *Engine) startUnknown(req *api.Request, done func(*api.Response)) {
+func (e *Engine) startUnknown(req *api.Request, deadline time.Duration, done func(*api.Response)) {
 	op := req.GetStart()
 	known := func() bool { return definitionFor(e.copy.Map(), op) != nil }
 	e.whenSettled(func() {
 		if known() {
-			e.write(req, done)
+			e.write(req, deadline, done)
 			return
 		}
-		e.newsroom.Refresh(func(ok bool) {
+		e.refresh(deadline, func(ok bool) {
 			switch {
 			case known():
-				e.write(req, done)
+				e.write(req, deadline, done)
 			case ok:
 				done(api.Failure(api.Code_NOT_FOUND, "%s is not deployed: deploy it first, or check the spelling", describeProcess(op)))
 			default:
@@ -113,6 +114,19 @@ func (e *Engine) startUnknown(req *api.Request, done func(*api.Response)) {
 			}
 		})
 	}, done)
+}
+
+// refresh is Newsroom.Refresh, for a caller that cannot wait beyond a deadline.
+func (e *Engine) refresh(deadline time.Duration, done func(ok bool)) {
+	waiting := true
+	once := func(ok bool) {
+		if waiting {
+			waiting = false
+			done(ok)
+		}
+	}
+	e.newsroom.Refresh(once)
+	e.loop.After(deadline-e.Runtime.Now(), func() { once(false) })
 }
 
 func describeProcess(op *api.Start) string {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/catalog"
@@ -48,7 +49,7 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 		done(api.Failure(api.Code_UNAVAILABLE, "this node has not joined a cluster yet: try another, or check its --join and --expect"))
 		return
 	}
-	m := e.copy.Map()
+	m, deadline := e.copy.Map(), e.Runtime.Now()+router.Patience
 	switch op := req.Op.(type) {
 	case *api.Request_ActivateJobs:
 		e.loop.Post(func() { e.dispatcher.Activate(ctx, op.ActivateJobs, done) })
@@ -58,37 +59,37 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 		if id := op.ListInstances.Shard; id == catalog.Group || m.Placement(id) == nil {
 			done(api.Failure(api.Code_NOT_FOUND, "there is no shard %d: /api/v1/cluster lists them", id))
 		} else {
-			e.send(id, wire.Call_READ, marshal(req), nil, done)
+			e.send(id, wire.Call_READ, marshal(req), nil, deadline, done)
 		}
 	case *api.Request_GetView, *api.Request_GetInstance, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
 		key, _ := req.Target()
-		e.send(m.Owner(keys.Slot(key)).Id, wire.Call_READ, marshal(req), nil, done)
+		e.send(m.Owner(keys.Slot(key)).Id, wire.Call_READ, marshal(req), nil, deadline, done)
 	default:
 		if req.RequestId == "" || forgetRequestIDs {
 			req.RequestId = e.idPrefix + strconv.FormatUint(e.lastID.Add(1), 36)
 		}
-		e.write(req, done)
+		e.write(req, deadline, done)
 	}
 }
 
-func (e *Engine) write(req *api.Request, done func(*api.Response)) {
+func (e *Engine) write(req *api.Request, deadline time.Duration, done func(*api.Response)) {
 	m, kind := e.copy.Map(), wire.Call_WRITE
 	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req)}
 	switch op := req.Op.(type) {
 	case *api.Request_Deploy:
-		e.deploy(cmd, op.Deploy, done)
+		e.deploy(cmd, op.Deploy, deadline, done)
 		return
 	case *api.Request_Start:
 		d := definitionFor(m, op.Start)
 		if d == nil || !e.settled.Load() {
-			e.loop.Post(func() { e.startUnknown(req, done) })
+			e.loop.Post(func() { e.startUnknown(req, deadline, done) })
 			return
 		}
 		kind, cmd.Definitions = wire.Call_START, []uint64{d.Definition.Key}
 		cmd.Slot = keys.SlotOf(m.Cluster, cmp.Or(op.Start.BusinessId, req.RequestId))
 	case *api.Request_Publish:
 		if !e.settled.Load() {
-			e.loop.Post(func() { e.whenSettled(func() { e.write(req, done) }, done) })
+			e.loop.Post(func() { e.whenSettled(func() { e.write(req, deadline, done) }, done) })
 			return
 		}
 		cmd.Slot, cmd.Definitions = keys.SlotOf(m.Cluster, cmp.Or(op.Publish.CorrelationKey, req.RequestId)), m.StartedBy(op.Publish.Name)
@@ -101,12 +102,12 @@ func (e *Engine) write(req *api.Request, done func(*api.Response)) {
 		key, _ := req.Target()
 		cmd.Slot = keys.Slot(key)
 	}
-	e.send(m.Owner(cmd.Slot).Id, kind, marshal(cmd), cmd.Definitions, done)
+	e.send(m.Owner(cmd.Slot).Id, kind, marshal(cmd), cmd.Definitions, deadline, done)
 }
 
-func (e *Engine) send(group uint64, kind wire.Call_Kind, body []byte, definitions []uint64, done func(*api.Response)) {
+func (e *Engine) send(group uint64, kind wire.Call_Kind, body []byte, definitions []uint64, deadline time.Duration, done func(*api.Response)) {
 	c := &call{engine: e, definitions: definitions, weight: 1 + int64(len(body))/1024, done: done}
-	c.Request = router.Request{Group: group, Kind: kind, Body: body, Done: c.replied}
+	c.Request = router.Request{Group: group, Kind: kind, Body: body, Deadline: deadline, Done: c.replied}
 	if load := e.load.Add(c.weight); load > maxLoad || kind == wire.Call_START && load > maxLoadForStarts {
 		c.finish(api.Failure(api.Code_RESOURCE_EXHAUSTED, "this node has too many requests under way; nothing was stored, try again later"))
 		return
