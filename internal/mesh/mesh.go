@@ -39,7 +39,10 @@ const (
 	suspectAfter = 600 * time.Millisecond
 	// A suspect is pinged for as long as somebody keeps asking after it.
 	pingEvery, pingFor = 250 * time.Millisecond, 10 * time.Second
-	fullFrame          = 1 << 20
+	// staleAfter is how late an overtaken frame may be. A trickle of old heartbeats
+	// would keep followers from replacing a dead leader.
+	staleAfter = 500 * time.Millisecond
+	fullFrame  = 1 << 20
 )
 
 // Config is what a Mesh is handed.
@@ -239,6 +242,9 @@ func (m *Mesh) Receive(frame []byte) {
 	}
 	p := m.peer(h.from)
 	if p == nil {
+		return
+	}
+	if h.boot == p.boot && h.sent <= p.sent && now-p.heardAt+p.sent-h.sent > staleAfter {
 		return
 	}
 	if h.boot != p.boot || h.sent > p.sent {
