@@ -97,6 +97,28 @@ func TestAnInstanceDrainsADeepBufferInBoundedCommits(t *testing.T) {
 	}
 }
 
+func TestAChainOfMessageStartsGoesOnByWayOfTheOutbox(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", `
+start: startEvent; message item; output n =count(for i in 1..500 return i); output first =first
+which: exclusiveGateway
+lock: intermediateCatchEvent; duration PT1S
+start -> which
+which -> lock if =first = true
+which -> end by default`)
+	c.must("first", "", publish("item", "k1", 0, []byte(`{"first":true}`)))
+	for n := range 100 {
+		c.must(fmt.Sprint(n), "", publish("item", "k1", hour, nil))
+	}
+	c.limitWork()
+	c.now += second
+	c.workOff()
+	require.NotEmpty(t, c.shards[0].outbox())
+	c.settle()
+	require.Len(t, c.shards[0].listAll(), 101)
+	c.mustLeaveNothing()
+}
+
 func TestAWideSignalDoesNotHoldUpANarrowOne(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("wide", "wait: intermediateCatchEvent; signal s1\nstart -> wait -> end")

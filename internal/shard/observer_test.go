@@ -1,0 +1,177 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// An observer records what a cluster does. It counts time in commits, called ticks.
+type observer struct {
+	*cluster
+	logs     map[*replica][]logged
+	lastMail []*record.Mail
+	// judging ends when time is about to outrun the dedup window.
+	judging bool
+	tick    int
+
+	instances []uint64
+	processOf map[uint64]string
+	journals  map[uint64][]seenEvent
+	sentAt    map[string]int
+	// accepted has the first answer to each request that was not refused.
+	accepted map[string]acceptance
+	// holds has the keys whose replies wait, and queuedJobs what a leader would believe.
+	holds      map[uint64]bool
+	queuedJobs map[JobChange]bool
+	signals    map[string]*seenSignal
+}
+
+type logged struct {
+	entry
+	outcome string
+}
+
+type seenEvent struct {
+	*api.Event
+	tick int
+}
+
+type acceptance struct {
+	*api.Request
+	key uint64
+}
+
+type seenSignal struct {
+	key uint64
+	// ackedAt is zero until it is acknowledged. From then on, owed has only the waits
+	// that have been open since it was sent.
+	ackedAt int
+	owed    []waitOf
+}
+
+type waitOf struct{ instance, wait uint64 }
+
+func newObserver(t testing.TB) *observer {
+	o := &observer{
+		cluster: newCluster(t), judging: true, logs: map[*replica][]logged{},
+		processOf: map[uint64]string{}, journals: map[uint64][]seenEvent{}, sentAt: map[string]int{}, accepted: map[string]acceptance{},
+		holds: map[uint64]bool{}, queuedJobs: map[JobChange]bool{}, signals: map[string]*seenSignal{},
+	}
+	o.committed = o.observe
+	return o
+}
+
+// outcome is all that replicas must agree on after a commit. A digest is dear, so only some have one.
+func (r *replica) outcome(results []Result, effects *Effects) string {
+	var text strings.Builder
+	for _, result := range results {
+		fmt.Fprintln(&text, result.Code, result.Detail, result.Key, result.Definition.GetKey(), result.Hold)
+	}
+	for _, m := range effects.Mail {
+		fmt.Fprintf(&text, "%x\n", encode(m))
+	}
+	fmt.Fprintln(&text, effects.Jobs, effects.Released, r.Backlog())
+	if r.index%32 == 0 {
+		digest, err := r.store.Digest()()
+		require.NoError(r.t, err)
+		fmt.Fprintln(&text, digest)
+	}
+	return text.String()
+}
+
+func (o *observer) sending(cmd *record.Command) {
+	id := cmd.Request.RequestId
+	o.sentAt[id] = o.tick
+	if op := cmd.Request.GetBroadcast(); op != nil {
+		o.signals[id] = new(seenSignal)
+		for _, key := range o.instances {
+			for _, w := range o.waits(key) {
+				if w.Kind == process.SignalWait && w.Name == op.Name && !w.Pending {
+					o.signals[id].owed = append(o.signals[id].owed, waitOf{key, w.ID})
+				}
+			}
+		}
+	}
+}
+
+func (o *observer) waits(key uint64) []*process.Wait {
+	if i := o.home(key).instance(key); i != nil {
+		return slices.Collect(i.Waits())
+	}
+	return nil
+}
+
+func (o *observer) isOpen(w waitOf) bool {
+	return slices.ContainsFunc(o.waits(w.instance), func(open *process.Wait) bool { return open.ID == w.wait })
+}
+
+func (o *observer) observe(r *replica, e entry, results []Result, effects *Effects) {
+	o.logs[r] = append(o.logs[r], logged{e, r.outcome(results, effects)})
+	if !o.judging {
+		return
+	}
+	o.tick++
+	o.lastMail = effects.Mail
+	for _, change := range r.AppendChanges(nil, r.LastChange()) {
+		o.readOn(r, change.Instance, e.earliest)
+	}
+	for n, command := range e.commands {
+		var cmd record.Command
+		if decode(command, &cmd); cmd.Request != nil && r.Settings().DedupWindow > 0 {
+			o.answered(cmd.Request, results[n])
+		}
+	}
+	for _, result := range results {
+		if result.Hold != 0 && r.Holds(result.Hold) {
+			o.holds[result.Hold] = true
+		}
+	}
+	for _, key := range effects.Released {
+		if !r.Holds(key) {
+			delete(o.holds, key)
+		}
+	}
+	for _, g := range o.signals {
+		if g.key != 0 && g.ackedAt == 0 && !o.holds[g.key] {
+			g.ackedAt, g.owed = o.tick, slices.DeleteFunc(g.owed, func(w waitOf) bool { return !o.isOpen(w) })
+		}
+	}
+	for _, change := range effects.Jobs {
+		job := JobChange{Type: change.Type, Place: change.Place}
+		require.NotEqual(o.t, change.Queued, o.queuedJobs[job], "%+v changes nothing", change)
+		o.queuedJobs[job] = change.Queued
+	}
+}
+
+func (o *observer) readOn(r *replica, key uint64, earliest int64) {
+	for _, e := range o.journal(key, uint64(len(o.journals[key]))+1) {
+		if e.Version == 1 {
+			o.instances, o.processOf[key] = append(o.instances, key), r.instance(key).Model.ID
+		}
+		if e.Type == "TIMER_FIRED" {
+			require.LessOrEqual(o.t, e.DueAt, earliest, "a timer of %d fired early", key)
+		}
+		o.journals[key] = append(o.journals[key], seenEvent{e, o.tick})
+		require.Len(o.t, o.journals[key], int(e.Version))
+	}
+}
+
+func (o *observer) answered(req *api.Request, result Result) {
+	if first, repeat := o.accepted[req.RequestId]; repeat {
+		require.Equal(o.t, api.Code_OK, result.Code, "the repeat of %v", req)
+		require.Equal(o.t, first.key, result.Key, "the repeat of %v", req)
+	} else if result.Code == api.Code_OK {
+		o.accepted[req.RequestId] = acceptance{req, result.Key}
+	}
+	if g := o.signals[req.RequestId]; g != nil {
+		g.key = result.Key
+	}
+}
