@@ -72,7 +72,7 @@ func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 		if first.Fingerprint != cmd.Fingerprint {
 			return reused(id)
 		}
-		return Result{Key: first.Message}
+		return s.published(cmd, first.Message)
 	}
 
 	key, expiresAt := s.newKey(cmd.Slot), s.meta.Now+op.TimeToLive
@@ -92,6 +92,19 @@ func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 		s.advance(b, l)
 	}
 	s.saveMailbox(b)
+	return s.published(cmd, key)
+}
+
+// published holds the answer while an instance that the message started has a
+// signal wait to open, as that of a start would be held.
+func (s *Shard) published(cmd *record.Command, key uint64) Result {
+	if len(cmd.Definitions) > 0 {
+		for _, d := range s.message(key).Deliveries {
+			if hold := s.instance(d.InstanceKey).hold(); hold != 0 {
+				return Result{Key: key, Hold: hold, Provisional: true}
+			}
+		}
+	}
 	return Result{Key: key}
 }
 

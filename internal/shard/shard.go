@@ -36,6 +36,8 @@ type Result struct {
 	// Hold, if set, is a key that must appear in Effects.Released before the
 	// result may be passed on.
 	Hold uint64
+	// Provisional says that another hold may follow this one, so the command is to be repeated.
+	Provisional bool
 	// NeedsModel says that nothing was done, because the shard has not logged one
 	// of the command's definitions.
 	NeedsModel bool

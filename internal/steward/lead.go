@@ -117,6 +117,9 @@ func replyTo(r shard.Result) *wire.Reply {
 	if r.NeedsModel {
 		return &wire.Reply{Status: wire.Reply_NEEDS_MODEL}
 	}
+	if r.Provisional {
+		return &wire.Reply{Status: wire.Reply_NOT_YET}
+	}
 	response := &api.Response{Code: r.Code, Detail: r.Detail, Key: r.Key}
 	if r.Definition != nil {
 		response.Result = &api.Response_Definition{Definition: r.Definition}
