@@ -217,7 +217,7 @@ type job struct {
 }
 
 func (d door) activate(queue string, wait int) []job {
-	ask := object{"type": queue, "timeout": 3_600_000, "maxJobsToActivate": 8, "requestTimeout": wait}
+	ask := object{"type": queue, "timeout": 30_000, "maxJobsToActivate": 8, "requestTimeout": wait}
 	return answer[struct{ Jobs []job }](d, post(ask, "/v2/jobs/activation")).Jobs
 }
 
