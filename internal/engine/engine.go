@@ -55,6 +55,8 @@ type Config struct {
 
 	DedupWindow, Retention time.Duration
 	Sizes                  Sizes
+	// Strict turns on the stores' costly checks, for tests.
+	Strict bool
 }
 
 // Sizes trade memory and disk for speed, and never change an answer. A simulation
@@ -198,7 +200,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	})
 	e.host = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
-		Log: e.log, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger},
+		Log: e.log, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Strict: e.Strict},
 		CheckpointBytes: e.Sizes.CheckpointBytes / max(1, len(held)), CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
 	})
 	e.router = router.New(router.Config{

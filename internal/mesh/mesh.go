@@ -42,8 +42,9 @@ const (
 	pingEvery, pingFor = 250 * time.Millisecond, 10 * time.Second
 	// staleAfter is how late an overtaken frame may be. A trickle of old heartbeats
 	// would keep followers from replacing a dead leader.
-	staleAfter = 500 * time.Millisecond
-	fullFrame  = 1 << 20
+	staleAfter          = 500 * time.Millisecond
+	fullFrame           = 1 << 20
+	maxDraft, maxDrafts = 512 << 10, 32
 )
 
 // Config is what a Mesh is handed.
@@ -68,9 +69,12 @@ type Mesh struct {
 	urgent []*peer
 	// lingering has the peers with messages that wait for the next round, which
 	// comes a linger after the last.
-	lingering   []*peer
-	lastRound   time.Duration
-	linger      time.Duration
+	lingering []*peer
+	lastRound time.Duration
+	linger    time.Duration
+	// drafts are buffers to build frames in. Nobody knows a frame's size beforehand,
+	// and one exact copy costs less than growing a new buffer each time.
+	drafts      [][]byte
 	flushUrgent func()
 	nextWarning time.Duration
 }
@@ -79,7 +83,6 @@ type peer struct {
 	id uint64
 
 	frame             []byte
-	lastSize          int
 	lastFlush         time.Duration
 	isUrgent, lingers bool
 
@@ -154,7 +157,7 @@ func (m *Mesh) SendBytes(to uint64, kind Kind, haste Haste, write func(frame []b
 		return
 	}
 	if p.frame == nil {
-		p.frame = make([]byte, headerSize, max(256, p.lastSize))
+		p.frame = m.draft()
 	}
 	at := len(p.frame)
 	p.frame = write(append(p.frame, byte(kind), 0, 0, 0, 0))
@@ -168,6 +171,16 @@ func (m *Mesh) SendBytes(to uint64, kind Kind, haste Haste, write func(frame []b
 	case haste == Soon && !p.isUrgent && !p.lingers:
 		m.joinRound(p)
 	}
+}
+
+func (m *Mesh) draft() []byte {
+	n := len(m.drafts) - 1
+	if n < 0 {
+		return make([]byte, headerSize, 1024)
+	}
+	draft := m.drafts[n]
+	m.drafts = m.drafts[:n]
+	return draft[:headerSize]
 }
 
 // peer returns nil for a node without an address, so that ids from the network
@@ -223,7 +236,10 @@ func (m *Mesh) flush(p *peer) {
 		if p.asked <= p.echoed {
 			p.waitingSince = now
 		}
-		p.asked, p.lastSize = now, min(len(frame), 64<<10)
+		p.asked, frame = now, slices.Clone(frame)
+		if cap(p.frame) <= maxDraft && len(m.drafts) < maxDrafts {
+			m.drafts = append(m.drafts, p.frame)
+		}
 	}
 	h := header{
 		cluster: m.Cluster, from: m.Self, to: p.id, boot: m.Boot,

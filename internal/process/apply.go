@@ -199,7 +199,8 @@ func (inst *Instance) withdrawJob(t *token) {
 }
 
 func (inst *Instance) openWait(t *token, kind WaitKind, e *event, now int64) *Wait {
-	w := &Wait{
+	w := cut(&inst.room.waits)
+	*w = Wait{
 		ID: inst.Version, Kind: kind, OpenedAt: now, DueAt: e.dueAt, Name: e.name, CorrelationKey: e.correlationKey,
 		token: t, element: e.element,
 	}

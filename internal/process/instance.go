@@ -37,6 +37,25 @@ type Instance struct {
 	// root is the outermost scope. Its variables outlast the execution.
 	root token
 	execution
+	room room
+}
+
+// room is memory that Reset keeps. An instance that is folded for every step would
+// otherwise spend more on allocating than on folding.
+type room struct {
+	// The first waits and tokens are cut from these, and none is used twice.
+	waits  []Wait
+	tokens []token
+	layers [][]byte
+}
+
+func cut[T any](room *[]T) *T {
+	n := len(*room)
+	if n == cap(*room) {
+		return new(T)
+	}
+	*room = (*room)[:n+1]
+	return &(*room)[n]
 }
 
 // execution is the part of an instance that is dropped when it ends.
@@ -94,10 +113,29 @@ type arrival struct {
 
 // New returns an instance without history, to replay a journal into.
 func New(key uint64, model *bpmn.Process) *Instance {
-	inst := &Instance{Key: key, Model: model, lastKey: key}
+	inst := new(Instance)
+	inst.init(key, model)
+	return inst
+}
+
+// Reset makes inst what New would return, in the same memory. Nothing that was
+// taken from it before may be used again.
+func (inst *Instance) Reset(key uint64, model *bpmn.Process) {
+	r := inst.room
+	if r.waits == nil {
+		r = room{make([]Wait, 0, 6), make([]token, 0, 2), make([][]byte, 0, maxLayers)}
+	}
+	clear(r.tokens)
+	clear(r.layers[:maxLayers])
+	*inst = Instance{room: room{r.waits[:0], r.tokens[:0], r.layers}}
+	inst.root.variables.layers = r.layers
+	inst.init(key, model)
+}
+
+func (inst *Instance) init(key uint64, model *bpmn.Process) {
+	inst.Key, inst.Model, inst.lastKey = key, model, key
 	inst.root.key, inst.root.element = key, model.Elements[0]
 	inst.tokens, inst.waits, inst.arrivals = inst.first.tokens[:0], inst.first.waits[:0], inst.first.arrivals[:0]
-	return inst
 }
 
 // Size estimates the instance's memory in bytes. Equal states can differ in it,
@@ -134,7 +172,7 @@ func (inst *Instance) newestToken() *token { return inst.tokens[len(inst.tokens)
 func (inst *Instance) addToken(id uint64, element *bpmn.Element, parent *token) *token {
 	t := inst.spare
 	if t == nil {
-		t = new(token)
+		t = cut(&inst.room.tokens)
 	}
 	t.id, t.element, t.parent, inst.spare = id, element, parent, nil
 	parent.children++

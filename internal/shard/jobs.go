@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/millrace-io/millrace/internal/api"
@@ -53,7 +54,7 @@ func (s *Shard) Jobs(jobType string, from JobPlace, visit func(place JobPlace, i
 func (s *Shard) Job(instance, job uint64, fetch []string) *api.Job {
 	i := s.instance(instance)
 	described := i.Job(job, fetch)
-	described.Definition = s.model(i.DefinitionKey).definition
+	described.Definition, described.Variables = s.Definition(i.DefinitionKey), bytes.Clone(described.Variables)
 	return described
 }
 

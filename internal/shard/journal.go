@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
@@ -46,6 +47,8 @@ type instance struct {
 	held bool
 	// weight is what the cache has counted for it.
 	weight int
+	// reusable says that it came from the cache's spares, and may go back.
+	reusable bool
 }
 
 type head struct {
@@ -80,7 +83,8 @@ func (s *Shard) instance(key uint64) *instance {
 	if row == nil {
 		return nil
 	}
-	i := &instance{row: append(make([]byte, 0, len(row)+stepRoom), row...)}
+	i := s.instances.blank()
+	i.row = append(slices.Grow(i.row, len(row)+stepRoom), row...)
 	for _, f := range i.head.fields() {
 		value, n := binary.Uvarint(row[i.tailAt:])
 		if n <= 0 {
@@ -97,7 +101,7 @@ func (s *Shard) instance(key uint64) *instance {
 func (s *Shard) fold(i *instance, key uint64) {
 	m := s.model(i.head.definition).Process
 	if i.head.snapshot == 0 {
-		i.Instance = process.New(key, m)
+		i.Reset(key, m)
 	} else {
 		var err error
 		i.Instance, err = process.Restore(key, m, bytes.Clone(s.rows.Get(annex(key, annexSnapshot))))
@@ -211,7 +215,9 @@ func (s *Shard) owner(member uint64) (uint64, *instance) {
 // in two generations: when the
 // young one is full, the old one is dropped whole.
 type instanceCache struct {
-	young, old  map[uint64]*instance
+	young, old map[uint64]*instance
+	// spare has instances whose memory is free for others.
+	spare       []*instance
 	bytes, room int
 }
 
@@ -237,6 +243,26 @@ func (c *instanceCache) put(i *instance) {
 	i.weight = cap(i.row) + i.Size()
 	if c.bytes += i.weight; c.bytes > c.room {
 		c.young, c.old, c.bytes = map[uint64]*instance{}, c.young, 0
+	}
+}
+
+// maxSpare covers the steps that a busy shard takes before its view looks.
+const maxSpare = 2048
+
+func (c *instanceCache) blank() *instance {
+	n := len(c.spare) - 1
+	if n < 0 {
+		return &instance{Instance: new(process.Instance), reusable: true}
+	}
+	i := c.spare[n]
+	*i, c.spare = instance{Instance: i.Instance, row: i.row[:0], reusable: true}, c.spare[:n]
+	return i
+}
+
+// recycle drops an instance that nobody refers to, not even by a slice of its row.
+func (c *instanceCache) recycle(i *instance) {
+	if c.drop(i.Key); i.reusable && len(c.spare) < maxSpare && i.head.chunked == 0 {
+		c.spare = append(c.spare, i)
 	}
 }
 

@@ -20,9 +20,10 @@ const localMailPerCommit = 4096
 
 // OutboxKey returns where a mail waits. News of one wait or one interest shares a
 // key, so that the latest replaces what has not been confirmed.
-func OutboxKey(m *record.Mail) []byte {
-	key := in(tableOutbox).slot(m.Slot)
-	switch {
+func OutboxKey(m *record.Mail) []byte { return outboxKey(in(tableOutbox), m) }
+
+func outboxKey(key rowKey, m *record.Mail) rowKey {
+	switch key = key.slot(m.Slot); {
 	case m.Wait != nil:
 		return key.kind('w').number(m.Wait.Taker.Instance).number(m.Wait.Taker.Wait)
 	case m.Offer != nil:
@@ -49,7 +50,7 @@ func (s *Shard) post(m *record.Mail) {
 func (s *Shard) file(m *record.Mail) {
 	variables := m.Variables
 	m.Serial, m.Variables = s.nextSerial(), nil
-	if key := OutboxKey(m); s.rows.Get(key) == nil {
+	if key := outboxKey(in(tableOutbox), m); s.rows.Get(key) == nil {
 		s.rows.Insert(key, s.encode(m))
 	} else {
 		s.rows.Put(key, s.encode(m))

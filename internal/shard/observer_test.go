@@ -76,7 +76,7 @@ func (r *replica) outcome(results []Result, effects *Effects) string {
 		fmt.Fprintln(&text, result.Code, result.Detail, result.Key, result.Definition.GetKey(), result.Hold)
 	}
 	for _, m := range effects.Mail {
-		fmt.Fprintf(&text, "%x\n", encode(m))
+		fmt.Fprintf(&text, "%x\n", marshal(m))
 	}
 	fmt.Fprintln(&text, effects.Jobs, effects.Released, r.Backlog())
 	if r.index%32 == 0 {

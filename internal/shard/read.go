@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/api"
@@ -25,6 +26,7 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 	case *api.Request_GetInstance:
 		if i := s.instance(op.GetInstance.InstanceKey); i != nil {
 			described := i.Describe()
+			described.Variables = bytes.Clone(described.Variables)
 			described.Summary.Definition = s.Definition(i.DefinitionKey)
 			res.Result = &api.Response_Instance{Instance: described}
 		}
@@ -68,11 +70,11 @@ func (s *Shard) Summary(key uint64) *api.View {
 	if i == nil {
 		return nil
 	}
-	if i.State != api.State_ACTIVE || i.head.chunked == 0 {
-		s.instances.drop(key)
-	}
 	summary := i.Summary()
 	summary.Definition = s.Definition(i.DefinitionKey)
+	if i.State != api.State_ACTIVE || i.head.chunked == 0 {
+		s.instances.recycle(i)
+	}
 	return summary
 }
 
@@ -92,7 +94,7 @@ func (s *Shard) events(i *instance, from uint64, limit int) []*api.Event {
 	if from <= i.head.chunked {
 		s.chunks(i.Key, from, add)
 	}
-	add(i.head.chunked+1, i.tail())
+	add(i.head.chunked+1, bytes.Clone(i.tail()))
 	return page
 }
 

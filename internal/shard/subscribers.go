@@ -15,7 +15,7 @@ import (
 const (
 	// interestLinger is how long a shard stays in a directory after its last
 	// subscriber has left, so that a name in steady use is registered only once.
-	interestLinger = int64(time.Minute / time.Millisecond)
+	interestLinger = int64(10 * time.Minute / time.Millisecond)
 	// cachedInterests bounds the cache of interest rows.
 	cachedInterests = 4096
 )

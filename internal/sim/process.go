@@ -194,3 +194,8 @@ func (l *serial) runNext() {
 	l.queue = slices.Delete(l.queue, 0, 1)
 	f()
 }
+
+// Beat wanders over the range that a real node's load gives it.
+func (p *process) Beat() time.Duration {
+	return time.Duration(3+p.Now()/time.Second%12) * time.Millisecond
+}

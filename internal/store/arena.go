@@ -36,6 +36,8 @@ const (
 	tombstone = 1 << 0
 	// fresh says that nothing below this layer has the row.
 	fresh = 1 << 1
+	// unlisted says that the row waits for its place in its table's order.
+	unlisted = 1 << 2
 )
 
 // cellSize rounds up by at most an eighth.
@@ -112,7 +114,9 @@ func (a *arena) release(id rowID) {
 	if a.free == nil {
 		a.free = map[int][]rowID{}
 	}
-	size := a.cell(id).size()
+	c := a.cell(id)
+	c[flagsAt] = 0
+	size := c.size()
 	a.free[size] = append(a.free[size], id)
 }
 

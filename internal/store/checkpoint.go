@@ -28,8 +28,11 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	s.frozen, s.active = s.active, new(layer)
 	s.recent = new(layer)
 	for number, t := range &s.frozen.tables {
-		if s.lastRows[number] = 0; t != nil {
-			s.lastRows[number] = t.rows
+		if s.lastRows[number] = 0; t == nil {
+			continue
+		}
+		if s.lastRows[number] = t.rows; t.order != nil {
+			t.order.settle() // Nothing may change once another goroutine reads it.
 		}
 	}
 	clear(s.frozenGaps)

@@ -17,6 +17,9 @@ const pageRows = 64
 type order struct {
 	table *table
 	pages []page // none is empty
+	// waiting has the rows added since the order was last used, and the ids of some
+	// that have gone. Most rows of a table that is seldom scanned never need a place.
+	waiting []rowID
 }
 
 type page struct {
@@ -73,7 +76,23 @@ func (o *order) locate(key []byte) (page, at int) {
 func pageOf(entries []entry) page { return page{entries[len(entries)-1], entries} }
 
 func (o *order) add(id rowID) {
-	key := o.table.cell(id).key()
+	o.table.cell(id)[flagsAt] |= unlisted
+	o.waiting = append(o.waiting, id)
+}
+
+// settle gives the waiting rows their places.
+func (o *order) settle() {
+	for _, id := range o.waiting {
+		// The cell may have passed to a row of another table.
+		if c := o.table.cell(id); c[flagsAt]&unlisted != 0 && o.table.layer.tables[c.key()[0]] == o.table {
+			c[flagsAt] &^= unlisted
+			o.insert(id, c.key())
+		}
+	}
+	o.waiting = o.waiting[:0]
+}
+
+func (o *order) insert(id rowID, key []byte) {
 	e := entry{headOf(key), id}
 	at, place := o.locate(key)
 	if at == len(o.pages) {
@@ -93,8 +112,12 @@ func (o *order) add(id rowID) {
 	o.pages[at] = pageOf(entries)
 }
 
-func (o *order) remove(key []byte) {
-	at, place := o.locate(key)
+func (o *order) remove(c cell) {
+	if c[flagsAt]&unlisted != 0 {
+		c[flagsAt] &^= unlisted
+		return
+	}
+	at, place := o.locate(c.key())
 	switch entries := o.pages[at].entries; {
 	case len(entries) == 1:
 		o.pages = slices.Delete(o.pages, at, at+1)
@@ -128,6 +151,7 @@ func orderOf(t *table, from, to []byte) *order {
 		return &order{}
 	}
 	if t.order != nil {
+		t.order.settle()
 		return t.order
 	}
 	entries := t.sorted(func(c cell) bool {

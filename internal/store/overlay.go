@@ -128,7 +128,7 @@ func (t *table) set(key, value []byte, flags byte) {
 	id, listed := t.slots[at].row, old.value() != nil
 	fits := headerBytes+len(key)+len(value) <= old.size()
 	if listed && t.order != nil && (value == nil || !fits) {
-		t.order.remove(key)
+		t.order.remove(old)
 		listed = false
 	}
 	switch {
