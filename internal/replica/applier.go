@@ -176,21 +176,23 @@ func (a *applier) noteLost(lost bool, then func()) {
 }
 
 func setFlagFile(fs vfs.FS, path string, present bool) error {
-	if !present {
-		if err := fs.Remove(path); !oserror.IsNotExist(err) {
-			return err
+	var err error
+	if present {
+		var file vfs.File
+		if file, err = fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+			err = file.Close()
 		}
+	} else if err = fs.Remove(path); oserror.IsNotExist(err) {
 		return nil
 	}
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	dir, err := fs.OpenDir(fs.PathDir(path))
 	if err != nil {
-		return errors.Join(err, file.Close())
+		return err
 	}
-	return errors.Join(file.Close(), dir.Sync(), dir.Close())
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (a *applier) apply(entries []committedEntry, done func()) {
