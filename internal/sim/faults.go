@@ -129,10 +129,9 @@ func (w *world) slowDisk(n *node, syncTime, d time.Duration) {
 		return
 	}
 	defer w.logFault(record.SlowDisk, "syncs take up to "+syncTime.String(), []*node{n}, nil)()
-	n.ailing, n.crawl = true, syncTime
+	n.ailing, n.crawl, n.crawlsUntil = true, syncTime, w.now+d
 	w.sleep(d)
-	n.ailing, n.crawl = false, 0
-	w.sleep(syncTime) // The last slow sync is still under way.
+	n.ailing = false
 }
 
 // fillDisk runs out of room in the middle of some piece of work. The log has it as

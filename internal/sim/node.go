@@ -34,8 +34,8 @@ type node struct {
 
 	skew, clockError time.Duration
 	// crawl is how long a sync takes on a slow disk.
-	crawl time.Duration
-	space space
+	crawl, crawlsUntil time.Duration
+	space              space
 	// ailing says that a fault of the disk is in force, and unsound that the disk may
 	// lack something that it once held. rotten says that a file has been damaged.
 	ailing, unsound, rotten bool

@@ -16,7 +16,9 @@ const dedupWindow, retention = 24 * time.Hour, 7 * 24 * time.Hour
 type plan struct {
 	seed uint64
 
-	size       int
+	size int
+	// joinList is how many of the first nodes are named in --join.
+	joinList   int
 	cores      uint32
 	sizes      engine.Sizes
 	trustDisks bool
@@ -40,7 +42,7 @@ type plan struct {
 // plainPlan is for scripts, which bring their own faults.
 func plainPlan(seed uint64, size int) plan {
 	return plan{
-		seed: seed, size: size, cores: 1,
+		seed: seed, size: size, joinList: min(size, 3), cores: 1,
 		sizes: engine.Sizes{
 			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,
 			LogSegment: 16 << 10, LogSpare: 64 << 10,

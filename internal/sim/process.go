@@ -94,14 +94,18 @@ func (p *process) useDisk(op fileOp) {
 		return
 	}
 	if l.busyFor = p.between(time.Microsecond, 50*time.Microsecond); op == syncing {
-		l.busyFor += p.syncTime()
+		l.busyFor += p.diskTime(1)
 	}
 	l.task.suspend()
 }
 
-func (p *process) syncTime() time.Duration {
-	usual := max(p.syncLatency, p.node.crawl)
-	return p.between(usual/4, usual)
+// diskTime is how long some syncs take. A slow disk finishes them when it recovers.
+func (p *process) diskTime(syncs time.Duration) time.Duration {
+	d := syncs * p.between(p.syncLatency/4, p.syncLatency)
+	if n := p.node; p.now < n.crawlsUntil {
+		d += min(syncs*p.between(n.crawl/4, n.crawl), n.crawlsUntil-p.now)
+	}
+	return d
 }
 
 // A serial is a loop.Loop.
@@ -135,9 +139,9 @@ func (l *serial) After(d time.Duration, f func()) { l.after(d, func() { l.Post(f
 func (l *serial) latency() time.Duration {
 	switch {
 	case l.kind == loop.Background:
-		return 4 * l.syncTime()
+		return l.diskTime(4)
 	case l.kind == loop.Apply && l.chance(0.02):
-		return l.syncTime()
+		return l.diskTime(1)
 	case l.kind == loop.Apply:
 		return l.between(5*time.Microsecond, 200*time.Microsecond)
 	default:

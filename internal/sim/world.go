@@ -59,7 +59,7 @@ func simulate(t *testing.T, p plan, logs io.Writer, script func(*world)) *world 
 	synctest.Test(t, func(*testing.T) {
 		defer w.end()
 		var join []string
-		for i := range min(p.size, 3) {
+		for i := range p.joinList {
 			join = append(join, address(i))
 		}
 		for range p.size {

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/verify/record"
+)
+
+func TestTimersAreOnTimeThroughAFailover(t *testing.T) {
+	// The trouble outlasts the 5 s that a timer has, for all the timers.
+	const timers, timerGap, trouble = 150, 40 * time.Millisecond, 14 * time.Second
+	for name, strike := range map[string]func(w *world, leader, follower *node){
+		"killed": func(w *world, leader, _ *node) {
+			leader.kill()
+			w.keepDown(record.Kill, "", leader, trouble)
+		},
+		"paused": func(w *world, leader, _ *node) { w.pause(leader, trouble) },
+		"deaf":   func(w *world, leader, _ *node) { w.block(record.OneWay, w.others(leader), []*node{leader}, trouble) },
+		"mute":   func(w *world, leader, _ *node) { w.block(record.OneWay, []*node{leader}, w.others(leader), trouble) },
+		"one-follower": func(w *world, leader, other *node) {
+			w.block(record.Partition, []*node{leader}, []*node{other}, trouble)
+		},
+		"slow-disk":    func(w *world, leader, _ *node) { w.slowDisk(leader, 900*time.Millisecond, trouble) },
+		"stuck-disk":   func(w *world, leader, _ *node) { w.slowDisk(leader, 30*time.Second, trouble) },
+		"third-flaps":  func(w *world, _, follower *node) { w.flap(follower, trouble) },
+		"leader-flaps": func(w *world, leader, _ *node) { w.flap(leader, trouble) },
+	} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			p := plainPlan(seed, 3)
+			p.length = trouble
+			v := mustHold(t, p, func(w *world) {
+				// Requests are only held to a cluster that has been live for 5 s.
+				w.sleep(5 * time.Second)
+				for i := range timers {
+					w.meanwhile(0, func() {
+						start := record.Request{Op: record.Start, Process: lateReader, Box: w.fresh("box"), Delay: time.Second + time.Duration(i)*timerGap}
+						w.follow(w.insist(w.identify(start)).Key, trouble)
+					})
+				}
+				w.meanwhile(0, w.tellStories)
+				w.sleep(time.Second)
+				leader := w.byAddress[w.layout().Address(w.layout().Shards[0].Leader)]
+				strike(w, leader, oneOf(w.rand, w.others(leader)...))
+			})
+			require.GreaterOrEqual(t, v.rules["timer-within-5s"].Cases, timers)
+			t.Logf("the latest timer: %d ms, the longest wait: %d ms", v.report.TimerLateMaxMs, v.report.LongestWaitMs)
+		})
+	}
+}

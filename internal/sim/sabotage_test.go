@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each script is played twice, to show that only the sabotage makes it fail.
+
+func TestTheChecksCatchAcknowledgingBeforeTheSync(t *testing.T) {
+	script := func(w *world) {
+		w.startWaiters()
+		w.blackout()
+	}
+	eachSeed(t, "blackout", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		// A checkpoint would save what the log does not.
+		p.sizes.CheckpointEvery, p.sizes.LogSpare = time.Hour, 1<<20
+		mustHold(t, p, script)
+		p.skipLogSyncs = true
+		v := play(t, p, script)
+		require.NotZero(t, v.rules["acknowledged-durable"].Violations, v.details)
+	})
+}
+
+func TestTheChecksCatchForgottenRequestIDs(t *testing.T) {
+	eachSeed(t, "lost-replies", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		p.length, p.lostReplies = 10*time.Second, 0.2
+		mustHold(t, p, (*world).tellStories)
+		p.dropRequestIDs = true
+		v := play(t, p, (*world).tellStories)
+		require.NotZero(t, v.rules["never-twice"].Violations, v.details)
+	})
+}
+
+func TestTheChecksCatchReplicasThatDiffer(t *testing.T) {
+	eachSeed(t, "stray-row", func(t *testing.T, seed uint64) {
+		v := play(t, plainPlan(seed, 3), func(w *world) {
+			w.sleep(2 * w.sizes.CheckpointEvery)
+			n := w.nodes[2]
+			n.kill()
+			rows := w.openStore(n.disk, 1)
+			rows.Put([]byte("\x3Fstray"), []byte("row"))
+			w.must(rows.Freeze(rows.Durable()).Write() == nil && rows.Close() == nil, "cannot plant a row")
+			n.revive()
+		})
+		require.Contains(t, v.details, "of group 1 differ")
+	})
+}
