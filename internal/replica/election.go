@@ -19,6 +19,8 @@ import (
 const (
 	// A follower stops defending a silent leader, and a little later stands itself.
 	forgetTicks, standTicks = 9, 10
+	// ballotTicks is how long an election is left alone.
+	ballotTicks = 3
 	// handOverTicks spaces an unfit leader's attempts to pass the lead on.
 	handOverTicks = 15
 	// reclaimTicks is how long the preferred leader must have been well before it
@@ -51,9 +53,13 @@ func (r *run) hearLeader() {
 }
 
 // deposed stands again at the next tick. If there is a new leader it will have
-// been heard by then, and if not, nobody else is about to stand.
+// been heard by then, and if not, nobody else is about to stand. But a successor
+// that this replica has just voted for needs time to win.
 func (r *run) deposed() {
 	r.silence, r.standAt = forgetTicks, forgetTicks+1
+	if vote := r.raft.BasicStatus().GetVote(); vote != 0 && vote != r.host.Self {
+		r.standAt = r.silence + ballotTicks
+	}
 }
 
 func (r *run) stand() {
@@ -128,7 +134,7 @@ func (r *run) admitRaft(m *raftpb.Message, senderFit bool) bool {
 		}
 	case raftpb.MsgSnap:
 		if m.GetSnapshot().GetMetadata().GetIndex() > r.raft.BasicStatus().GetCommit() {
-			r.transfers.fetch(r.group, from)
+			r.transfers.answerOffer(r.group, m)
 			return false
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
@@ -136,11 +142,11 @@ func (r *run) admitRaft(m *raftpb.Message, senderFit bool) bool {
 			_ = r.raft.ForgetLeader()
 		}
 		if m.GetType() == raftpb.MsgVote {
-			r.standAt = max(r.standAt, r.silence+3)
+			r.standAt = max(r.standAt, r.silence+ballotTicks)
 		}
 		return comparePositions(store.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}, r.proof.floor) >= 0
 	case raftpb.MsgTimeoutNow:
-		r.standAt = max(r.standAt, r.silence+3)
+		r.standAt = max(r.standAt, r.silence+ballotTicks)
 		return !r.proof.bound
 	}
 	return true

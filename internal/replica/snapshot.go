@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/millrace-io/millrace/internal/mesh"
 	"github.com/millrace-io/millrace/internal/store"
@@ -25,6 +26,8 @@ type transfers struct {
 	offers  []offer
 	sending []*sending
 	fetched *fetching
+	// installed says that a snapshot has been, and that the leader has yet to be told.
+	installed bool
 }
 
 type offer struct {
@@ -117,8 +120,17 @@ func (g *group) releaseLog() {
 	g.log.Release(index)
 }
 
-func (t *transfers) fetch(g *group, from uint64) {
-	if t.fetched == nil {
+// answerOffer fetches a snapshot, unless one has just been installed. The leader
+// offers its newest checkpoint until it hears where this replica now stands, and has
+// kept the log from there. Fetching again could go on for as long as it is written to.
+func (t *transfers) answerOffer(g *group, offer *raftpb.Message) {
+	from := offer.GetFrom()
+	if t.installed {
+		t.installed = false
+		g.run.send(&raftpb.Message{
+			Type: raftpb.MsgAppResp.Enum(), From: offer.To, To: offer.From, Term: offer.Term, Index: new(g.durable.Index),
+		}, mesh.Now)
+	} else if t.fetched == nil {
 		g.logger.Info("fetching a snapshot", "from", from)
 		t.fetched = &fetching{id: g.host.Rand.Uint64(), from: from, answeredAt: g.host.Runtime.Now()}
 		t.fetched.ask(g)
@@ -228,7 +240,7 @@ func (g *group) staged(f *fetching, c *wire.Chunk, err error) {
 		g.transfers.stopFetching(g)
 	default:
 		g.logger.Info("installing a snapshot", "index", c.Index)
-		g.transfers.fetched = nil
+		g.transfers.fetched, g.transfers.installed = nil, true
 		g.open(f.staged.Install)
 	}
 }
