@@ -223,3 +223,21 @@ func TestAFullDiskRefusesStartsUntilThereIsRoom(t *testing.T) {
 		})
 	}
 }
+
+// Each transfer outlasts several checkpoints, as that of a large shard does.
+func TestASnapshotIsEnoughToCatchUpUnderLoad(t *testing.T) {
+	eachSeed(t, "wipe", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		p.sizes.CheckpointBytes, p.sizes.LogSpare, p.syncLatency = 24<<10, 16<<10, 20*time.Millisecond
+		p.length, p.storyGap = 30*time.Second, 100*time.Millisecond
+		mustHold(t, p, func(w *world) {
+			w.tellStories()
+			w.meanwhile(0, w.tellStories)
+			n := w.nodes[2]
+			restart := w.stop(record.Wipe, n)
+			n.disk.replace(dataDir, nil)
+			restart()
+			w.must(w.eventually(p.length, n.ready), "%s does not catch up while the load lasts", n)
+		})
+	})
+}

@@ -50,3 +50,24 @@ func TestTimersAreOnTimeThroughAFailover(t *testing.T) {
 		})
 	}
 }
+
+func TestAHandOverIsNotUndone(t *testing.T) {
+	eachSeed(t, "slow-syncs", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		p.syncLatency = 50 * time.Millisecond
+		mustHold(t, p, func(w *world) {
+			n := w.nodes[0]
+			term := func() uint64 {
+				health, _ := n.health()
+				return health.Replicas[1].Term
+			}
+			for range 10 {
+				w.pause(n, 2*time.Second)
+				w.sleep(2 * time.Second)
+				before := term()
+				w.sleep(10 * time.Second)
+				w.must(term() == before+1, "%s took from term %d to %d to get its shard back", n, before, term())
+			}
+		})
+	})
+}

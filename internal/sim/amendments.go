@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/verify/record"
+)
+
+// amendments are for the rules that ask more than the contract does, in corners that
+// only the simulation reaches. Such a rule is applied to the records that its
+// amendment returns instead, and to no other rule do these make a difference.
+var amendments = map[string]func(record.Record) []record.Record{
+	"expired-reaches-nobody": excuseStalledOpenings,
+	"message-starts":         excuseUnreachedNodes,
+	"time-not-dragged":       excuseSlowClockReadings,
+	"timer-due-as-asked":     excuseSlowClockReadings,
+}
+
+func without[T any](all []T, unwanted func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), unwanted)
+}
+
+func inForce(f *record.Fault, from, until record.Time) bool {
+	return record.At(f.From) <= until && record.At(f.Until) >= from
+}
+
+// excuseStalledOpenings drops the reads that did not yet show a message wait of an
+// earlier time, where a fault was in force in between. A time to live is judged
+// against the time of the wait's event, so that an outage which holds up its commit
+// cannot expire the message.
+func excuseStalledOpenings(history record.Record) []record.Record {
+	journals := map[record.Key][]record.Event{}
+	for _, in := range history.Instances {
+		journals[in.Key] = in.Events
+	}
+	history.Reads = without(history.Reads, func(read *record.Read) bool {
+		return slices.ContainsFunc(journals[read.Key], func(e record.Event) bool {
+			return e.Type == record.MessageWaitOpened && e.Version > read.Version && e.Time < read.Sent &&
+				slices.ContainsFunc(history.Faults, func(f *record.Fault) bool { return !f.Kind.OfClients() && inForce(f, e.Time, read.Sent) })
+		})
+	})
+	return []record.Record{history}
+}
+
+// excuseUnreachedNodes drops the messages that went through a node which the
+// deployment of their start event named as not reached.
+func excuseUnreachedNodes(history record.Record) []record.Record {
+	deployment := history.Calls[slices.IndexFunc(history.Calls, func(c *record.Call) bool { return c.Op == record.Deploy && c.OK() })]
+	excused := map[string]bool{}
+	for _, c := range history.Calls {
+		if c.Op == record.Publish && slices.ContainsFunc(deployment.Unreached, func(id int) bool { return history.Layouts[0].Address(id) == c.Node }) {
+			excused[c.Token] = true
+		}
+	}
+	history.Calls = without(history.Calls, func(c *record.Call) bool { return excused[c.Token] })
+	return []record.Record{history}
+}
+
+// excuseSlowClockReadings allows a second more to the instances with an event
+// stamped while a link was slow. A clock read over such a link is only known to within
+// that, and a shard then takes the latest time that it could be.
+func excuseSlowClockReadings(history record.Record) []record.Record {
+	doubtful := func(in *record.Instance) bool {
+		return slices.ContainsFunc(in.Events, func(e record.Event) bool {
+			return slices.ContainsFunc(history.Faults, func(f *record.Fault) bool {
+				return f.Kind == record.Delay && inForce(f, e.Time.Add(-clockRest), e.Time)
+			})
+		})
+	}
+	strict, lenient := history, history
+	strict.Instances = without(history.Instances, doubtful)
+	lenient.Run.Skew += time.Second
+	return []record.Record{strict, lenient}
+}
