@@ -116,7 +116,7 @@ func FuzzGreetings(f *testing.F) {
 		f.Add(greeting(wire.Greeting_WELCOME, "b", &wire.News{Changes: changes}), []byte{GreetingFrame})
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		const self = "node1:7400"
+		const self = "kestrel-1:7400"
 		l := newLobby(t)
 		l.boot(2, []string{self, "b"}, self)
 		for _, frame := range [][]byte{first, second} {
