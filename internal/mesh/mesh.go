@@ -206,7 +206,7 @@ func (m *Mesh) hasten(p *peer) {
 
 func (m *Mesh) joinRound(p *peer) {
 	if len(m.lingering) == 0 {
-		m.Loop.After(m.lastRound+m.linger-m.Runtime.Now(), m.round)
+		m.Loop.After(max(m.lastRound+m.linger, p.lastFlush+m.Runtime.Beat())-m.Runtime.Now(), m.round)
 	}
 	p.lingers, m.lingering = true, append(m.lingering, p)
 }

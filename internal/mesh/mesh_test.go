@@ -20,7 +20,7 @@ func TestMessagesShareFramesAndKeepTheirOrder(t *testing.T) {
 	require.Equal(t, []string{"one", "two", ""}, b.got)
 
 	a.say(2, Soon, "three")
-	r.Advance(linger - 1)
+	r.Advance(a.Beat() - 1)
 	a.say(2, Soon, "four")
 	require.Len(t, a.sent, 1)
 	r.Advance(1)

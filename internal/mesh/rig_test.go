@@ -57,8 +57,9 @@ func (r *rig) boot(id uint64) {
 	r.nodes[id] = n
 }
 
-func (n *node) Now() time.Duration { return n.rig.Now() - n.bootedAt }
-func (n *node) Wall() time.Time    { return n.rig.Wall().Add(n.skew) }
+func (n *node) Now() time.Duration  { return n.rig.Now() - n.bootedAt }
+func (n *node) Wall() time.Time     { return n.rig.Wall().Add(n.skew) }
+func (n *node) Beat() time.Duration { return 4 * time.Millisecond }
 
 func (n *node) Send(address string, frame []byte) {
 	id, _ := strconv.Atoi(address)

@@ -1684,7 +1684,9 @@ type Interest struct {
 	// The directory has confirmed it.
 	Listening bool `protobuf:"varint,2,opt,name=listening,proto3" json:"listening,omitempty"`
 	// A sweep will look whether any subscriber is left.
-	ReviewDue     bool `protobuf:"varint,3,opt,name=review_due,json=reviewDue,proto3" json:"review_due,omitempty"`
+	ReviewDue bool `protobuf:"varint,3,opt,name=review_due,json=reviewDue,proto3" json:"review_due,omitempty"`
+	// How often the time until a review has doubled.
+	Doublings     uint32 `protobuf:"varint,4,opt,name=doublings,proto3" json:"doublings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1738,6 +1740,13 @@ func (x *Interest) GetReviewDue() bool {
 		return x.ReviewDue
 	}
 	return false
+}
+
+func (x *Interest) GetDoublings() uint32 {
+	if x != nil {
+		return x.Doublings
+	}
+	return 0
 }
 
 // Broadcast is a signal at its origin, the shard of its name.
@@ -2101,12 +2110,13 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x06starts\x18\b \x03(\x04R\x06starts\x125\n" +
 	"\n" +
 	"deliveries\x18\t \x03(\v2\x15.millrace.v1.DeliveryR\n" +
-	"deliveries\"]\n" +
+	"deliveries\"{\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
 	"\n" +
-	"review_due\x18\x03 \x01(\bR\treviewDue\"\xde\x01\n" +
+	"review_due\x18\x03 \x01(\bR\treviewDue\x12\x1c\n" +
+	"\tdoublings\x18\x04 \x01(\rR\tdoublings\"\xde\x01\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -1524,6 +1524,11 @@ func (m *Interest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Doublings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doublings))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ReviewDue {
 		i--
 		if m.ReviewDue {
@@ -2348,6 +2353,9 @@ func (m *Interest) SizeVT() (n int) {
 	}
 	if m.ReviewDue {
 		n += 2
+	}
+	if m.Doublings != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doublings))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6325,6 +6333,25 @@ func (m *Interest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReviewDue = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doublings", wireType)
+			}
+			m.Doublings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doublings |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -65,7 +65,7 @@ func (o *observer) checkInstances() {
 		kept = append(kept, key)
 		o.home(key).mustFold(key)
 		for n, e := range o.journal(key, 1) {
-			require.Equal(o.t, marshal(o.journals[key][n].Event), encode(e), "an event of %d has changed", key)
+			require.Equal(o.t, marshal(o.journals[key][n].Event), marshal(e), "an event of %d has changed", key)
 		}
 		if lock := fmt.Sprint(i.Model.ID, "/", i.BusinessID, "/", i.StartCorrelationKey); i.State == api.State_ACTIVE && i.BusinessID+i.StartCorrelationKey != "" {
 			require.False(o.t, locks[lock], "two active instances hold %s", lock)

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/record"
 )
@@ -13,9 +11,10 @@ import (
 // has confirmed this shard's interest.
 
 const (
-	// interestLinger is how long a shard stays in a directory after its last
-	// subscriber has left, so that a name in steady use is registered only once.
-	interestLinger = int64(10 * time.Minute / time.Millisecond)
+	// A shard stays in a directory for a while after a subscriber has left, so that a
+	// name in steady use is registered only once. The while doubles each time that
+	// others turn out to be left, which makes the reviews of a popular name rare.
+	interestLinger, maxDoublings = 15 * second, 5
 	// cachedInterests bounds the cache of interest rows.
 	cachedInterests = 4096
 )
@@ -60,7 +59,7 @@ func (s *Shard) unsubscribe(inst *process.Instance, w *process.Wait) {
 	if interest := s.interest(w.Name); !interest.ReviewDue {
 		interest.ReviewDue = true
 		s.saveInterest(w.Name, interest)
-		s.sweepAt(s.meta.Now+interestLinger, sweepInterest, []byte(w.Name))
+		s.sweepAt(s.meta.Now+interestLinger<<interest.Doublings, sweepInterest, []byte(w.Name))
 	}
 }
 
@@ -77,7 +76,7 @@ func (s *Shard) reviewInterest(name string) {
 	subscribers := in(tableSubscription).text(name)
 	if len(s.firstKeys(subscribers, subscribers.end(), 1)) > 0 {
 		interest := s.interest(name)
-		interest.ReviewDue = false
+		interest.ReviewDue, interest.Doublings = false, min(interest.Doublings+1, maxDoublings)
 		s.saveInterest(name, interest)
 		return
 	}

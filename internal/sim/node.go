@@ -70,7 +70,7 @@ func (n *node) boot() {
 		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, TrustDisks: w.trustDisks,
 		Self: &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores},
 		Join: n.join, Expect: n.expect,
-		DedupWindow: dedupWindow, Retention: retention, Sizes: w.sizes,
+		DedupWindow: dedupWindow, Retention: retention, Sizes: w.sizes, Strict: true,
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
 	var err error

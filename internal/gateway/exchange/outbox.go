@@ -10,9 +10,9 @@ import (
 // a node far more than a request in it does.
 const Linger = 2 * time.Millisecond
 
-// fullBatch is the size at which the linger has stretched to three times its length.
-// Only a busy stream fills batches, and its node has the fewest cycles for packets.
-const fullBatch = 64
+// A stream that fills its batches lingers longer. Only a busy one does, and its
+// node has the fewest cycles to spare for packets.
+const busyBatch, busyFactor = 24, 3
 
 // An Outbox gathers items from many goroutines for one sender. Its users bound it.
 type Outbox[T any] struct {
@@ -42,6 +42,8 @@ func (o *Outbox[T]) Put(item T) {
 // after a send and not before, so an item that finds the stream quiet leaves at once.
 func (o *Outbox[T]) Drain(ctx context.Context, linger time.Duration, send func([]T) error) error {
 	var taken []T
+	timer := time.NewTimer(linger)
+	defer timer.Stop()
 	for {
 		select {
 		case <-o.wake:
@@ -56,7 +58,14 @@ func (o *Outbox[T]) Drain(ctx context.Context, linger time.Duration, send func([
 			return err
 		}
 		clear(taken)
-		stretch := time.Duration(min(len(taken), fullBatch))
-		time.Sleep(linger + 2*linger*stretch/fullBatch - time.Since(began))
+		pause := linger
+		if len(taken) >= busyBatch {
+			pause *= busyFactor
+		}
+		timer.Reset(pause - time.Since(began))
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
 	}
 }

@@ -30,6 +30,9 @@ func (m *Manual) Now() time.Duration { return m.now }
 // Wall implements loop.Runtime.
 func (m *Manual) Wall() time.Time { return Epoch.Add(m.now) }
 
+// Beat implements loop.Runtime.
+func (*Manual) Beat() time.Duration { return 4 * time.Millisecond }
+
 // NewLoop implements loop.Runtime.
 func (m *Manual) NewLoop(loop.Kind) loop.Loop { return m }
 
