@@ -27,11 +27,13 @@ type requests struct {
 	load     atomic.Int64
 	// installing has the calls that wait for a shard to log a model.
 	installing map[installation][]*call
+	shedder    shedder
 }
 
 func (r *requests) init(random *rand.Rand) {
 	r.idPrefix = "~" + strconv.FormatUint(random.Uint64(), 36) + "-"
 	r.installing = map[installation][]*call{}
+	r.shedder.shards = map[uint64]*shedding{}
 }
 
 // A call is a client's request on its way to a shard.
@@ -102,7 +104,14 @@ func (e *Engine) write(req *api.Request, deadline time.Duration, done func(*api.
 		key, _ := req.Target()
 		cmd.Slot = keys.Slot(key)
 	}
-	e.send(m.Owner(cmd.Slot).Id, kind, marshal(cmd), cmd.Definitions, deadline, done)
+	shard := m.Owner(cmd.Slot).Id
+	if kind == wire.Call_START {
+		if reason := e.shedder.refusal(shard, e.Runtime.Now()); reason != "" {
+			done(overloaded(shard, reason))
+			return
+		}
+	}
+	e.send(shard, kind, marshal(cmd), cmd.Definitions, deadline, done)
 }
 
 func (e *Engine) send(group uint64, kind wire.Call_Kind, body []byte, definitions []uint64, deadline time.Duration, done func(*api.Response)) {
@@ -130,7 +139,8 @@ func (c *call) replied(reply *wire.Reply) {
 		c.engine.install(c)
 		return
 	case reply.GetStatus() == wire.Reply_OVERLOADED:
-		response = api.Failure(api.Code_RESOURCE_EXHAUSTED, "%s refuses this because %s; nothing was stored, try again later", groupName(c.Group), reply.Reason)
+		c.engine.shedder.refused(c.Group, reply.Reason, c.engine.Runtime.Now())
+		response = overloaded(c.Group, reply.Reason)
 	case response == nil && c.Kind == wire.Call_READ:
 		response = api.Failure(api.Code_UNAVAILABLE, "%s had no answer in time: it has no leader, or has not reached the version asked for; try again", groupName(c.Group))
 	case response == nil:
@@ -140,6 +150,10 @@ func (c *call) replied(reply *wire.Reply) {
 		response = api.Failure(api.Code_UNKNOWN, "%s did not confirm this in time, and it may still take effect: repeat it with the same request id", groupName(c.Group))
 	}
 	c.finish(response)
+}
+
+func overloaded(group uint64, reason string) *api.Response {
+	return api.Failure(api.Code_RESOURCE_EXHAUSTED, "%s refuses this because %s; nothing was stored, try again later", groupName(group), reason)
 }
 
 func groupName(group uint64) string {

@@ -63,6 +63,10 @@ func (l *load) end(now time.Duration) {
 // Beat implements Runtime.
 func (s *System) Beat() time.Duration { return time.Duration(s.load.beat.Load()) }
 
+// Breathe implements Runtime. Go would let a goroutine keep its thread for 10 ms, at
+// each of a request's several hops.
+func (*System) Breathe() { runtime.Gosched() }
+
 // Yield is for bulk work to call every millisecond or so. It waits a little while
 // the loops need every core. The kernel would give such work an equal share, and a
 // fifth of a second of that shows in every request's latency.

@@ -16,6 +16,8 @@ type Runtime interface {
 	Wall() time.Time
 	// Beat is how long work should gather before a turn is spent on it. It grows with the load.
 	Beat() time.Duration
+	// Breathe is for a long function to call every millisecond or so, to let other loops run.
+	Breathe()
 	// NewLoop starts a loop.
 	NewLoop(kind Kind) Loop
 }

@@ -194,9 +194,10 @@ const hugeHeap = 1 << 30
 func tuneRuntime() {
 	preferHugePages(hugeHeap)
 	// With one thread, a commit queues behind a whole compaction. With a few, the
-	// kernel shares even a single core fairly between them.
+	// kernel shares even a single core fairly between them. With many, the garbage
+	// collector takes each idle one for a spare core.
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(max(4, runtime.GOMAXPROCS(0)))
+		runtime.GOMAXPROCS(max(3, runtime.GOMAXPROCS(0)))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(200)

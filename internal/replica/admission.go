@@ -11,7 +11,7 @@ import (
 // refused on the first of them, since every start brings several steps after it.
 // Other writes are refused only to keep the queue bounded.
 const (
-	startDelay     = 250 * time.Millisecond
+	startDelay     = 150 * time.Millisecond
 	startLateness  = 500 * time.Millisecond
 	startSublevels = 20
 

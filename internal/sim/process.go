@@ -203,3 +203,5 @@ func (l *serial) runNext() {
 func (p *process) Beat() time.Duration {
 	return time.Duration(3+p.Now()/time.Second%12) * time.Millisecond
 }
+
+func (p *process) Breathe() {}

@@ -22,6 +22,7 @@ import (
 const (
 	// The view is advanced in slices, between which writes get their turn.
 	viewEvery, viewSlice = 50 * time.Millisecond, 512
+	commandsPerBreath    = 100
 	// maxViewLag is in shard time, which races ahead while a replica catches up.
 	maxViewLag = shard.MinChangeLife / 2
 )
@@ -84,7 +85,10 @@ func (s *Steward) Apply(at replica.Stamp, commands [][]byte, replies []replica.R
 
 	s.shard.Begin(at.Earliest, at.Latest)
 	s.results = s.results[:0]
-	for _, command := range commands {
+	for i, command := range commands {
+		if i%commandsPerBreath == commandsPerBreath-1 {
+			s.Runtime.Breathe()
+		}
 		var cmd record.Command
 		if err := cmd.UnmarshalVT(command); err != nil {
 			s.results = append(s.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})

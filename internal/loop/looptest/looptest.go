@@ -55,3 +55,6 @@ func (m *Manual) Advance(d time.Duration) {
 	}
 	m.now = until
 }
+
+// Breathe implements loop.Runtime.
+func (*Manual) Breathe() {}
