@@ -91,11 +91,10 @@ func drive(ctx context.Context, cfg Config, log *record.Writer, injector *faults
 	running, stop := context.WithTimeout(ctx, cfg.Duration)
 	defer stop()
 	var injecting sync.WaitGroup
-	if injector != nil {
+	if injector != nil && len(cfg.Faults) > 0 {
 		injecting.Go(func() {
-			if err = injector.Run(running, cfg.Seed, cfg.Faults, load, func(f *record.Fault) { fmt.Fprintln(cfg.Progress, f) }); err != nil {
-				stop()
-			}
+			defer stop()
+			err = injector.Run(running, cfg.Seed, cfg.Faults, load, func(f *record.Fault) { fmt.Fprintln(cfg.Progress, f) })
 		})
 	}
 	load.Run(running, cfg.Rate)

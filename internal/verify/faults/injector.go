@@ -95,12 +95,13 @@ type Observer interface {
 	AwaitReady(context.Context) bool
 }
 
-// Run injects rounds of faults until ctx ends, and returns with all healed. The
-// seed fixes their order, timing and victims, apart from who leads a shard.
+// Run injects rounds of faults of the given kinds until ctx ends or a node fails
+// to recover, and returns with all healed. The seed fixes their order, timing
+// and victims, apart from who leads a shard.
 func (in *Injector) Run(ctx context.Context, seed uint64, kinds []record.Kind, observer Observer, progress func(*record.Fault)) error {
 	random := rand.New(rand.NewPCG(seed, 2))
 	deck := newDeck(kinds, random)
-	for sleep(ctx, between(random, 2*time.Second, 12*time.Second)) && len(deck.plans) > 0 {
+	for sleep(ctx, between(random, 2*time.Second, 12*time.Second)) {
 		round := deck.deal()
 		// A second bad disk before the first has healed could be a majority.
 		if slices.ContainsFunc(round, func(p plan) bool { return p.kind.BadDisk() }) && !observer.AwaitReady(ctx) {

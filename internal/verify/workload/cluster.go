@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"reflect"
-	"slices"
 	"sync"
 	"time"
 
@@ -44,10 +43,10 @@ func (w *Workload) meet(ctx context.Context) error {
 	return nil
 }
 
-// watchLayout records each change of layout or leader, until ctx ends.
-func (a *actor) watchLayout(ctx context.Context) {
-	for sleep(ctx, layoutInterval) {
-		if layout, _, err := a.describe(ctx, a.anyNode()); err == nil && len(layout.Shards) > 0 {
+// watchLayout records each change of layout or leader.
+func (a *actor) watchLayout() {
+	for sleep(a.ctx, layoutInterval) {
+		if layout, _, err := a.describe(a.ctx, a.anyNode()); err == nil && len(layout.Shards) > 0 {
 			a.noteLayout(layout)
 		}
 	}
@@ -79,6 +78,10 @@ func (w *Workload) shardOf(key record.Key) int {
 // AwaitReady waits for every node's /readyz and records how that went. It must
 // be called with no fault in force, because running out of time is a violation.
 func (w *Workload) AwaitReady(ctx context.Context) bool {
+	return len(w.readyNodes(ctx)) == len(w.nodes)
+}
+
+func (w *Workload) readyNodes(ctx context.Context) (nodes []node) {
 	since := record.Now()
 	ready := make([]bool, len(w.nodes))
 	var group sync.WaitGroup
@@ -94,5 +97,10 @@ func (w *Workload) AwaitReady(ctx context.Context) bool {
 		})
 	}
 	group.Wait()
-	return !slices.Contains(ready, false)
+	for i, n := range w.nodes {
+		if ready[i] {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
 }

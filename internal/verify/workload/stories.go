@@ -235,12 +235,14 @@ func (a *actor) broadcast() {
 	if a.chance(0.2) {
 		a.start(echo, record.Request{Name: name})
 	}
-	if a.chance(0.2) {
-		// A read this late proves a delivery to be overdue without the engine's clock.
+	if a.chance(0.4) {
+		// A read this late proves a delivery to be overdue without the engine's clock,
+		// and a signal this late may meet a shard that has died under its listeners.
 		sleep(a.ctx, 5100*time.Millisecond)
 		for key := range listeners {
 			a.readJournal(key, 1)
 		}
+		a.write(record.Request{Op: record.Signal, Name: name})
 	}
 	for key, process := range listeners {
 		if process == bystander {

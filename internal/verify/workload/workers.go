@@ -21,19 +21,18 @@ const (
 	choreWorkers = 4
 )
 
-// poll asks for jobs until ctx ends.
-func (a *actor) poll(ctx context.Context, jobType string, via func() node) {
+func (a *actor) poll(jobType string, via func() node) {
 	m := post("/v2/jobs/activation", object{
 		"type": a.prefix + jobType, "worker": "verify", "maxJobsToActivate": 64,
 		"timeout": leaseLength.Milliseconds(), "requestTimeout": pollLength.Milliseconds(),
 	})
-	for ctx.Err() == nil {
+	for a.ctx.Err() == nil {
 		var answer struct {
 			Jobs []struct{ JobKey, ProcessInstanceKey record.Key }
 		}
-		reply := a.exchange(ctx, via(), m, &answer)
+		reply := a.exchange(a.ctx, via(), m, &answer)
 		if !reply.OK() {
-			sleep(ctx, 50*time.Millisecond)
+			sleep(a.ctx, 50*time.Millisecond)
 		}
 		for _, job := range answer.Jobs {
 			lease := record.Lease{Exchange: reply.Exchange, Job: job.JobKey, Instance: job.ProcessInstanceKey, Timeout: leaseLength}

@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -34,11 +35,12 @@ type Workload struct {
 	prefix string
 	// director forks every other actor.
 	director *actor
-	// abort ends everything, when an answer cannot even be recorded.
+	// abort ends ctx and so everything, when an answer cannot even be recorded.
+	ctx   context.Context
 	abort context.CancelCauseFunc
-	// dismiss ends the workers and the watching of the layout.
-	dismiss context.CancelFunc
-	// running holds the stories, and working whatever dismiss ends.
+	// giveUp ends the director's context, and so all but the audit.
+	giveUp context.CancelFunc
+	// running holds the stories, and working the workers and the layout's watcher.
 	running, working sync.WaitGroup
 
 	layout atomic.Pointer[record.Layout]
@@ -64,7 +66,8 @@ func New(ctx context.Context, addresses []string, seed uint64, log *record.Write
 	for _, address := range addresses {
 		w.nodes = append(w.nodes, node{dial: address, name: address})
 	}
-	ctx, w.abort = context.WithCancelCause(ctx)
+	w.ctx, w.abort = context.WithCancelCause(ctx)
+	ctx, w.giveUp = context.WithCancel(w.ctx)
 	w.director = &actor{w, ctx, rand.New(rand.NewPCG(seed, 1))}
 	return w
 }
@@ -102,15 +105,13 @@ func (w *Workload) Prepare() (err error) {
 }
 
 func (w *Workload) employ() {
-	var ctx context.Context
-	ctx, w.dismiss = context.WithCancel(w.director.ctx)
 	watcher, soloist := w.director.fork(), w.director.fork()
 	home := soloist.anyNode()
-	w.working.Go(func() { watcher.watchLayout(ctx) })
-	w.working.Go(func() { soloist.poll(ctx, soloChore, func() node { return home }) })
+	w.working.Go(watcher.watchLayout)
+	w.working.Go(func() { soloist.poll(soloChore, func() node { return home }) })
 	for range choreWorkers {
 		worker := w.director.fork()
-		w.working.Go(func() { worker.poll(ctx, chore, worker.anyNode) })
+		w.working.Go(func() { worker.poll(chore, worker.anyNode) })
 	}
 }
 
@@ -142,24 +143,22 @@ func (w *Workload) Run(ctx context.Context, rate float64) {
 func (w *Workload) Finish() error {
 	a := w.director.fork()
 	w.draining.Store(true)
-	w.AwaitReady(a.ctx)
-	// Stories and workers share the director's context, so one that never gets an
-	// answer can only be stopped together with the run.
-	stuck := time.AfterFunc(drainLimit, func() {
-		w.abort(fmt.Errorf("requests were still unanswered %s after the last fault was healed: see the end of the record", drainLimit))
-	})
+	ready := w.readyNodes(a.ctx)
+	// A cluster that never comes to rest is audited all the same, to show why.
+	stuck := time.AfterFunc(drainLimit, w.giveUp)
+	defer stuck.Stop()
 	w.running.Wait()
 	inParallel(a, a.oldRequests, func(a *actor, r record.Request) { a.insist(r) })
 	w.awaitQuiet(a.ctx)
-	w.dismiss()
+	w.giveUp()
 	w.working.Wait()
-	stuck.Stop()
-	if a.ctx.Err() == nil {
-		if err := a.audit(); a.ctx.Err() == nil {
-			return err
-		}
+	if len(ready) == 0 {
+		return cmp.Or(context.Cause(w.ctx), fmt.Errorf("no node was ready %s after the last fault: see their logs", recoveryLimit))
 	}
-	return context.Cause(a.ctx)
+	// A sick node must not make data look lost that the others can read.
+	a.ctx, w.nodes = w.ctx, ready
+	err := a.audit()
+	return cmp.Or(context.Cause(w.ctx), err)
 }
 
 // finalRepeats bounds the requests repeated once all faults are over.
