@@ -18,6 +18,11 @@ const (
 	maxEntryBytes = 512 << 10
 	// stuckTicks is how long commands wait for a time or for a hand-over to end.
 	stuckTicks = 10
+	// The first reading of a peer's clock is often blurred by a slow reply. The
+	// leader's own clock hides that, unless it is wrong: then shard time would leap
+	// ahead by the blur. So a stamp that spans more than sharpStamp milliseconds is
+	// used only once a few more readings have shown that the network is that slow.
+	sharpStamp, blurredTicks = 40, 4
 )
 
 // intake holds a leader's calls from their arrival until they reach the apply loop.
@@ -33,6 +38,8 @@ type intake struct {
 	// timeless counts the ticks for which the replicas' clocks have not agreed, and
 	// stuck those for which commands could not be proposed.
 	timeless, stuck int
+	// blurred counts the ticks since a stamp was sharp.
+	blurred int
 
 	throttle throttle
 	proposed []proposal
@@ -136,14 +143,19 @@ func (r *run) propose() {
 
 func (r *run) stamp() (Stamp, bool) {
 	earliest, latest, ok := r.host.Mesh.Time(r.Replicas)
-	if ok {
-		r.applier.clockOffset.Store(earliest - r.host.Runtime.Now().Milliseconds())
+	if !ok {
+		return Stamp{}, false
 	}
-	return Stamp{earliest, latest}, ok
+	r.applier.clockOffset.Store(earliest - r.host.Runtime.Now().Milliseconds())
+	if latest-earliest <= sharpStamp {
+		r.blurred = 0
+	}
+	return Stamp{earliest, latest}, latest-earliest <= sharpStamp || r.blurred > blurredTicks
 }
 
 func (r *run) tickIntake() {
 	r.throttle.tick(r.busy())
+	r.blurred++
 	if _, ok := r.stamp(); ok {
 		r.timeless = 0
 	} else {
