@@ -49,7 +49,7 @@ func (g *group) prove() {
 	p := &g.proof
 	p.lost = p.lost || g.applier.wasLost || g.host.Log.Belied() || g.log.HardState().GetTerm() == 0
 	switch {
-	case g.log.Proven():
+	case g.log.Proven() || p.bound:
 		g.start()
 	case g.host.TrustDisks && !p.lost:
 		g.log.SetProven(true)
@@ -133,8 +133,10 @@ func (g *group) checkFloor() {
 }
 
 func (g *group) tickProof() {
-	g.sendProbes()
-	g.checkFloor()
+	if g.squared {
+		g.sendProbes()
+		g.checkFloor()
+	}
 }
 
 // AcceptLoss lets a replica that waits for proof go on without the answers that it

@@ -241,6 +241,9 @@ func (g *group) staged(f *fetching, c *wire.Chunk, err error) {
 	default:
 		g.logger.Info("installing a snapshot", "index", c.Index)
 		g.transfers.fetched, g.transfers.installed = nil, true
+		// A snapshot forgets no promise, and proving anew would cost the group an election.
+		proof := g.proof
 		g.open(f.staged.Install)
+		g.proof = proof
 	}
 }
