@@ -229,7 +229,7 @@ func TestASnapshotIsEnoughToCatchUpUnderLoad(t *testing.T) {
 	eachSeed(t, "wipe", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
 		p.sizes.CheckpointBytes, p.sizes.LogSpare, p.syncLatency = 24<<10, 16<<10, 20*time.Millisecond
-		p.length, p.storyGap = 30*time.Second, 100*time.Millisecond
+		p.length, p.storyGap = 45*time.Second, 100*time.Millisecond
 		mustHold(t, p, func(w *world) {
 			w.tellStories()
 			w.meanwhile(0, w.tellStories)
@@ -237,7 +237,12 @@ func TestASnapshotIsEnoughToCatchUpUnderLoad(t *testing.T) {
 			restart := w.stop(record.Wipe, n)
 			n.disk.replace(dataDir, nil)
 			restart()
-			w.must(w.eventually(p.length, n.ready), "%s does not catch up while the load lasts", n)
+			w.sleep(p.length * 2 / 3)
+			for range 50 {
+				health, _ := n.health()
+				w.must(health.Trouble == "", "%s does not catch up while the load lasts: %s", n, health.Trouble)
+				w.sleep(100 * time.Millisecond)
+			}
 		})
 	})
 }

@@ -17,7 +17,7 @@ import (
 var (
 	onlySeed  = flag.Uint64("seed", 0, "run only this seed")
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed to run")
-	seedCount = flag.Uint64("seeds", 300, "how many seeds to run")
+	seedCount = flag.Uint64("seeds", 500, "how many seeds to run")
 	showLogs  = flag.Bool("log", false, "print the logs of the nodes and the faults")
 )
 
