@@ -249,7 +249,7 @@ func (a *applier) upkeep() {
 }
 
 func (a *applier) checkpoint() {
-	if a.checkpointing || a.applied == a.store.Durable() {
+	if a.checkpointing || a.applied == a.store.Durable() && a.store.DirtyBytes() == 0 {
 		return
 	}
 	a.checkpointing, a.checkpointDue = true, a.host.Runtime.Now()+a.checkpointSpan
