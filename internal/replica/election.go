@@ -129,9 +129,15 @@ func (r *run) admitRaft(m *raftpb.Message, senderFit bool) bool {
 
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if m.GetTerm() >= r.term {
-			r.hearLeader()
+		if m.GetTerm() < r.term {
+			break
 		}
+		// A heartbeat commits only what this replica has acknowledged.
+		if m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > r.appended {
+			r.distrust()
+			return false
+		}
+		r.hearLeader()
 	case raftpb.MsgSnap:
 		if m.GetSnapshot().GetMetadata().GetIndex() > r.raft.BasicStatus().GetCommit() {
 			r.transfers.answerOffer(r.group, m)

@@ -63,6 +63,14 @@ func (g *group) prove() {
 	}
 }
 
+// distrust is for a log that was taken on trust, and turns out to have lost its end.
+func (g *group) distrust() {
+	g.logger.Error("this replica's log lacks entries that it acknowledged; asking the others")
+	g.log.SetProven(false)
+	g.open(nil)
+	g.proof.lost = true
+}
+
 func (g *group) sendProbes() {
 	asked := g.proof.awaited
 	if g.proof.bound && g.run.leader == 0 {

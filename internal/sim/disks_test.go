@@ -162,6 +162,23 @@ func TestALostLogIsNotTrustedForItsStore(t *testing.T) {
 	})
 }
 
+func TestATrustedDiskThatTheLeaderBeliesRecovers(t *testing.T) {
+	eachSeed(t, "reboot", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		p.trustDisks = true
+		mustHold(t, p, func(w *world) {
+			n := w.nodes[2]
+			w.sleep(time.Second)
+			older, starts := n.backUp(), w.startWaiters()
+			restart := w.stop(record.Reboot, n)
+			n.disk.replace(dataDir, older)
+			restart()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
 // nodeDir returns the folder that has the log and the stores.
 func (n *inode) nodeDir() string {
 	for name := range n.find(dataDir).entries {
