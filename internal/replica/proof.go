@@ -49,7 +49,7 @@ func (g *group) prove() {
 	p := &g.proof
 	p.lost = p.lost || g.applier.wasLost || g.host.Log.Belied() || g.log.HardState().GetTerm() == 0
 	switch {
-	case g.log.Proven():
+	case g.log.Proven() || p.bound:
 		g.start()
 	case g.host.TrustDisks && !p.lost:
 		g.log.SetProven(true)
@@ -61,6 +61,14 @@ func (g *group) prove() {
 			g.concludeIfAnswered()
 		})
 	}
+}
+
+// distrust is for a log that was taken on trust, and turns out to have lost its end.
+func (g *group) distrust() {
+	g.logger.Error("this replica's log lacks entries that it acknowledged; asking the others")
+	g.log.SetProven(false)
+	g.open(nil)
+	g.proof.lost = true
 }
 
 func (g *group) sendProbes() {
@@ -133,8 +141,10 @@ func (g *group) checkFloor() {
 }
 
 func (g *group) tickProof() {
-	g.sendProbes()
-	g.checkFloor()
+	if g.squared {
+		g.sendProbes()
+		g.checkFloor()
+	}
 }
 
 // AcceptLoss lets a replica that waits for proof go on without the answers that it

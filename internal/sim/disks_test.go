@@ -162,6 +162,23 @@ func TestALostLogIsNotTrustedForItsStore(t *testing.T) {
 	})
 }
 
+func TestATrustedDiskThatTheLeaderBeliesRecovers(t *testing.T) {
+	eachSeed(t, "reboot", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		p.trustDisks = true
+		mustHold(t, p, func(w *world) {
+			n := w.nodes[2]
+			w.sleep(time.Second)
+			older, starts := n.backUp(), w.startWaiters()
+			restart := w.stop(record.Reboot, n)
+			n.disk.replace(dataDir, older)
+			restart()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
 // nodeDir returns the folder that has the log and the stores.
 func (n *inode) nodeDir() string {
 	for name := range n.find(dataDir).entries {
@@ -229,7 +246,7 @@ func TestASnapshotIsEnoughToCatchUpUnderLoad(t *testing.T) {
 	eachSeed(t, "wipe", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
 		p.sizes.CheckpointBytes, p.sizes.LogSpare, p.syncLatency = 24<<10, 16<<10, 20*time.Millisecond
-		p.length, p.storyGap = 30*time.Second, 100*time.Millisecond
+		p.length, p.storyGap = 45*time.Second, 100*time.Millisecond
 		mustHold(t, p, func(w *world) {
 			w.tellStories()
 			w.meanwhile(0, w.tellStories)
@@ -237,7 +254,12 @@ func TestASnapshotIsEnoughToCatchUpUnderLoad(t *testing.T) {
 			restart := w.stop(record.Wipe, n)
 			n.disk.replace(dataDir, nil)
 			restart()
-			w.must(w.eventually(p.length, n.ready), "%s does not catch up while the load lasts", n)
+			w.sleep(p.length * 2 / 3)
+			for range 50 {
+				health, _ := n.health()
+				w.must(health.Trouble == "", "%s does not catch up while the load lasts: %s", n, health.Trouble)
+				w.sleep(100 * time.Millisecond)
+			}
 		})
 	})
 }
