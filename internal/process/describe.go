@@ -44,12 +44,29 @@ func (t *token) visible() []byte {
 	return merged.document()
 }
 
-// Summary returns the instance's view, less its definition.
-func (inst *Instance) Summary() *api.View {
-	return &api.View{
-		InstanceKey: inst.Key, JournalVersion: inst.Version, State: inst.State, BusinessId: inst.BusinessID,
+// A Summary is what a view shows of an instance.
+type Summary struct {
+	Version, DefinitionKey uint64
+	State                  api.State
+	HasIncident            bool
+	BusinessID             string
+	StartedAt, EndedAt     int64
+}
+
+// Summary returns the instance in brief.
+func (inst *Instance) Summary() Summary {
+	return Summary{
+		Version: inst.Version, DefinitionKey: inst.DefinitionKey, State: inst.State, BusinessID: inst.BusinessID,
 		StartedAt: inst.StartedAt, EndedAt: inst.EndedAt,
 		HasIncident: inst.findToken(func(t *token) bool { return t.incident != nil }) != nil,
+	}
+}
+
+// View returns the summary of the instance with a key as a reader gets it, less its definition.
+func (s Summary) View(key uint64) *api.View {
+	return &api.View{
+		InstanceKey: key, JournalVersion: s.Version, State: s.State, BusinessId: s.BusinessID,
+		StartedAt: s.StartedAt, EndedAt: s.EndedAt, HasIncident: s.HasIncident,
 	}
 }
 
@@ -57,7 +74,7 @@ func (inst *Instance) Summary() *api.View {
 // A job that cannot be activated shows its key and retries in its back-off,
 // which is a timer, or its retries in its incident.
 func (inst *Instance) Describe() *api.Instance {
-	described := &api.Instance{Summary: inst.Summary(), Variables: inst.root.visible()}
+	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.root.visible()}
 	for _, w := range inst.waits {
 		shown := &api.Wait{
 			Kind: w.Kind.String(), ElementId: elementID(w.element), ElementInstanceKey: w.token.key,

@@ -103,7 +103,9 @@ func (h *harness) WaitClosed(_ *Instance, w *Wait) {
 
 func (h *harness) start(doc []byte) ([]*api.Event, *Refusal) {
 	return h.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
-		return r.Start(testKey, testDefinition, h.model, c, "parcel-1", doc)
+		inst := New(testKey, h.model)
+		step, refusal := r.Start(inst, testDefinition, c, "parcel-1", doc)
+		return inst, step, refusal
 	})
 }
 

@@ -2,35 +2,34 @@ package process
 
 import (
 	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/bpmn"
 )
 
-// Start runs a new instance from its none start event.
-func (r *Runner) Start(key, definitionKey uint64, model *bpmn.Process, c Cause, businessID string, variables []byte) (*Instance, []byte, *Refusal) {
+// Start runs an instance without history from its none start event.
+func (r *Runner) Start(inst *Instance, definitionKey uint64, c Cause, businessID string, variables []byte) ([]byte, *Refusal) {
+	model := inst.Model
 	if model.NoneStart == nil {
-		return nil, nil, refuse(api.Code_INVALID_STATE,
+		return nil, refuse(api.Code_INVALID_STATE,
 			"process %q has no none start event: start it by publishing the message %q", model.ID, model.MessageStarts[0])
 	}
-	inst := New(key, model)
 	r.begin(inst, &c)
 	to, fits := r.route(model.NoneStart, &inst.root, variables, 0)
 	if !fits {
-		return nil, nil, tooLarge()
+		return nil, tooLarge()
 	}
 	r.emit(&event{kind: instanceStarted, element: model.NoneStart, number: definitionKey, text: businessID, variables: variables, destination: to})
 	r.complete(inst.newestToken())
-	return inst, r.finish(), nil
+	return r.finish(), nil
 }
 
-// StartByMessage runs a new instance from the start event for a message, whose
+// StartByMessage runs one from the start event for a message, whose
 // name must be among the model's MessageStarts.
-func (r *Runner) StartByMessage(key, definitionKey uint64, model *bpmn.Process, c Cause, m Message) (*Instance, []byte) {
-	inst, start := New(key, model), model.MessageStart(m.Name)
+func (r *Runner) StartByMessage(inst *Instance, definitionKey uint64, c Cause, m Message) []byte {
+	start := inst.Model.MessageStart(m.Name)
 	r.begin(inst, &c)
 	r.emit(&event{kind: instanceStarted, element: start, number: definitionKey})
 	e := m.received()
 	r.deliver(inst.newestToken(), &e)
-	return inst, r.finish()
+	return r.finish()
 }
 
 // Cancel terminates an instance.

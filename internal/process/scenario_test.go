@@ -84,7 +84,8 @@ func (s *scenario) step(doc []byte) ([]*api.Event, *Refusal) {
 		return s.start(doc)
 	}
 	return s.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
-		inst, step := r.StartByMessage(testKey, testDefinition, s.model, c, Message{5, arg[string](s, "message"), "order-1", doc})
+		inst := New(testKey, s.model)
+		step := r.StartByMessage(inst, testDefinition, c, Message{5, arg[string](s, "message"), "order-1", doc})
 		require.Equal(s.t, []string{arg[string](s, "message"), "order-1"}, []string{inst.StartMessage, inst.StartCorrelationKey})
 		return inst, step, nil
 	})

@@ -12,12 +12,23 @@ import (
 const (
 	// MinChangeLife is the least time that a change is kept, however short the retention.
 	MinChangeLife = int64(time.Minute / time.Millisecond)
-	trimEvery     = 10 * second
+	// maxSummaries lets a view fall some seconds behind a storm at no cost.
+	maxSummaries = 100_000
+	trimEvery    = 10 * second
 )
 
 // A Change says that an instance's journal reached a version. Version zero says
 // that the instance was deleted.
 type Change struct{ Instance, Version uint64 }
+
+func (s *Shard) noteStep(i *instance) {
+	s.noteChange(i.Key, i.Version)
+	if len(s.summaries) < maxSummaries {
+		s.summaries[i.Key] = i.Summary()
+	} else {
+		delete(s.summaries, i.Key)
+	}
+}
 
 func (s *Shard) noteChange(instance, version uint64) {
 	s.changes = binary.AppendUvarint(binary.BigEndian.AppendUint64(s.changes, instance), version)

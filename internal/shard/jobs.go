@@ -33,13 +33,13 @@ func jobKey(jobType string, p JobPlace) rowKey {
 func (s *Shard) queueJob(inst *process.Instance, w *process.Wait) {
 	place := JobPlace{w.OpenedAt, w.JobKey}
 	s.rows.Insert(jobKey(w.Name, place), numberValue(inst.Key))
-	s.effects.Jobs = append(s.effects.Jobs, JobChange{w.Name, place, true})
+	s.effects.Jobs = append(s.effects.Jobs, JobChange{Type: w.Name, Place: place, Queued: true})
 }
 
 func (s *Shard) unqueueJob(w *process.Wait) {
 	place := JobPlace{w.OpenedAt, w.JobKey}
 	s.rows.Delete(jobKey(w.Name, place))
-	s.effects.Jobs = append(s.effects.Jobs, JobChange{w.Name, place, false})
+	s.effects.Jobs = append(s.effects.Jobs, JobChange{Type: w.Name, Place: place})
 }
 
 // Jobs visits the queue of a type from a place on. Leases are not the shard's
@@ -52,6 +52,7 @@ func (s *Shard) Jobs(jobType string, from JobPlace, visit func(place JobPlace, i
 
 // Job describes a queued job for a worker.
 func (s *Shard) Job(instance, job uint64, fetch []string) *api.Job {
+	defer s.instances.release()
 	i := s.instance(instance)
 	described := i.Job(job, fetch)
 	described.Definition, described.Variables = s.Definition(i.DefinitionKey), bytes.Clone(described.Variables)

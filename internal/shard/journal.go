@@ -47,8 +47,6 @@ type instance struct {
 	held bool
 	// weight is what the cache has counted for it.
 	weight int
-	// reusable says that it came from the cache's spares, and may go back.
-	reusable bool
 }
 
 type head struct {
@@ -66,15 +64,15 @@ func (h *head) fields() [4]*uint64 {
 func (i *instance) tail() []byte { return i.row[i.tailAt:] }
 
 // beginRow gives the instance a new row with an empty tail.
-func (i *instance) beginRow(room int) {
-	i.row = make([]byte, 0, 16+room)
+func (i *instance) beginRow(room []byte) {
+	i.row = room
 	for _, f := range i.head.fields() {
 		i.row = binary.AppendUvarint(i.row, *f)
 	}
 	i.tailAt = len(i.row)
 }
 
-// instance returns the instance with this key, or nil.
+// instance returns the instance with this key, or nil. It is valid until the cache is released.
 func (s *Shard) instance(key uint64) *instance {
 	if i := s.instances.get(key); i != nil {
 		return i
@@ -94,7 +92,7 @@ func (s *Shard) instance(key uint64) *instance {
 	}
 	s.fold(i, key)
 	i.held = awaitsDirectory(i.Instance)
-	s.instances.put(i)
+	s.instances.add(i)
 	return i
 }
 
@@ -123,24 +121,35 @@ func (s *Shard) chunks(key, version uint64, visit func(first uint64, steps []byt
 	})
 }
 
+// newInstance returns the memory in which the runner is to start an instance.
+func (s *Shard) newInstance(slot uint32, m *model) *instance {
+	i := s.instances.blank()
+	i.Reset(s.newKey(slot), m.Process)
+	i.head.definition = m.definition.Key
+	return i
+}
+
 // create stores a new instance with its first step.
-func (s *Shard) create(inst *process.Instance, step []byte) *instance {
-	i := &instance{Instance: inst, head: head{definition: inst.DefinitionKey}}
-	i.beginRow(len(step) + stepRoom)
-	s.rows.Insert(in(tableInstance).key(i.Key), i.row)
+func (s *Shard) create(i *instance, step []byte) *instance {
+	s.instances.add(i)
+	i.beginRow(i.row)
 	s.record(i, step)
 	return i
 }
 
 // record appends a step to the instance's journal and acts on where it ended up.
 func (s *Shard) record(i *instance, step []byte) {
+	first := i.head.chunked == 0 && len(i.tail()) == 0
 	i.row = append(i.row, step...)
 	if len(i.tail()) > maxTail {
 		s.spill(i)
 	}
-	s.rows.Put(in(tableInstance).key(i.Key), i.row)
-	s.instances.put(i)
-	s.noteChange(i.Key, i.Version)
+	if first {
+		s.rows.Insert(in(tableInstance).key(i.Key), i.row)
+	} else {
+		s.rows.Put(in(tableInstance).key(i.Key), i.row)
+	}
+	s.noteStep(i)
 
 	wasHeld := i.held
 	if i.held = awaitsDirectory(i.Instance); wasHeld && !i.held {
@@ -163,7 +172,7 @@ func (s *Shard) spill(i *instance) {
 		s.rows.Put(annex(i.Key, annexSnapshot), i.Snapshot())
 		i.head.snapshot, i.head.span = i.Version, 0
 	}
-	i.beginRow(stepRoom)
+	i.beginRow(make([]byte, 0, stepRoom))
 }
 
 // fileReceipts gives the request ids in the tail rows of their own.
@@ -207,69 +216,4 @@ func (s *Shard) owner(member uint64) (uint64, *instance) {
 		return number(alias), s.instance(number(alias))
 	}
 	return key, nil
-}
-
-// instanceCache keeps instances from a step until the view has seen it, and long
-// ones beyond that. A short journal is folded again in microseconds, which is cheaper
-// than having the garbage collector visit it while it waits. The cache is
-// in two generations: when the
-// young one is full, the old one is dropped whole.
-type instanceCache struct {
-	young, old map[uint64]*instance
-	// spare has instances whose memory is free for others.
-	spare       []*instance
-	bytes, room int
-}
-
-func newInstanceCache(bytes int) instanceCache {
-	return instanceCache{young: map[uint64]*instance{}, room: bytes / 2}
-}
-
-func (c *instanceCache) get(key uint64) *instance {
-	if i := c.young[key]; i != nil {
-		return i
-	}
-	return c.old[key]
-}
-
-// put counts i as just used, at its present size.
-func (c *instanceCache) put(i *instance) {
-	if c.young[i.Key] == i {
-		c.bytes -= i.weight
-	} else {
-		delete(c.old, i.Key)
-		c.young[i.Key] = i
-	}
-	i.weight = cap(i.row) + i.Size()
-	if c.bytes += i.weight; c.bytes > c.room {
-		c.young, c.old, c.bytes = map[uint64]*instance{}, c.young, 0
-	}
-}
-
-// maxSpare covers the steps that a busy shard takes before its view looks.
-const maxSpare = 2048
-
-func (c *instanceCache) blank() *instance {
-	n := len(c.spare) - 1
-	if n < 0 {
-		return &instance{Instance: new(process.Instance), reusable: true}
-	}
-	i := c.spare[n]
-	*i, c.spare = instance{Instance: i.Instance, row: i.row[:0], reusable: true}, c.spare[:n]
-	return i
-}
-
-// recycle drops an instance that nobody refers to, not even by a slice of its row.
-func (c *instanceCache) recycle(i *instance) {
-	if c.drop(i.Key); i.reusable && len(c.spare) < maxSpare && i.head.chunked == 0 {
-		c.spare = append(c.spare, i)
-	}
-}
-
-func (c *instanceCache) drop(key uint64) {
-	if i := c.young[key]; i != nil {
-		c.bytes -= i.weight
-		delete(c.young, key)
-	}
-	delete(c.old, key)
 }

@@ -71,6 +71,7 @@ func (s *Shard) deliverLocalMail() {
 		s.localQuota--
 		s.receive(m)
 		s.confirmed(m)
+		s.instances.release()
 	}
 	clear(s.localMail)
 	s.localMail = s.localMail[:0]

@@ -118,6 +118,7 @@ func (s *Shard) runPass(p *pass, limit, since int) {
 			break
 		}
 		s.deliverOwed(s.instance(key))
+		s.instances.release()
 	}
 	p.changed = true
 	if finished {

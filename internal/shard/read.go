@@ -21,6 +21,7 @@ const (
 // Read answers a request for what the shard holds now. It changes no row. The
 // shard's own time stands still while nothing is logged, so the caller gives it.
 func (s *Shard) Read(req *api.Request, now int64) *api.Response {
+	defer s.instances.release()
 	var res api.Response
 	switch op := req.Op.(type) {
 	case *api.Request_GetInstance:
@@ -63,19 +64,17 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 // Definition returns a definition that the shard has logged.
 func (s *Shard) Definition(key uint64) *api.Definition { return s.model(key).definition }
 
-// Summary returns the fold of an instance's journal in brief, or nil. Views are
-// the last to look at a step, so a short or ended instance leaves the cache here.
-func (s *Shard) Summary(key uint64) *api.View {
-	i := s.instance(key)
-	if i == nil {
-		return nil
+// Summary returns the fold of an instance's journal in brief, if it is kept.
+func (s *Shard) Summary(key uint64) (process.Summary, bool) {
+	if summary, ok := s.summaries[key]; ok {
+		delete(s.summaries, key)
+		return summary, true
 	}
-	summary := i.Summary()
-	summary.Definition = s.Definition(i.DefinitionKey)
-	if i.State != api.State_ACTIVE || i.head.chunked == 0 {
-		s.instances.recycle(i)
+	defer s.instances.release()
+	if i := s.instance(key); i != nil {
+		return i.Summary(), true
 	}
-	return summary
+	return process.Summary{}, false
 }
 
 func (s *Shard) events(i *instance, from uint64, limit int) []*api.Event {

@@ -68,6 +68,9 @@ type Shard struct {
 	passes    passList
 
 	encoded []byte
+	// summaries has the instances that have moved since Summary was asked for them,
+	// which saves the view from folding them once more.
+	summaries map[uint64]process.Summary
 
 	// The commit under way.
 	effects    Effects
@@ -92,6 +95,7 @@ func Open(rows *store.Store, config Config) (*Shard, error) {
 		meta:      load[record.Meta](rows, in(tableMeta)),
 		models:    map[uint64]*model{},
 		instances: newInstanceCache(config.CacheBytes),
+		summaries: map[uint64]process.Summary{},
 		interests: map[string]*record.Interest{},
 	}
 	if s.meta == nil {
@@ -140,6 +144,7 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 		}
 	}
 	s.deliverLocalMail()
+	s.instances.release()
 	return result
 }
 
@@ -235,5 +240,6 @@ func reused(requestID string) Result {
 
 // Holds reports whether a Result.Hold still stands.
 func (s *Shard) Holds(key uint64) bool {
+	defer s.instances.release()
 	return s.broadcastRow(key).GetUnlogged() > 0 || s.instance(key).hold() != 0
 }

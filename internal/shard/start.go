@@ -46,7 +46,8 @@ func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
 	}
 
 	cause := process.Cause{Time: s.meta.Now, RequestID: requestID}
-	inst, step, refusal := s.runner.Start(s.newKey(cmd.Slot), m.definition.Key, m.Process, cause, op.BusinessId, op.Variables)
+	inst := s.newInstance(cmd.Slot, m)
+	step, refusal := s.runner.Start(inst.Instance, m.definition.Key, cause, op.BusinessId, op.Variables)
 	if refusal != nil {
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
@@ -68,7 +69,8 @@ func (s *Shard) repeatStart(cmd *record.Command, first *record.Answer) Result {
 // mailbox hears of its end within the same commit.
 func (s *Shard) startByMessage(m *model, key uint64, msg *record.Message) *instance {
 	slot := keys.Slot(key)
-	inst, step := s.runner.StartByMessage(s.newKey(slot), m.definition.Key, m.Process,
+	inst := s.newInstance(slot, m)
+	step := s.runner.StartByMessage(inst.Instance, m.definition.Key,
 		process.Cause{Time: s.meta.Now, RequestID: msg.MessageId},
 		process.Message{Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, Variables: msg.Variables})
 	s.rows.Insert(in(tableStart).slot(slot).kind(startByMessage).key(inst.Key), s.encode(&record.Answer{Key: inst.Key}))

@@ -135,6 +135,7 @@ func (s *Shard) forgetJournal(key uint64) {
 	}
 	s.rows.Delete(in(tableInstance).key(key))
 	s.instances.drop(key)
+	delete(s.summaries, key)
 	s.noteChange(key, 0)
 }
 

@@ -35,6 +35,7 @@ func (s *Shard) fireTimers(limit int) {
 		if i.Wait(waitID) != nil {
 			s.record(i, s.runner.FireTimer(i.Instance, process.Cause{Time: s.meta.Now}, waitID))
 		}
+		s.instances.release()
 	}
 }
 

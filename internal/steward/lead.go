@@ -15,7 +15,7 @@ import (
 const (
 	// These keep a midnight storm or a port closure from starving requests on the
 	// same shard: those get their turn between one batch and the next.
-	timersPerWork, deliveriesPerWork, sweepsPerWork = 512, 512, 256
+	timersPerWork, deliveriesPerWork, sweepsPerWork = 512, 1024, 256
 	// A batch takes its turn behind the requests, so a long queue means few batches.
 	// Timers get one more share for each lateStep milliseconds that they are late.
 	lateStep, maxShares = 100, 4

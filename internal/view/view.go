@@ -28,10 +28,9 @@ type View struct {
 	cursor uint64
 
 	// Scratch.
-	changes    []shard.Change
-	done       map[uint64]struct{}
-	row        []byte
-	definition api.Definition
+	changes []shard.Change
+	done    map[uint64]struct{}
+	row     []byte
 }
 
 // Open returns the view of s that rows hold.
@@ -67,17 +66,17 @@ func (v *View) Advance(limit int) {
 // project takes in all of an instance's journal so far, which may be more than
 // the change that led here.
 func (v *View) project(instance uint64) {
-	summary := v.shard.Summary(instance)
-	if summary == nil {
+	summary, kept := v.shard.Summary(instance)
+	if !kept {
 		v.rows.Delete(rowKey(instance))
 		return
 	}
 	// The row's key and the shard's models have the rest.
-	v.definition.Key = summary.Definition.Key
-	summary.InstanceKey, summary.Definition = 0, &v.definition
-	size := summary.SizeVT()
+	row := summary.View(0)
+	row.Definition = &api.Definition{Key: summary.DefinitionKey}
+	size := row.SizeVT()
 	v.row = slices.Grow(v.row[:0], size)[:size]
-	_, _ = summary.MarshalToSizedBufferVT(v.row)
+	_, _ = row.MarshalToSizedBufferVT(v.row)
 	v.rows.Put(rowKey(instance), v.row)
 }
 

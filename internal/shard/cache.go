@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+)
+
+// instanceCache holds the instances in use, and keeps only long ones after that.
+//
+// A short journal is folded again for each step, into memory that the last instance
+// has just left and the processor still has in its cache. That is quicker than
+// visiting a decoded instance that has waited for seconds, and leaves the garbage
+// collector nothing to mark.
+type instanceCache struct {
+	inUse, spare []*instance
+
+	// The long ones are in two generations: when the young one is full, the old one
+	// is dropped whole.
+	young, old  map[uint64]*instance
+	bytes, room int
+}
+
+const maxSpare = 8
+
+func newInstanceCache(bytes int) instanceCache {
+	return instanceCache{young: map[uint64]*instance{}, room: bytes / 2}
+}
+
+// get returns an instance that is then in use, or nil.
+func (c *instanceCache) get(key uint64) *instance {
+	for _, i := range c.inUse {
+		if i.Key == key {
+			return i
+		}
+	}
+	i := c.take(key)
+	if i != nil {
+		c.inUse = append(c.inUse, i)
+	}
+	return i
+}
+
+func (c *instanceCache) take(key uint64) *instance {
+	if i := c.young[key]; i != nil {
+		c.bytes -= i.weight
+		delete(c.young, key)
+		return i
+	}
+	i := c.old[key]
+	delete(c.old, key)
+	return i
+}
+
+// blank returns memory for an instance. It is in use once it is passed to add.
+func (c *instanceCache) blank() *instance {
+	n := len(c.spare) - 1
+	if n < 0 {
+		return &instance{Instance: new(process.Instance)}
+	}
+	i := c.spare[n]
+	*i, c.spare = instance{Instance: i.Instance, row: i.row[:0]}, c.spare[:n]
+	return i
+}
+
+func (c *instanceCache) add(i *instance) { c.inUse = append(c.inUse, i) }
+
+// release ends the use of all instances. Nobody may refer to one afterwards, not
+// even by a slice of its variables.
+func (c *instanceCache) release() {
+	for _, i := range c.inUse {
+		if i.head.chunked > 0 {
+			c.keep(i)
+		} else if len(c.spare) < maxSpare {
+			c.spare = append(c.spare, i)
+		}
+	}
+	clear(c.inUse)
+	c.inUse = c.inUse[:0]
+}
+
+func (c *instanceCache) keep(i *instance) {
+	i.weight, c.young[i.Key] = cap(i.row)+i.Size(), i
+	if c.bytes += i.weight; c.bytes > c.room {
+		c.young, c.old, c.bytes = map[uint64]*instance{}, c.young, 0
+	}
+}
+
+func (c *instanceCache) drop(key uint64) {
+	c.take(key)
+	c.inUse = slices.DeleteFunc(c.inUse, func(i *instance) bool { return i.Key == key })
+}
