@@ -41,6 +41,9 @@ type Config struct {
 	// Fatal stops the node. It may be called on any loop, and more than once.
 	Fatal func(error)
 
+	// Yield, if set, paces checkpoints and compactions; see store.Options.
+	Yield func()
+
 	FS  vfs.FS
 	Dir string
 	// MarkDir holds the log's high-water mark, apart from Dir; see raftlog.
@@ -200,7 +203,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	})
 	e.host = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
-		Log: e.log, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Strict: e.Strict},
+		Log: e.log, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Yield: e.Yield, Strict: e.Strict},
 		CheckpointBytes: e.Sizes.CheckpointBytes / max(1, len(held)), CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
 	})
 	e.router = router.New(router.Config{

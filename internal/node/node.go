@@ -140,7 +140,7 @@ func (c *Config) check() error {
 func (c *Config) engine(system *loop.System, network *link.Network, self *record.Member, stop func(error)) engine.Config {
 	config := engine.Config{
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
-		FS: &yieldingFS{vfs.Default, system.Yield}, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
+		Yield: system.Yield, FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
 		Self: self, Join: c.Join, Expect: c.Expect,
 		DedupWindow: c.DedupWindow, Retention: c.Retention, Sizes: engine.DefaultSizes,
 	}

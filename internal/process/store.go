@@ -127,10 +127,15 @@ func (s *store) document() []byte {
 	return doc
 }
 
-func (s *store) size() (size int) {
-	if s.layers == nil {
+func (s *store) size() int {
+	if len(s.layers) == 0 {
 		return s.bound
 	}
+	return s.layeredSize()
+}
+
+// layeredSize is apart because its loop allocates, on entry.
+func (s *store) layeredSize() (size int) {
 	for name, value := range s.all() {
 		size += variables.Size(name, value)
 	}

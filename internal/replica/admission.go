@@ -11,8 +11,7 @@ import (
 // refused on the first of them, since every start brings several steps after it.
 // Other writes are refused only to keep the queue bounded.
 const (
-	startDelay     = 150 * time.Millisecond
-	startLateness  = 500 * time.Millisecond
+	startLateness  = 700 * time.Millisecond
 	startSublevels = 20
 
 	writeDelay  = 2 * time.Second
@@ -96,7 +95,7 @@ func (r *run) refusal(start bool) string {
 		return "its disk is not keeping up"
 	case r.host.disk.nearlyFull:
 		return "its disk is nearly full"
-	case delay > startDelay || !r.throttle.admit():
+	case !r.throttle.admit(delay):
 		return "it has more work than it can do in time"
 	default:
 		return ""

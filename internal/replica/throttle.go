@@ -5,7 +5,10 @@ import "time"
 const (
 	// A group is busy once no entry has come through within busyDelay for busyFor,
 	// which a passing burst does not bring about.
-	busyDelay, busyFor = 50 * time.Millisecond, 200 * time.Millisecond
+	busyDelay, busyFor = 50 * time.Millisecond, 400 * time.Millisecond
+	// No start joins a queue longer than these. The first is generous, since one
+	// hiccup is no overload.
+	burstDelay, throttledDelay = 400 * time.Millisecond, 120 * time.Millisecond
 	// The allowance is cut by this share in each busy tick, and raised by this one in
 	// each other. It rises slowly because most of a start's work comes seconds later.
 	throttleCut, throttleRise = 0.07, 0.015
@@ -25,7 +28,11 @@ type throttle struct {
 	admitted, usual float64
 }
 
-func (t *throttle) admit() bool {
+// admit judges a start, given how long the group's queue is.
+func (t *throttle) admit(delay time.Duration) bool {
+	if delay > burstDelay || t.allowance > 0 && delay > throttledDelay {
+		return false
+	}
 	if t.allowance > 0 {
 		if t.tokens < 1 {
 			return false

@@ -58,7 +58,7 @@ func (c *Checkpoint) Write() error {
 		return nil
 	}
 	err := c.disk.use(func() error {
-		parts := newParts(c.disk.fs, c.disk.dir)
+		parts := newParts(c.disk.fs, c.disk.dir, c.disk.yield)
 		defer parts.remove()
 		if err := c.fill(parts); err != nil {
 			return err
@@ -87,7 +87,7 @@ func (c *Checkpoint) fill(parts *parts) error {
 // their own, if they are many. It overlaps nothing, so Pebble puts it straight
 // in the bottom level and has no reason to rewrite it.
 func (c *Checkpoint) fillTable(parts *parts, number byte, t *table) error {
-	rows := t.sorted(func(cell) bool { return true })
+	rows := t.sorted(func(cell) bool { return true }, c.disk.yield)
 	if !t.deserveFile(rows) {
 		parts.addRows(t, rows)
 		return nil

@@ -32,6 +32,7 @@ type disk struct {
 	fs          vfs.FS
 	dir         string
 	logger      *slog.Logger
+	yield       func()
 	lock        *pebble.Lock
 	db          *pebble.DB
 	compactions scheduler
@@ -49,7 +50,7 @@ type disk struct {
 }
 
 func openDisk(dir string, opts Options) (*disk, error) {
-	d := &disk{fs: opts.FS, dir: dir, logger: opts.Logger}
+	d := &disk{fs: opts.FS, dir: dir, logger: opts.Logger, yield: opts.Yield}
 	err := makeDir(d.fs, dir)
 	if err == nil {
 		d.lock, err = pebble.LockDirectory(dir, d.fs)

@@ -117,6 +117,8 @@ func (f fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	file, err := f.FS.Create(name, category)
 	if err == nil && strings.HasPrefix(f.PathBase(name), "MANIFEST") {
 		file = fencedFile{file, f.disk}
+	} else if err == nil && strings.HasSuffix(name, ".sst") {
+		file = &yieldingFile{File: file, yield: f.disk.yield}
 	}
 	return file, err
 }

@@ -34,7 +34,7 @@ const (
 // NewImport begins an import, and clears what any earlier one has staged.
 func NewImport(dir string, opts Options) (*Import, error) {
 	i := &Import{dir: dir, staging: dir + importSuffix, opts: opts.withDefaults(), stage: receiving}
-	i.parts = newParts(i.opts.FS, i.staging)
+	i.parts = newParts(i.opts.FS, i.staging, func() {}) // A replica that waits for its rows has nothing more urgent.
 	if err := i.step("begin", receiving, i.clearStaging); err != nil {
 		return nil, err
 	}

@@ -129,14 +129,22 @@ func (o *order) remove(c cell) {
 }
 
 // sorted returns the rows and tombstones that keep accepts, by key.
-func (t *table) sorted(keep func(cell) bool) []entry {
+func (t *table) sorted(keep func(cell) bool, yield func()) []entry {
+	steps := 0
+	step := func(cost int) {
+		if steps += cost; steps >= comparisonsPerYield {
+			steps = 0
+			yield()
+		}
+	}
 	entries := make([]entry, 0, t.rows)
 	for id, c := range t.all() {
-		if keep(c) {
+		if step(4); keep(c) {
 			entries = append(entries, entry{headOf(c.key()), id})
 		}
 	}
 	slices.SortFunc(entries, func(a, b entry) int {
+		step(1)
 		if c := a.head.compare(&b.head); c != 0 {
 			return c
 		}
@@ -156,7 +164,7 @@ func orderOf(t *table, from, to []byte) *order {
 	}
 	entries := t.sorted(func(c cell) bool {
 		return c.value() != nil && bytes.Compare(from, c.key()) <= 0 && bytes.Compare(c.key(), to) < 0
-	})
+	}, func() {})
 	if len(entries) == 0 {
 		return &order{}
 	}

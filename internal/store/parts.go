@@ -19,13 +19,16 @@ const (
 type parts struct {
 	fs     vfs.FS
 	dir    string
+	yield  func()
 	paths  []string
 	writer *sstable.Writer // nil between files
 	bytes  int             // given to writer
 	err    error
 }
 
-func newParts(fs vfs.FS, dir string) *parts { return &parts{fs: fs, dir: dir} }
+func newParts(fs vfs.FS, dir string, yield func()) *parts {
+	return &parts{fs: fs, dir: dir, yield: yield}
+}
 
 // add writes a row, or a tombstone if value is nil.
 func (p *parts) add(key, value []byte) {
@@ -60,7 +63,7 @@ func (p *parts) begin() error {
 		return err
 	}
 	// Writing back as we go keeps the final sync from holding up the Raft log's.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	file = vfs.NewSyncingFile(&yieldingFile{File: file, yield: p.yield}, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	p.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), partOptions())
 	return nil
 }

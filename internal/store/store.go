@@ -61,6 +61,9 @@ type Options struct {
 	FS     vfs.FS       // default: the operating system's
 	Cache  *Cache       // default: a small one of its own
 	Logger *slog.Logger // default: none
+	// Yield is called every millisecond or so by checkpoints and compactions, on
+	// their own goroutines, and may wait for more urgent work.
+	Yield func()
 	// Strict, for tests, makes an Insert of a row that exists panic. Otherwise that
 	// goes wrong only later, and only on some replicas.
 	Strict bool
@@ -69,6 +72,9 @@ type Options struct {
 func (o Options) withDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.Default
+	}
+	if o.Yield == nil {
+		o.Yield = func() {}
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)

@@ -1,30 +1,16 @@
-package node
+package store
 
 import (
 	"errors"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// yieldEvery is about a millisecond of a checkpoint or a compaction.
-const yieldEvery = 192 << 10
+// Each of these is about a millisecond of a checkpoint or a compaction.
+const yieldEvery, comparisonsPerYield = 192 << 10, 1 << 14
 
-// yieldingFS paces checkpoints and compactions where they write their files, which
-// is the one place that Pebble lets us in.
-type yieldingFS struct {
-	vfs.FS
-	yield func()
-}
-
-func (fs *yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
-	if err == nil && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".part")) {
-		file = &yieldingFile{File: file, yield: fs.yield}
-	}
-	return file, err
-}
-
+// A yieldingFile paces whoever writes a sorted file, which is the one place where
+// Pebble lets us into a compaction.
 type yieldingFile struct {
 	vfs.File
 	yield func()
