@@ -37,6 +37,7 @@ var plants = map[string]func(script){
 	"active-instance-answers": func(s script) { s.send(20_500, "denied", record.Request{Op: record.Cancel, Target: 31}, 404, 0) },
 	"failover-ridden-out":     func(s script) { s.repeat(15_000, "start10", 504, 0) },
 	"answer-within-7s":        func(s script) { s.call("in the dark").Done = at(71_000) },
+	"comes-to-rest":           func(s script) { s.Recoveries[0].Done = at(auditAt - 120_000) },
 
 	"acknowledged-durable":  func(s script) { s.truncate(20, 2) },
 	"never-twice":           func(s script) { s.create(1105, 90, "errand", "start10") },
@@ -191,8 +192,8 @@ func TestWhatTheContractExcuses(t *testing.T) {
 			s.fault(6000, 20_000, record.Kill, "a")
 			s.fault(6000, 8000, record.Clock, "b")
 		}, true},
-		{"a prompt unknown, for a conflict", "failover-ridden-out", hedge, func(script) {}, true},
-		{"a slow unknown, for a conflict", "failover-ridden-out", hedge, func(s script) { s.call("conflict").Done = at(17_100) }, false},
+		{"a prompt unknown, for a conflict", "failover-ridden-out", hedge, func(script) {}, false},
+		{"an unknown, with a majority paused", "failover-ridden-out", hedge, func(s script) { s.fault(8000, 9000, record.Pause, "b", "c") }, true},
 		{"a second lease, after a fault", "lease-exclusive", leaseAgain, func(s script) { s.fault(1400, 1900, record.Pause, "a") }, true},
 		{"a second lease, after a failure", "lease-exclusive", leaseAgain, func(s script) {
 			s.send(1700, "failure", record.Request{Op: record.Fail, Target: 11}, 504, 0)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -82,40 +83,25 @@ func activeInstancesAnswer(h *history, t *tally) {
 }
 
 // leaderChangesAreRiddenOut examines the calls for which the cluster had been
-// live for the contract's 5 s, and stayed so. One prompt 504 is excused: a node
-// that has lost a forward must say "unknown" where the new leader refuses.
+// live for the contract's 5 s, and stayed so.
 func leaderChangesAreRiddenOut(h *history, t *tally) {
-	refusable := h.refusable()
 	for _, c := range h.Calls {
 		if c.Status > 0 && h.live.throughout(h.live.served[c.Node], c.Sent.Add(-deadline), c.Done) {
-			excused := refusable[h.byToken[c.Token]] && c.Done.Sub(c.Sent) < deadline
-			t.expect((c.Status != http.StatusGatewayTimeout || excused) && c.Title != unavailable, c.Done,
+			t.expect(c.Status != http.StatusGatewayTimeout && c.Title != unavailable, c.Done,
 				"%s %s got %s although every shard had a live majority within that node's reach", c.Op, c.Token, &c.Exchange)
 		}
 	}
 }
 
-// refusable returns the requests that a healthy shard may have had reason to
-// refuse: a rival for their business id, a reused id, or a target that was gone.
-func (h *history) refusable() map[*request]bool {
-	refusable := map[*request]bool{}
-	for _, rivals := range h.businessIDs() {
-		for _, r := range rivals {
-			refusable[r] = slices.ContainsFunc(rivals, func(other *request) bool { return other != r && len(other.effects) > 0 })
-		}
+// workComesToRest catches the clients giving up on a healed cluster, which they
+// do after two minutes. Starts that are shed for ever, or a finished job that is
+// handed out again and again, leave no other trace.
+func workComesToRest(h *history, t *tally) {
+	const limit = 2 * time.Minute
+	if len(h.Recoveries) > 0 {
+		ready := slices.MaxFunc(h.Recoveries, func(a, b *record.Recovery) int { return cmp.Compare(a.Done, b.Done) }).Done
+		t.expect(h.Audit.Began.Sub(ready) < limit, h.Audit.Began, "requests were still open, or jobs still came, %s after the last wait for readiness", limit)
 	}
-	for _, rivals := range h.requestIDs() {
-		for _, r := range rivals[1:] {
-			refusable[r] = true
-		}
-	}
-	for _, r := range h.requests {
-		// A job that refuses a failure during its incident can accept it later.
-		if r.Target != 0 && (r.ack == nil && len(r.effects) == 0 || r.Op == record.Fail) {
-			refusable[r] = true
-		}
-	}
-	return refusable
 }
 
 // nodesGiveUpInTime is the figure of docs/guarantees.md, with a second for the answer to travel.

@@ -22,6 +22,7 @@ var promises = []struct {
 		{"active-instance-answers", activeInstancesAnswer},
 		{"failover-ridden-out", leaderChangesAreRiddenOut},
 		{"answer-within-7s", nodesGiveUpInTime},
+		{"comes-to-rest", workComesToRest},
 	}},
 	{"P1", "Exactly once", []rule{
 		{"acknowledged-durable", acknowledgedIsDurable},
