@@ -73,7 +73,7 @@ type Sizes struct {
 
 // DefaultSizes keep a node under 2 GiB.
 var DefaultSizes = Sizes{
-	BlockCache: 256 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
+	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
 	LogSegment: 16 << 20, LogSpare: 256 << 20,
 }
 

@@ -18,7 +18,7 @@ const (
 	loadWindow = 100 * time.Millisecond
 
 	// Bulk work that is told to yield waits up to yieldSteps of yieldStep.
-	yieldStep, yieldSteps = time.Millisecond, 8
+	yieldStep, yieldSteps = time.Millisecond, 12
 )
 
 // load measures the share of time in which some control or apply loop has work.

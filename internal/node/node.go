@@ -187,23 +187,20 @@ func lockFolder(dir string) (unlock func(), err error) {
 	return func() { _ = lock.Close() }, nil
 }
 
-// hugeHeap is about the largest that the heap gets.
-const hugeHeap = 1 << 30
+// heapLimit keeps a node under 2 GiB.
+const heapLimit = 1500 << 20
 
 // tuneRuntime sets what the environment has not.
 func tuneRuntime() {
-	preferHugePages(hugeHeap)
+	preferHugePages(heapLimit)
 	// With one thread, a commit queues behind a whole compaction. With a few, the
 	// kernel shares even a single core fairly between them. With many, the garbage
 	// collector takes each idle one for a spare core.
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(max(3, runtime.GOMAXPROCS(0)))
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(200)
-	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(1500 << 20)
+		debug.SetMemoryLimit(heapLimit)
 	}
 }
 

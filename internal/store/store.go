@@ -11,6 +11,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -159,7 +160,7 @@ func (s *Store) read(key []byte) []byte {
 		s.readers[key[0]] = it
 	}
 	// Pebble would keep the key, and so move every caller's to the heap.
-	if s.seek = append(s.seek[:0], key...); !it.SeekPrefixGE(s.seek) {
+	if s.seek = append(s.seek[:0], key...); !s.seekRow(it, s.seek) {
 		s.check(it.Error())
 		return nil
 	}
@@ -168,6 +169,27 @@ func (s *Store) read(key []byte) []byte {
 	value := make([]byte, len(stored))
 	copy(value, stored)
 	return value
+}
+
+// seekRow moves to a row, if the disk has it. An ordered table that is nearly empty
+// there, as most queues are, soon has its few gaps known and needs no more seeks.
+func (s *Store) seekRow(it *pebble.Iterator, key []byte) bool {
+	if key[0]&Ordered == 0 {
+		return it.SeekPrefixGE(key)
+	}
+	known := gapsOf(s.diskGaps, key[0])
+	switch {
+	case known.endOf(key) != nil:
+		return false
+	case len(known.spans) > fewGaps:
+		return it.SeekPrefixGE(key)
+	case it.SeekGE(key):
+		known.add(key, it.Key())
+		return bytes.Equal(key, it.Key())
+	case it.Error() == nil:
+		known.add(key, nil)
+	}
+	return false
 }
 
 func (s *Store) openTable(table byte) *pebble.Iterator {
