@@ -17,6 +17,8 @@ func fireLate(s script) { s.read(12_500, 10, record.FromJournal, 4) }
 
 func hedge(s script) { s.call("conflict").Status = 504 }
 
+func stampAhead(s script) { s.event(10, 1).Time = at(1050) }
+
 func leaseAgain(s script) { s.lease(2000, 10, 11) }
 
 func startOldVersion(s script) {
@@ -192,6 +194,8 @@ func TestWhatTheContractExcuses(t *testing.T) {
 			s.fault(6000, 20_000, record.Kill, "a")
 			s.fault(6000, 8000, record.Clock, "b")
 		}, true},
+		{"a stamp 40 ms ahead, with right clocks", "time-not-dragged", stampAhead, func(s script) { s.fault(500, 2000, record.Clock, "e") }, true},
+		{"a stamp 40 ms ahead, with a wrong clock", "time-not-dragged", stampAhead, func(s script) { s.fault(500, 2000, record.Clock, "a") }, false},
 		{"a prompt unknown, for a conflict", "failover-ridden-out", hedge, func(script) {}, false},
 		{"an unknown, with a majority paused", "failover-ridden-out", hedge, func(s script) { s.fault(8000, 9000, record.Pause, "b", "c") }, true},
 		{"a second lease, after a fault", "lease-exclusive", leaseAgain, func(s script) { s.fault(1400, 1900, record.Pause, "a") }, true},

@@ -8,8 +8,8 @@ import (
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
-// drift is how far a shard's time may be from true time before the checks call
-// it wrong. The contract gives no figure; this is half the smallest step injected.
+// drift is how far a shard's time may be from true time, since clocks are read
+// over a network. The contract gives no figure; this is half the smallest step injected.
 const drift = 100 * time.Millisecond
 
 // A mailbox is the messages published under one name and correlation key, and

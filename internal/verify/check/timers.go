@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/verify/record"
@@ -42,12 +43,21 @@ func timersAreNeverEarly(h *history, t *tally) {
 	}
 }
 
+// shardTimeIsNotDragged allows no drift where a wrong clock could be its cause.
 func shardTimeIsNotDragged(h *history, t *tally) {
 	for _, in := range h.instances {
 		for _, s := range in.steps {
-			t.expect(s.Time <= s.by.Add(drift+h.slack), s.by, "%s is stamped in the future, at %s", s, s.Time.UTC())
+			ok := s.Time <= s.by.Add(h.slack) || s.Time <= s.by.Add(drift+h.slack) && !h.underWrongClock(s)
+			t.expect(ok, s.by, "%s is stamped in the future, at %s", s, s.Time.UTC())
 		}
 	}
+}
+
+// underWrongClock reports whether a replica's clock was wrong recently enough for its lead to show in s.
+func (h *history) underWrongClock(s *step) bool {
+	return slices.ContainsFunc(h.faultsBetween(s.by.Add(-drift), s.by), func(f *record.Fault) bool {
+		return f.Kind == record.Clock && h.live.holds(f.Nodes, s.in.Key)
+	})
 }
 
 // lateness is how long a timer is known to have been open past its due time, and
