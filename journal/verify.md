@@ -18,7 +18,8 @@ run only while a replica can reach its fellows, a table is easier to get right t
 **What was wrong at first.**
 - The checker called every 504 with a live majority a failure to ride out a change of leader. Seed 12 had
   four, each given within a second to a start that competed for a business id. A forward had been lost, and
-  the contract then forbids a refusal. A prompt 504 is now allowed where a refusal was possible.
+  the contract then forbids a refusal. For a while a prompt 504 was allowed there. The engine has since made
+  such refusals final, and the allowance is gone.
 - It guessed how journals show a message start, the inbox and a job's back-off, and now follows docs/models.md.
 - It ignored the engine's stamps while any clock was wrong, and so reported 947 ms as the greatest lateness of
   a run in which a majority was paused for 8 s. A stamp now counts whenever it is not in the future.

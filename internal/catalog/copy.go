@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/errors/oserror"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/millrace-io/millrace/internal/folder"
 	"github.com/millrace-io/millrace/internal/loop"
 	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/wire"
@@ -43,7 +44,7 @@ type Copy struct {
 // OpenCopy reads the copy in dir, as far as it is sound. The rest comes again from other nodes.
 func OpenCopy(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog.Logger) (*Copy, error) {
 	c := &Copy{fs: fs, dir: dir, control: control, disk: disk, logger: logger}
-	if err := errors.Join(fs.MkdirAll(dir, 0o755), syncDir(fs, fs.PathDir(dir))); err != nil {
+	if err := folder.Make(fs, dir); err != nil {
 		return nil, err
 	}
 	var changes []*record.Change
@@ -58,7 +59,7 @@ func OpenCopy(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog.Logge
 	}
 	c.current.Store(new(Map).With(changes...))
 	c.ahead = outlineOf(c.Map())
-	return c, syncDir(fs, dir)
+	return c, nil
 }
 
 // Map returns the latest version. It is safe on any goroutine.
@@ -155,13 +156,5 @@ func (c *Copy) write(version uint64, change *record.Change) error {
 		return err
 	}
 	_, err = file.Write(binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)))
-	return errors.Join(err, file.Sync(), file.Close(), syncDir(c.fs, c.dir))
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(err, file.Sync(), file.Close(), folder.Sync(c.fs, c.dir))
 }

@@ -6,7 +6,6 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/catalog"
 	"github.com/millrace-io/millrace/internal/dispatch"
+	"github.com/millrace-io/millrace/internal/folder"
 	"github.com/millrace-io/millrace/internal/loop"
 	"github.com/millrace-io/millrace/internal/mesh"
 	"github.com/millrace-io/millrace/internal/raftlog"
@@ -184,7 +184,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	// for another node's, or another cluster's.
 	name := fmt.Sprintf("%s-node-%d", clusterName(m), e.self)
 	dir := e.FS.PathJoin(e.Dir, name)
-	err := errors.Join(makeDir(e.FS, dir), makeDir(e.FS, e.FS.PathJoin(dir, "groups")))
+	err := folder.Make(e.FS, e.FS.PathJoin(dir, "groups"))
 	if err != nil {
 		return err
 	}
@@ -223,17 +223,6 @@ func (e *Engine) join(m *catalog.Map) error {
 		e.addCatalog(m)
 	}
 	return nil
-}
-
-func makeDir(fs vfs.FS, path string) error {
-	if err := fs.MkdirAll(path, 0o755); err != nil {
-		return err
-	}
-	parent, err := fs.OpenDir(fs.PathDir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
 }
 
 func (e *Engine) addShard(m *catalog.Map, p *record.Placement, cacheBytes int) {

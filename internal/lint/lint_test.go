@@ -22,6 +22,7 @@ const module = "github.com/millrace-io/millrace/"
 // layers lists the packages from the bottom up, without "internal/". A package
 // may import those on earlier lines only.
 var layers = [][]string{
+	{"folder"},
 	{"api", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest"},
 	{"record", "bpmn", "mesh", "loop/looptest", "gateway", "gateway/exchange", "gateway/gatewaytest"},
 	{"wire", "process", "gateway/rest", "gateway/stream", "client"},

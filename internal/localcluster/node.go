@@ -152,14 +152,6 @@ func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
 // Resume undoes Pause.
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
 
-// Restart stops the node gracefully if it is running, and starts it again.
-func (n *Node) Restart() error {
-	if err := n.Stop(); err != nil {
-		return err
-	}
-	return n.Start()
-}
-
 // PID is zero while the node is not running.
 func (n *Node) PID() int {
 	n.mu.Lock()

@@ -36,15 +36,8 @@ const (
 	// What is not urgent leaves once a beat, or for more than peersPerBeat peers
 	// accordingly less often, up to maxLinger.
 	peersPerBeat, maxLinger = 7, 25 * time.Millisecond
-	// suspectAfter allows for a tick before the peer acknowledges, and for a busy core.
-	suspectAfter = 600 * time.Millisecond
-	// A suspect is pinged for as long as somebody keeps asking after it.
-	pingEvery, pingFor = 250 * time.Millisecond, 10 * time.Second
-	// staleAfter is how late an overtaken frame may be. A trickle of old heartbeats
-	// would keep followers from replacing a dead leader.
-	staleAfter          = 500 * time.Millisecond
-	fullFrame           = 1 << 20
-	maxDraft, maxDrafts = 512 << 10, 32
+	fullFrame               = 1 << 20
+	maxDraft, maxDrafts     = 512 << 10, 32
 )
 
 // Config is what a Mesh is handed.
@@ -77,29 +70,6 @@ type Mesh struct {
 	drafts      [][]byte
 	flushUrgent func()
 	nextWarning time.Duration
-}
-
-type peer struct {
-	id uint64
-
-	frame             []byte
-	lastFlush         time.Duration
-	isUrgent, lingers bool
-
-	// Its latest frame, to be echoed.
-	boot          uint64
-	sent, heardAt time.Duration
-	owedEcho      bool
-	// The gaps that we have seen in its frames and it in ours, and when the last came to light.
-	gaps, itsGaps uint64
-	lossAt        time.Duration
-
-	// The latest of our frames that needs an echo, the latest that got one, and
-	// since when we have waited without the second moving.
-	asked, echoed, waitingSince time.Duration
-	wantedAt                    time.Duration
-
-	clock clock
 }
 
 // New returns a mesh that ticks on config.Loop.
@@ -183,17 +153,6 @@ func (m *Mesh) draft() []byte {
 	return draft[:headerSize]
 }
 
-// peer returns nil for a node without an address, so that ids from the network
-// cannot take up memory. One that has just joined is soon known, and asks again.
-func (m *Mesh) peer(id uint64) *peer {
-	p := m.peers[id]
-	if p == nil && m.Address(id) != "" {
-		p = &peer{id: id}
-		m.peers[id], m.all = p, append(m.all, p)
-	}
-	return p
-}
-
 func (m *Mesh) hasten(p *peer) {
 	if p.isUrgent {
 		return
@@ -267,21 +226,8 @@ func (m *Mesh) Receive(frame []byte) {
 		return
 	}
 	p := m.peer(h.from)
-	if p == nil {
+	if p == nil || !m.hear(p, &h, now) {
 		return
-	}
-	if h.boot == p.boot && h.sent <= p.sent && now-p.heardAt+p.sent-h.sent > staleAfter {
-		return
-	}
-	if h.boot != p.boot || h.sent > p.sent {
-		p.noteLoss(&h, now)
-		p.boot, p.sent, p.heardAt = h.boot, h.sent, now
-		if h.echoBoot == m.Boot && h.echo <= p.lastFlush {
-			p.clock.sample(h.wall, h.echo+h.held, now)
-			if h.echo > p.echoed {
-				p.echoed, p.waitingSince = h.echo, now
-			}
-		}
 	}
 	for rest := frame[headerSize:]; ; {
 		kind, payload, next, ok := nextMessage(rest)
@@ -293,38 +239,6 @@ func (m *Mesh) Receive(frame []byte) {
 			m.handlers[kind](h.from, payload)
 		}
 	}
-}
-
-// Suspect reports whether a node has lately failed to acknowledge what it was
-// sent. It may be dead, paused or cut off in either direction.
-func (m *Mesh) Suspect(node uint64) bool {
-	p := m.peers[node]
-	if p == nil {
-		return false
-	}
-	p.wantedAt = m.Runtime.Now()
-	return p.suspect(p.wantedAt)
-}
-
-// LostSince reports whether it came to light after some time that a node had restarted,
-// or that a frame to or from it was missing. Either can be over too soon for suspicion.
-func (m *Mesh) LostSince(node uint64, t time.Duration) bool {
-	p := m.peers[node]
-	return p != nil && p.lossAt > t
-}
-
-// noteLoss compares a peer's newest frame with the one before.
-func (p *peer) noteLoss(h *header, now time.Duration) {
-	if h.previous > p.sent {
-		p.gaps++
-	}
-	if h.previous > p.sent || h.gaps != p.itsGaps || h.boot != p.boot {
-		p.itsGaps, p.lossAt = h.gaps, now
-	}
-}
-
-func (p *peer) suspect(now time.Duration) bool {
-	return p.asked > p.echoed && now-p.waitingSince > suspectAfter
 }
 
 func (m *Mesh) tick() {

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"slices"
 	"syscall"
+
+	"github.com/millrace-io/millrace/internal/folder"
 )
 
 // Open replays the log in o.Dir, or starts a blank one, and makes what it found
@@ -30,7 +32,7 @@ func Open(o Options) (*Log, error) {
 }
 
 func open(o Options) (*Log, error) {
-	if err := makeDurableDir(o.FS, o.Dir); err != nil {
+	if err := folder.Make(o.FS, o.Dir); err != nil {
 		return nil, err
 	}
 	l := &Log{options: o, mark: mark{fs: o.MarkFS, path: o.MarkPath, logger: o.Logger}}

@@ -7,10 +7,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/millrace-io/millrace/internal/folder"
 )
 
 const (
@@ -67,7 +68,7 @@ func (s *segment) create(o Options, data []byte) error {
 		return err
 	}
 	o.reserveSpare()
-	return syncDir(o.FS, o.Dir)
+	return folder.Sync(o.FS, o.Dir)
 }
 
 // reserveSpare claims the next segment's space early, so that the log outlasts a
@@ -134,35 +135,4 @@ func readWhole(file vfs.File, buffer []byte) ([]byte, error) {
 		err = nil
 	}
 	return buffer[:n], err
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
-// makeDurableDir creates a folder and its parents, and syncs them. An earlier
-// process may have created them and died, so it syncs those that exist as well.
-func makeDurableDir(fs vfs.FS, path string) error {
-	if err := fs.MkdirAll(path, 0o755); err != nil {
-		return err
-	}
-	if err := errors.Join(syncDir(fs, path), syncDir(fs, fs.PathDir(path))); err != nil {
-		return err
-	}
-	// Folders further up may be somebody else's, unreadable or on a read-only
-	// file system, in which case they were not made here.
-	for path = fs.PathDir(path); path != fs.PathDir(path); path = fs.PathDir(path) {
-		if err := syncDir(fs, fs.PathDir(path)); err != nil && !isForeign(err) {
-			return err
-		}
-	}
-	return nil
-}
-
-func isForeign(err error) bool {
-	return errors.Is(err, syscall.EACCES) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/millrace-io/millrace/internal/folder"
 	"github.com/millrace-io/millrace/internal/loop"
 	"github.com/millrace-io/millrace/internal/store"
 	"github.com/millrace-io/millrace/internal/wire"
@@ -188,11 +189,7 @@ func setFlagFile(fs vfs.FS, path string, present bool) error {
 	if err != nil {
 		return err
 	}
-	dir, err := fs.OpenDir(fs.PathDir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return folder.Sync(fs, fs.PathDir(path))
 }
 
 func (a *applier) apply(entries []committedEntry, done func()) {

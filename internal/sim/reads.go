@@ -50,10 +50,7 @@ func (w *world) readInstance(via *node, key record.Key) *record.Read {
 	_ = json.Unmarshal(instance.GetVariables(), &variables) // Whatever is not JSON will not match the journal.
 	read.Digest = record.DigestVariables(variables)
 	for _, wait := range instance.GetWaits() {
-		// A job has a key, also while it is shown as the timer of its back-off.
-		if wait.Key == 0 {
-			read.Waits = append(read.Waits, wait.ElementId)
-		}
+		read.Waits = append(read.Waits, wait.ElementId)
 	}
 	slices.Sort(read.Waits)
 	return read

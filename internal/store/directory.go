@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/folder"
 )
 
 // The directories that may lie beside a store's.
@@ -110,7 +112,7 @@ func settle(files vfs.FS, dir string) error {
 	}
 	if err == nil {
 		// A crash must not undo the rename that made the old store dispensable.
-		err = makeDir(files, dir)
+		err = folder.Make(files, dir)
 	}
 	if err == nil {
 		err = errors.Join(files.RemoveAll(dir+replacedSuffix), files.RemoveAll(dir+importSuffix))
@@ -144,7 +146,7 @@ func moveAside(files vfs.FS, dir, suffix string) error {
 		return err
 	}
 	// Had an earlier removal beside dir not lasted, a crash could revive a store.
-	if err := syncDir(files, files.PathDir(dir)); err != nil {
+	if err := folder.Sync(files, files.PathDir(dir)); err != nil {
 		return err
 	}
 	return rename(files, dir, dir+suffix)
@@ -155,27 +157,7 @@ func rename(files vfs.FS, from, to string) error {
 	if err := files.Rename(from, to); err != nil {
 		return err
 	}
-	return syncDir(files, files.PathDir(to))
+	return folder.Sync(files, files.PathDir(to))
 }
 
 // makeDir durably creates dir and any parents that it lacks.
-func makeDir(files vfs.FS, dir string) error {
-	parent := files.PathDir(dir)
-	if _, err := files.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != dir {
-		if err := makeDir(files, parent); err != nil {
-			return err
-		}
-	}
-	if err := files.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	return syncDir(files, parent)
-}
-
-func syncDir(files vfs.FS, dir string) error {
-	d, err := files.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
-}

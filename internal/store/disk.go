@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/folder"
 )
 
 // positionKey is the one row outside the tables. Every ingestion rewrites it.
@@ -51,7 +53,7 @@ type disk struct {
 
 func openDisk(dir string, opts Options) (*disk, error) {
 	d := &disk{fs: opts.FS, dir: dir, logger: opts.Logger, yield: opts.Yield}
-	err := makeDir(d.fs, dir)
+	err := folder.Make(d.fs, dir)
 	if err == nil {
 		d.lock, err = pebble.LockDirectory(dir, d.fs)
 	}

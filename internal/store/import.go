@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"github.com/millrace-io/millrace/internal/folder"
 )
 
 // An Import builds a store from an Export's chunks, beside the store that it
@@ -45,7 +47,7 @@ func (i *Import) clearStaging() error {
 	if err := i.opts.FS.RemoveAll(i.staging); err != nil {
 		return err
 	}
-	return makeDir(i.opts.FS, i.staging)
+	return folder.Make(i.opts.FS, i.staging)
 }
 
 func (i *Import) step(verb string, from importStage, work func() error) (err error) {

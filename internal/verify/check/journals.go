@@ -78,7 +78,7 @@ func (in *instance) variablesAt(version int) map[string]json.RawMessage {
 
 func (in *instance) waitsAt(version int) (elements []string) {
 	for _, w := range in.waits {
-		if w.opened.Type != record.JobCreated && w.opened.Version <= version && (w.closed == nil || w.closed.Version > version) {
+		if w.opened.Version <= version && (w.closed == nil || w.closed.Version > version) {
 			elements = append(elements, w.opened.Element)
 		}
 	}

@@ -191,8 +191,8 @@ type Read struct {
 	Count int `json:",omitempty"`
 	// Digest sums up the page's events, or an instance's variables.
 	Digest uint64 `json:",omitempty"`
-	// Waits lists the elements at which an instance waits for a timer, a message
-	// or a signal, sorted.
+	// Waits lists the elements at which an instance waits for a job, a timer, a
+	// message or a signal, sorted.
 	Waits []string `json:",omitempty"`
 }
 

@@ -62,9 +62,7 @@ func (a *actor) readInstance(key record.Key) record.Read {
 	read := answer.read(reply, record.FromInstance, key)
 	read.Digest = record.DigestVariables(answer.Variables)
 	for _, wait := range answer.Waits {
-		if wait.ElementID != "work" { // A job may be waiting for a worker, a back-off or an operator.
-			read.Waits = append(read.Waits, wait.ElementID)
-		}
+		read.Waits = append(read.Waits, wait.ElementID)
 	}
 	slices.Sort(read.Waits)
 	return a.note(read)

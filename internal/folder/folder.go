@@ -1,0 +1,42 @@
+// Package folder makes changes to folders survive a loss of power. A synced file
+// is still lost if the entry that names it was not synced too.
+package folder
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Sync makes the creations, removals and renamings in a folder durable.
+func Sync(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Make creates a folder and its parents, and syncs them. An earlier process may
+// have created them and died, so it syncs those that exist as well.
+func Make(fs vfs.FS, path string) error {
+	if err := fs.MkdirAll(path, 0o755); err != nil {
+		return err
+	}
+	if err := errors.Join(Sync(fs, path), Sync(fs, fs.PathDir(path))); err != nil {
+		return err
+	}
+	// Folders further up may be somebody else's, unreadable or on a read-only
+	// file system, in which case they were not made here.
+	for path = fs.PathDir(path); path != fs.PathDir(path); path = fs.PathDir(path) {
+		if err := Sync(fs, fs.PathDir(path)); err != nil && !isForeign(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+func isForeign(err error) bool {
+	return errors.Is(err, syscall.EACCES) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
+}
