@@ -46,7 +46,11 @@ func tuning() *pebble.Options {
 		MemTableSize: 16 << 10,
 		// Pebble compacts at half this many sublevels: every fourth checkpoint.
 		L0CompactionThreshold: 8,
-		// That compaction rewrites most of the level below, so keep it small.
+		// In a table keyed by age each checkpoint overlaps only the last few, so its
+		// files form a long shallow chain that never reaches that depth. Their number
+		// has to tell, or deleted rows would keep their room for 500 files.
+		L0CompactionFileThreshold: 32,
+		// Either compaction rewrites most of the level below, so keep it small.
 		LBaseMaxBytes:       16 << 20,
 		MaxManifestFileSize: 4 << 20,
 	}
