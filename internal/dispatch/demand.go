@@ -15,6 +15,8 @@ import (
 // each travels a few hops, and what a node sends does not grow with the cluster.
 const (
 	nearest = 8
+	// Beyond maxTypes, a node hears only of workers for types that it has jobs or workers of.
+	maxTypes = 65_536
 	// Demand is believed for demandLife, and renewed well before.
 	demandLife, renewEvery = 8 * time.Second, 2 * time.Second
 	// Renewals wait for each other this long. New demand does not wait.

@@ -28,8 +28,8 @@ const (
 	// fetchPatience bounds how long a shard without a leader keeps a worker from others.
 	fetchPatience = time.Second
 	// maxFetches bounds the fetches under way from one shard for one type.
-	maxFetches         = 32
-	maxPolls, maxTypes = 20_000, 4096
+	maxFetches = 32
+	maxPolls   = 20_000
 )
 
 // Config is what a Dispatcher is handed.
@@ -112,7 +112,7 @@ func (d *Dispatcher) market(jobType string) *market {
 
 // Activate answers a worker's poll with jobs, or with none once it has waited enough.
 func (d *Dispatcher) Activate(ctx context.Context, ask *api.ActivateJobs, done func(*api.Response)) {
-	if d.polls >= maxPolls || len(d.markets) >= maxTypes && d.markets[ask.Type] == nil {
+	if d.polls >= maxPolls {
 		done(api.Failure(api.Code_RESOURCE_EXHAUSTED, "too many workers are waiting on this node: use another, or poll for more jobs at once"))
 		return
 	}

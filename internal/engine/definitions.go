@@ -14,8 +14,8 @@ import (
 	"github.com/millrace-io/millrace/internal/wire"
 )
 
-// maxUnsettled bounds the requests that wait for a restarted node to check its catalog.
-const maxUnsettled = 10_000
+// maxProcesses keeps a deployment's command small, however its files are filled.
+const maxProcesses = 1000
 
 // deploy checks the files here, so that the catalog only ever logs sound ones.
 func (e *Engine) deploy(cmd *record.Command, op *api.Deploy, deadline time.Duration, done func(*api.Response)) {
@@ -25,7 +25,7 @@ func (e *Engine) deploy(cmd *record.Command, op *api.Deploy, deadline time.Durat
 		return
 	}
 	body := marshal(&record.CatalogCommand{RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint, Deploy: sources})
-	e.send(catalog.Group, wire.Call_WRITE, body, nil, deadline-catalog.AnnounceFor, func(response *api.Response) {
+	e.send(catalog.Group, wire.Call_WRITE, body, deadline-catalog.AnnounceFor, func(response *api.Response) {
 		deployment := response.GetDeployment()
 		if deployment == nil {
 			done(response)
@@ -57,6 +57,9 @@ func parseResources(resources []*api.Resource) ([]*record.Source, error) {
 		}
 		sources = append(sources, source)
 	}
+	if len(definedIn) > maxProcesses {
+		problems = append(problems, fmt.Errorf("a deployment may define %d processes, and this one has %d: deploy them in parts", maxProcesses, len(definedIn)))
+	}
 	return sources, errors.Join(problems...)
 }
 
@@ -65,68 +68,6 @@ func definitionFor(m *catalog.Map, op *api.Start) *catalog.Definition {
 		return m.Definition(op.DefinitionKey)
 	}
 	return m.Process(op.ProcessId, max(0, op.Version))
-}
-
-// whenSettled runs f once the copy of the catalog can be trusted, or refuses the request.
-func (e *Engine) whenSettled(f func(), refuse func(*api.Response)) {
-	if e.settled.Load() {
-		f()
-		return
-	}
-	const detail = "this node has just started and has not heard what is deployed; nothing was stored, try again"
-	if len(e.unsettled) >= maxUnsettled {
-		refuse(api.Failure(api.Code_UNAVAILABLE, detail))
-		return
-	}
-	waiting := true
-	e.unsettled = append(e.unsettled, func() {
-		if waiting {
-			waiting = false
-			f()
-		}
-	})
-	e.loop.After(router.Patience/2, func() {
-		if waiting {
-			waiting, e.unsettled = false, e.unsettled[1:]
-			refuse(api.Failure(api.Code_UNAVAILABLE, detail))
-		}
-	})
-}
-
-// startUnknown handles a start that this node cannot place yet. Only the catalog
-// can say that a process does not exist.
-func (e *Engine) startUnknown(req *api.Request, deadline time.Duration, done func(*api.Response)) {
-	op := req.GetStart()
-	known := func() bool { return definitionFor(e.copy.Map(), op) != nil }
-	e.whenSettled(func() {
-		if known() {
-			e.write(req, deadline, done)
-			return
-		}
-		e.refresh(deadline, func(ok bool) {
-			switch {
-			case known():
-				e.write(req, deadline, done)
-			case ok:
-				done(api.Failure(api.Code_NOT_FOUND, "%s is not deployed: deploy it first, or check the spelling", describeProcess(op)))
-			default:
-				done(api.Failure(api.Code_UNAVAILABLE, "this node does not have %s and cannot reach the catalog; nothing was stored, try again", describeProcess(op)))
-			}
-		})
-	}, done)
-}
-
-// refresh is Newsroom.Refresh, for a caller that cannot wait beyond a deadline.
-func (e *Engine) refresh(deadline time.Duration, done func(ok bool)) {
-	waiting := true
-	once := func(ok bool) {
-		if waiting {
-			waiting = false
-			done(ok)
-		}
-	}
-	e.newsroom.Refresh(once)
-	e.loop.After(deadline-e.Runtime.Now(), func() { once(false) })
 }
 
 func describeProcess(op *api.Start) string {
@@ -140,46 +81,29 @@ func describeProcess(op *api.Start) string {
 	}
 }
 
-// An installation is a shard's logging of the models that some calls need.
-type installation struct {
-	shard uint64
-	// definitions is their keys, printed.
-	definitions string
-}
+// An installation is a shard's logging of a model.
+type installation struct{ shard, definition uint64 }
 
-// install sends a shard the models that a call needs, once for all the calls that
-// need the same, and then tries those again.
-func (e *Engine) install(c *call) {
-	id := installation{c.Group, fmt.Sprint(c.definitions)}
+// install sends a shard a model that a call needs, once for all the calls that need
+// it, and then tries those again.
+func (e *Engine) install(c *call, definition uint64) {
+	id := installation{c.Group, definition}
 	if e.installing[id] = append(e.installing[id], c); len(e.installing[id]) > 1 {
 		return
 	}
-	left := len(c.definitions)
-	var refusal *wire.Reply
-	for _, key := range c.definitions {
-		d := e.copy.Map().Definition(key)
-		e.router.Send(&router.Request{
-			Group: c.Group, Deadline: c.Deadline, Body: marshal(&record.Command{Model: &record.Model{Definition: d.Definition, Xml: d.XML}}),
-			Done: func(reply *wire.Reply) {
+	d := e.copy.Map().Definition(definition)
+	e.router.Send(&router.Request{
+		Group: c.Group, Deadline: c.Deadline, Body: marshal(&record.Command{Model: &record.Model{Definition: d.Definition, Xml: d.XML}}),
+		Done: func(reply *wire.Reply) {
+			calls := e.installing[id]
+			delete(e.installing, id)
+			for _, c := range calls {
 				if reply.GetStatus() == wire.Reply_OVERLOADED {
-					refusal = reply
+					c.replied(reply)
+				} else {
+					c.attempt()
 				}
-				if left--; left == 0 {
-					e.installed(id, refusal)
-				}
-			},
-		})
-	}
-}
-
-func (e *Engine) installed(id installation, refusal *wire.Reply) {
-	calls := e.installing[id]
-	delete(e.installing, id)
-	for _, c := range calls {
-		if refusal != nil {
-			c.replied(refusal)
-		} else {
-			c.attempt()
-		}
-	}
+			}
+		},
+	})
 }

@@ -98,7 +98,7 @@ type Engine struct {
 	// settled says that the copy of the catalog can be trusted for starts. Until then
 	// they wait in unsettled.
 	settled   atomic.Bool
-	unsettled []func()
+	unsettled []*parked
 
 	requests
 	surveys
@@ -169,8 +169,8 @@ func (e *Engine) joinIfMember() {
 	e.member.Store(true)
 	e.newsroom.Settle(func() {
 		e.settled.Store(true)
-		for _, start := range e.unsettled {
-			start()
+		for _, p := range e.unsettled {
+			p.proceed()
 		}
 		e.unsettled = nil
 	})

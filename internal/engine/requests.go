@@ -39,10 +39,9 @@ func (r *requests) init(random *rand.Rand) {
 // A call is a client's request on its way to a shard.
 type call struct {
 	router.Request
-	engine      *Engine
-	definitions []uint64
-	weight      int64
-	done        func(*api.Response)
+	engine *Engine
+	weight int64
+	done   func(*api.Response)
 }
 
 // Submit implements api.Backend. What it can, it does on the caller's goroutine.
@@ -61,11 +60,11 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 		if id := op.ListInstances.Shard; id == catalog.Group || m.Placement(id) == nil {
 			done(api.Failure(api.Code_NOT_FOUND, "there is no shard %d: /api/v1/cluster lists them", id))
 		} else {
-			e.send(id, wire.Call_READ, marshal(req), nil, deadline, done)
+			e.send(id, wire.Call_READ, marshal(req), deadline, done)
 		}
 	case *api.Request_GetView, *api.Request_GetInstance, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
 		key, _ := req.Target()
-		e.send(m.Owner(keys.Slot(key)).Id, wire.Call_READ, marshal(req), nil, deadline, done)
+		e.send(m.Owner(keys.Slot(key)).Id, wire.Call_READ, marshal(req), deadline, done)
 	default:
 		if req.RequestId == "" || forgetRequestIDs {
 			req.RequestId = e.idPrefix + strconv.FormatUint(e.lastID.Add(1), 36)
@@ -84,14 +83,14 @@ func (e *Engine) write(req *api.Request, deadline time.Duration, done func(*api.
 	case *api.Request_Start:
 		d := definitionFor(m, op.Start)
 		if d == nil || !e.settled.Load() {
-			e.loop.Post(func() { e.startUnknown(req, deadline, done) })
+			e.park(req, deadline, done)
 			return
 		}
 		kind, cmd.Definitions = wire.Call_START, []uint64{d.Definition.Key}
 		cmd.Slot = keys.SlotOf(m.Cluster, cmp.Or(op.Start.BusinessId, req.RequestId))
 	case *api.Request_Publish:
 		if !e.settled.Load() {
-			e.loop.Post(func() { e.whenSettled(func() { e.write(req, deadline, done) }, done) })
+			e.park(req, deadline, done)
 			return
 		}
 		cmd.Slot, cmd.Definitions = keys.SlotOf(m.Cluster, cmp.Or(op.Publish.CorrelationKey, req.RequestId)), m.StartedBy(op.Publish.Name)
@@ -111,17 +110,23 @@ func (e *Engine) write(req *api.Request, deadline time.Duration, done func(*api.
 			return
 		}
 	}
-	e.send(shard, kind, marshal(cmd), cmd.Definitions, deadline, done)
+	e.send(shard, kind, marshal(cmd), deadline, done)
 }
 
-func (e *Engine) send(group uint64, kind wire.Call_Kind, body []byte, definitions []uint64, deadline time.Duration, done func(*api.Response)) {
-	c := &call{engine: e, definitions: definitions, weight: 1 + int64(len(body))/1024, done: done}
+func (e *Engine) send(group uint64, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response)) {
+	c := &call{engine: e, weight: weigh(len(body)), done: done}
 	c.Request = router.Request{Group: group, Kind: kind, Body: body, Deadline: deadline, Done: c.replied}
 	if load := e.load.Add(c.weight); load > maxLoad || kind == wire.Call_START && load > maxLoadForStarts {
-		c.finish(api.Failure(api.Code_RESOURCE_EXHAUSTED, "this node has too many requests under way; nothing was stored, try again later"))
+		c.finish(tooManyRequests())
 		return
 	}
 	e.loop.Post(c.attempt)
+}
+
+func weigh(bytes int) int64 { return 1 + int64(bytes)/1024 }
+
+func tooManyRequests() *api.Response {
+	return api.Failure(api.Code_RESOURCE_EXHAUSTED, "this node has too many requests under way; nothing was stored, try again later")
 }
 
 func (c *call) attempt() { c.engine.router.Send(&c.Request) }
@@ -136,10 +141,12 @@ func (c *call) replied(reply *wire.Reply) {
 	response := reply.GetResponse()
 	switch {
 	case reply.GetStatus() == wire.Reply_NEEDS_MODEL:
-		c.engine.install(c)
+		c.engine.install(c, reply.Model)
 		return
 	case reply.GetStatus() == wire.Reply_OVERLOADED:
-		c.engine.shedder.refused(c.Group, reply.Reason, c.engine.Runtime.Now())
+		if c.Kind == wire.Call_START {
+			c.engine.shedder.refused(c.Group, reply.Reason, c.engine.Runtime.Now())
+		}
 		response = overloaded(c.Group, reply.Reason)
 	case response == nil && c.Kind == wire.Call_READ:
 		response = api.Failure(api.Code_UNAVAILABLE, "%s had no answer in time: it has no leader, or has not reached the version asked for; try again", groupName(c.Group))

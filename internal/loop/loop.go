@@ -40,7 +40,7 @@ const (
 // methods are safe on any goroutine.
 type Loop interface {
 	Post(f func())
-	// After posts f once d has passed.
+	// After posts f once d has passed, in no particular order with others.
 	After(d time.Duration, f func())
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/loop"
 	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/wire"
 )
 
 // The signs of trouble, each of which comes before the trouble itself. Starts are
@@ -16,6 +17,7 @@ const (
 
 	writeDelay  = 2 * time.Second
 	writeQueued = 32 << 20
+	largeWrite  = 32 << 10
 
 	// currentDelay is how far behind a replica may be and still count as caught up.
 	currentDelay = time.Second
@@ -82,12 +84,14 @@ func (r *run) current() bool { return r.caughtUp && r.delay() < currentDelay }
 func (r *run) busy() bool { return r.host.Runtime.Now()-r.briskAt > busyFor }
 
 // refusal says why a write cannot be taken now, or is empty.
-func (r *run) refusal(start bool) string {
+func (r *run) refusal(call *wire.Call) string {
 	delay := r.delay()
 	switch {
 	case delay > writeDelay || r.queuedSize > writeQueued:
 		return "its queue is full"
-	case !start:
+	case r.vitals.backedUp && len(call.Body) > largeWrite:
+		return "its disk is not keeping up"
+	case call.Kind != wire.Call_START:
 		return ""
 	case time.Duration(r.applier.lateness.Load()) > startLateness:
 		return "its timers are running late"

@@ -32,6 +32,7 @@ type applier struct {
 	store   *store.Store
 	machine Machine
 	closed  bool
+	leading bool
 	applied store.Position
 	scratch [][]byte
 	// wasLost says that the replica was still recovering from a loss when it was opened.
@@ -68,6 +69,10 @@ func (a *applier) ReportLateness(d time.Duration) { a.lateness.Store(int64(d)) }
 
 func (a *applier) Now() int64 { return a.host.Runtime.Now().Milliseconds() + a.clockOffset.Load() }
 
+func (a *applier) BackedUp() bool {
+	return a.store.DirtyBytes() > backedUpFactor*a.host.CheckpointBytes
+}
+
 func (a *applier) Post(f func()) { a.group.applyLoop.Post(func() { a.guard(f) }) }
 
 func (a *applier) After(d time.Duration, f func()) { a.group.applyLoop.After(d, func() { a.guard(f) }) }
@@ -89,6 +94,7 @@ func (a *applier) guard(f func()) {
 }
 
 func (a *applier) fail(err error) {
+	a.stopLeading()
 	a.closed = true
 	a.tell(func(g *group) { g.recover(err) })
 }
@@ -208,6 +214,7 @@ func (a *applier) apply(entries []committedEntry, done func()) {
 			a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
 			if e.lead {
 				a.machine.Lead()
+				a.leading = true
 			}
 		}
 		a.tell(func(*group) { done() })
@@ -217,11 +224,14 @@ func (a *applier) apply(entries []committedEntry, done func()) {
 	})
 }
 
-func (a *applier) follow() {
-	a.Post(func() {
+func (a *applier) follow() { a.Post(a.stopLeading) }
+
+func (a *applier) stopLeading() {
+	if a.leading {
+		a.leading = false
 		a.lateness.Store(0)
 		a.machine.Follow()
-	})
+	}
 }
 
 func (a *applier) query(queries []query) {
@@ -234,7 +244,7 @@ func (a *applier) query(queries []query) {
 
 func (a *applier) upkeep() {
 	a.store.Idle()
-	now := vitals{a.store.Health(), a.store.DirtyBytes() > backedUpFactor*a.host.CheckpointBytes}
+	now := vitals{a.store.Health(), a.BackedUp()}
 	if now.Err != nil {
 		a.fail(now.Err)
 		return

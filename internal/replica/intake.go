@@ -72,7 +72,7 @@ func (r *run) serve(call *wire.Call, reply Reply) {
 		r.reads = append(r.reads, query{call, reply})
 		r.host.wake()
 	default:
-		if reason := r.refusal(call.Kind == wire.Call_START); reason != "" {
+		if reason := r.refusal(call); reason != "" {
 			reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: reason})
 		} else {
 			r.enqueue(call.Body, reply)

@@ -20,7 +20,8 @@ type Machine interface {
 	Query(call *wire.Call, reply Reply)
 	// Lead says that this replica leads and has applied all that earlier leaders did.
 	Lead()
-	// Follow ends that, before any entry of a later leader is applied.
+	// Follow ends that, before any entry of a later leader is applied. It must not use
+	// the store, which may have failed.
 	Follow()
 }
 
@@ -42,6 +43,8 @@ type Seat interface {
 	Propose(command []byte, reply Reply)
 	// Now estimates the Earliest of a stamp taken now. It is only good on a leader.
 	Now() int64
+	// BackedUp reports whether the store holds more in memory than checkpoints can keep up with.
+	BackedUp() bool
 	// ReportLateness says how far the machine's own work has fallen behind.
 	ReportLateness(time.Duration)
 }

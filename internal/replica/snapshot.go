@@ -44,8 +44,9 @@ type sending struct {
 	// busy says that a chunk is being read, and latest is the one read before.
 	busy   bool
 	latest *wire.Chunk
-	// export belongs to the background loop.
-	export *store.Export
+	// These belong to the background loop.
+	export  *store.Export
+	stopped bool
 }
 
 type fetching struct {
@@ -89,7 +90,7 @@ func (t *transfers) stopSending(g *group, which func(*sending) bool) {
 			return false
 		}
 		g.host.background.Post(func() {
-			if s.export != nil {
+			if s.stopped = true; s.export != nil {
 				s.export.Close()
 			}
 		})
@@ -186,8 +187,11 @@ func (g *group) beginSending(s *sending) {
 			return
 		}
 		a.host.background.Post(func() {
-			s.export = export
-			a.readChunk(s, 0)
+			if s.export = export; s.stopped {
+				export.Close()
+			} else {
+				a.readChunk(s, 0)
+			}
 		})
 	})
 }

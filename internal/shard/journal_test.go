@@ -123,7 +123,8 @@ func TestListingPagesThroughEveryInstanceInOrder(t *testing.T) {
 func TestAStartAsksForAModelThatTheShardLacks(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.definitions["p"] = 7
-	require.Equal(t, Result{NeedsModel: true}, c.submit(c.command("r", "k1", start("p", "", nil))))
+	cmd := c.command("r", "k1", start("p", "", nil))
+	require.Equal(t, Result{NeedsModel: cmd.Definitions[0]}, c.submit(cmd))
 	require.Empty(t, c.rowCounts())
 }
 

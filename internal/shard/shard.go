@@ -39,9 +39,9 @@ type Result struct {
 	Hold uint64
 	// Provisional says that another hold may follow this one, so the command is to be repeated.
 	Provisional bool
-	// NeedsModel says that nothing was done, because the shard has not logged one
-	// of the command's definitions.
-	NeedsModel bool
+	// NeedsModel, if set, is a definition of the command's that the shard has not
+	// logged. Nothing was done.
+	NeedsModel uint64
 }
 
 // Effects are what the commands of one commit ask of the leader.
@@ -164,7 +164,7 @@ func (s *Shard) Commit() *Effects {
 func (s *Shard) request(cmd *record.Command) Result {
 	for _, key := range cmd.Definitions {
 		if s.model(key) == nil {
-			return Result{NeedsModel: true}
+			return Result{NeedsModel: key}
 		}
 	}
 	switch op := cmd.Request.Op.(type) {

@@ -114,7 +114,7 @@ func (j *jobs) activate(ask *api.ActivateJobs, q *queue) (found []*api.Job) {
 		}
 		job := j.shard.Job(instances[i], place.Key, ask.FetchVariables)
 		job.Worker, job.Deadline = ask.Worker, deadline
-		found, size = append(found, job), size+len(job.Variables)
+		found, size = append(found, job), size+job.SizeVT()
 		j.leases[place.Key] = lease{ask.Type, place, until}
 		j.nextExpiry = min(j.nextExpiry, until)
 	}

@@ -114,8 +114,8 @@ func (l *lead) committed(at replica.Stamp, results []shard.Result, replies []rep
 }
 
 func replyTo(r shard.Result) *wire.Reply {
-	if r.NeedsModel {
-		return &wire.Reply{Status: wire.Reply_NEEDS_MODEL}
+	if r.NeedsModel != 0 {
+		return &wire.Reply{Status: wire.Reply_NEEDS_MODEL, Model: r.NeedsModel}
 	}
 	if r.Provisional {
 		return &wire.Reply{Status: wire.Reply_NOT_YET}
@@ -146,7 +146,10 @@ func (l *lead) work() {
 	}
 	backlog, now := l.shard.Backlog(), l.seat.Now()
 	due := min(backlog.NextTimer, backlog.NextSweep)
-	if !backlog.Delivering && due > now {
+	// A signal with large variables can fill memory faster than checkpoints empty it.
+	// A tick will look again.
+	delivering := backlog.Delivering && !l.seat.BackedUp()
+	if !delivering && due > now {
 		// What is further off, a tick will see.
 		if due < l.alarm && due-now <= tick.Milliseconds() {
 			l.alarm = due
@@ -160,6 +163,9 @@ func (l *lead) work() {
 	l.working = true
 	shares := uint32(min(1+max(0, now-backlog.NextTimer)/lateStep, maxShares))
 	batch := &record.Work{Timers: shares * timersPerWork, Deliveries: deliveriesPerWork, Sweeps: sweepsPerWork}
+	if !delivering {
+		batch.Deliveries = 0
+	}
 	l.propose(&record.Command{Work: batch}, func(ok bool) {
 		if l.working = false; ok {
 			l.work()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/bits"
 	"slices"
 )
@@ -28,6 +29,7 @@ const (
 	placeBits = 16
 	maxChunk  = cellAlign << placeBits
 	minChunk  = 4 << 10
+	maxChunks = 1<<(32-placeBits) - 1
 
 	// The header is the lengths of the cell, of the key and of the value, and flags.
 	headerBytes = 4 + 4 + 4 + 1
@@ -95,6 +97,9 @@ func (a *arena) allocate(size int) rowID {
 	if spare := a.free[size]; len(spare) > 0 {
 		a.free[size] = spare[:len(spare)-1]
 		return spare[len(spare)-1]
+	}
+	if len(a.chunks) == maxChunks {
+		panic(fmt.Sprintf("store: %d bytes of rows have gathered without a checkpoint", a.bytes))
 	}
 	a.bytes += size
 	if size > maxChunk/8 {

@@ -316,7 +316,9 @@ type Reply struct {
 	// Why the group is OVERLOADED.
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Answers a LEASE: the shard has more jobs of the type.
-	More          bool `protobuf:"varint,8,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,8,opt,name=more,proto3" json:"more,omitempty"`
+	// The definition that the shard needs.
+	Model         uint64 `protobuf:"varint,10,opt,name=model,proto3" json:"model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,13 @@ func (x *Reply) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *Reply) GetModel() uint64 {
+	if x != nil {
+		return x.Model
+	}
+	return 0
 }
 
 // Lease is the body of a LEASE call.
@@ -1112,7 +1121,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05START\x10\x01\x12\b\n" +
 	"\x04READ\x10\x02\x12\t\n" +
 	"\x05LEASE\x10\x03\x12\b\n" +
-	"\x04PING\x10\x04\"\xe8\x02\n" +
+	"\x04PING\x10\x04\"\xfe\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -1122,7 +1131,9 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06leader\x18\x06 \x01(\x04R\x06leader\x12\x12\n" +
 	"\x04term\x18\t \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x12\n" +
-	"\x04more\x18\b \x01(\bR\x04more\"^\n" +
+	"\x04more\x18\b \x01(\bR\x04more\x12\x14\n" +
+	"\x05model\x18\n" +
+	" \x01(\x04R\x05model\"^\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +
 	"\n" +

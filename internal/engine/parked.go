@@ -1,0 +1,90 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// A parked write waits on the control loop for news of the catalog. It counts
+// towards the node's load, and lets go of its request as soon as it is over.
+type parked struct {
+	engine   *Engine
+	req      *api.Request
+	deadline time.Duration
+	weight   int64
+	done     func(*api.Response)
+}
+
+// park has a write wait for the catalog's copy to be trusted, and, if it starts a
+// process that the copy lacks, for the catalog's word. Only that can say that a
+// process does not exist.
+func (e *Engine) park(req *api.Request, deadline time.Duration, done func(*api.Response)) {
+	p := &parked{engine: e, req: req, deadline: deadline, weight: weigh(req.SizeVT()), done: done}
+	if e.load.Add(p.weight) > maxLoadForStarts {
+		p.refuse(tooManyRequests())
+		return
+	}
+	e.loop.After(deadline-e.Runtime.Now(), p.giveUp)
+	e.loop.Post(p.proceed)
+}
+
+func (p *parked) proceed() {
+	switch e := p.engine; {
+	case p.req == nil:
+	case !e.settled.Load():
+		e.unsettled = append(e.unsettled, p)
+	case p.placeable():
+		req, done := p.end()
+		e.write(req, p.deadline, done)
+	default:
+		e.newsroom.Refresh(p.refreshed)
+	}
+}
+
+func (p *parked) placeable() bool {
+	start := p.req.GetStart()
+	return start == nil || definitionFor(p.engine.copy.Map(), start) != nil
+}
+
+func (p *parked) refreshed(ok bool) {
+	switch {
+	case p.req == nil:
+	case p.placeable():
+		p.proceed()
+	case ok:
+		p.refuse(api.Failure(api.Code_NOT_FOUND, "%s is not deployed: deploy it first, or check the spelling", describeProcess(p.req.GetStart())))
+	default:
+		p.giveUp()
+	}
+}
+
+func (p *parked) giveUp() {
+	switch e := p.engine; {
+	case p.req == nil:
+	case e.settled.Load():
+		p.refuse(api.Failure(api.Code_UNAVAILABLE,
+			"this node does not have %s and cannot reach the catalog; nothing was stored, try again", describeProcess(p.req.GetStart())))
+	default:
+		p.refuse(api.Failure(api.Code_UNAVAILABLE, "this node has just started and has not heard what is deployed; nothing was stored, try again"))
+		// Requests end in about the order they came.
+		ended := slices.IndexFunc(e.unsettled, func(other *parked) bool { return other.req != nil })
+		if ended < 0 {
+			ended = len(e.unsettled)
+		}
+		e.unsettled = e.unsettled[ended:]
+	}
+}
+
+func (p *parked) refuse(refusal *api.Response) {
+	_, done := p.end()
+	done(refusal)
+}
+
+func (p *parked) end() (*api.Request, func(*api.Response)) {
+	req, done := p.req, p.done
+	p.req, p.done = nil, nil
+	p.engine.load.Add(-p.weight)
+	return req, done
+}
