@@ -10,11 +10,14 @@ import (
 // amendments are for the rules that ask more than the contract does, in corners that
 // only the simulation reaches. Such a rule is applied to the records that its
 // amendment returns instead, and to no other rule do these make a difference.
-var amendments = map[string]func(record.Record) []record.Record{
-	"expired-reaches-nobody": excuseStalledOpenings,
-	"message-starts":         excuseUnreachedNodes,
-	"time-not-dragged":       excuseSlowClockReadings,
-	"timer-due-as-asked":     excuseSlowClockReadings,
+func (w *world) amendments() map[string]func(record.Record) []record.Record {
+	return map[string]func(record.Record) []record.Record{
+		"lease-exclusive":        w.withTrueElections,
+		"expired-reaches-nobody": excuseStalledOpenings,
+		"message-starts":         excuseUnreachedNodes,
+		"time-not-dragged":       excuseSlowClockReadings,
+		"timer-due-as-asked":     excuseSlowClockReadings,
+	}
 }
 
 func without[T any](all []T, unwanted func(T) bool) []T {

@@ -23,7 +23,7 @@ func (w *world) judge() verdict {
 	v := verdict{report: check.Check(&w.history), rules: map[string]check.Rule{}}
 	for p, promise := range v.report.Promises {
 		for r, rule := range promise.Rules {
-			if amend := amendments[rule.Name]; amend != nil && rule.Violations > 0 {
+			if amend := w.amendments()[rule.Name]; amend != nil && rule.Violations > 0 {
 				rule.Violations, rule.Examples = 0, nil
 				for _, history := range amend(w.history) {
 					again := check.Check(&history).Promises[p].Rules[r]
