@@ -33,4 +33,5 @@ walks from the first.
 - If one instance has two waits for the same name and key, and a message expires between their
   openings, the order of messages and the claim of the older wait conflict when its news is the slower.
   The claim wins: the instance takes the older message second.
-- A publication is acknowledged when it is stored, so it does not wait for a signal wait that it opens.
+- A publication is acknowledged when it is stored. It waits for the signal waits of an instance that it starts,
+  but not for those that a waiting instance opens on taking it.

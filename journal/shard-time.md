@@ -27,3 +27,7 @@ writes. Taking the later of the two would let the wrong one drag the shard's tim
 
 A message's time to live is set by the later time and judged against the earlier one of the wait, so that
 doubt never expires a message that had a taker.
+
+The price is that a journal's times run ahead by that doubt: about a millisecond, or up to a round trip over slow
+links. `verify` once caught 109 ms, from a leader whose own clock was twenty years out and whose first reading
+of a peer had been slow. A leader now waits a few ticks for a sharper reading before it accepts a blurred one.

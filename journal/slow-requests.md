@@ -68,3 +68,8 @@ At the score, applying commands is 56% of a node's CPU, and all three replicas d
 some fifty row operations and two hundred allocations a shipment. A third replica that keeps the log and takes
 the leader's checkpoints without applying would save about a fifth of the whole. A node at a sixth of its score
 still uses half its core, on turns.
+
+The part that grows with the data is the two look-ups that find nothing: is this start a repeat, and has this
+correlation key a mailbox. Each asks a filter in every level. They were 7% of a node's CPU with a million
+instances stored and 15% with five million, and the score falls with them. A filter of our own in memory would end
+that, but it would have to be saved with each checkpoint, or a restart would read every key.

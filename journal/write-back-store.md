@@ -67,3 +67,13 @@ can deadlock with a concurrent `CrashClone`. A test that crashes a busy store mu
 Pebble takes a damaged manifest record for the end of the manifest. The store may then open without
 an error at an older checkpoint, or blank. Its rows are right for the position it reports, so the
 replica must treat a position before the start of its log as a bad disk.
+
+## Later: deleted rows kept their room
+
+With `--retention 30s` and 3,000 shipments a second, a node's stores grew steadily, to 700 MB in five minutes.
+Each checkpoint's tombstones for a table keyed by age overlap only the last two checkpoints' files, so they
+formed a chain in level 0 that never got four deep, and Pebble's other trigger is 500 files. With that at 32 the
+stores rose and fell between 430 and 810 MB over eight minutes and 1.4 million shipments, and fell to 306 MB at rest.
+
+The overlay has also moved into an arena, and `Get` no longer returns bytes that stay valid; see
+[slow-requests.md](slow-requests.md).

@@ -1,0 +1,21 @@
+# Journal
+
+One file for each decision: the problem, what was tried, and what failed.
+
+| | |
+|---|---|
+| [how-others-shard](how-others-shard.md) | How production engines shard journals and timers |
+| [design-and-libraries](design-and-libraries.md) | Why this design, these libraries, and loops instead of goroutines |
+| [placement](placement.md) | Cells, machines and zones |
+| [journal-format](journal-format.md) | An instance is its journal |
+| [feel](feel.md) | Keeping FEEL deterministic and bounded |
+| [write-back-store](write-back-store.md) | Rows wait in memory for a checkpoint |
+| [raft-log](raft-log.md) | One log for all of a node's groups |
+| [mail](mail.md), [late-mail](late-mail.md) | Between shards, without channels |
+| [shard-time](shard-time.md) | Time that one wrong clock cannot move |
+| [lost-disks](lost-disks.md) | A replica that has forgotten |
+| [admission](admission.md) | Refusing starts |
+| [slow-requests](slow-requests.md) | Where the slow requests came from |
+| [client-stream](client-stream.md) | Batching between clients and nodes |
+| [load-generator](load-generator.md) | Checking millions of shipments without remembering them |
+| [verify](verify.md), [simulation](simulation.md) | Judging the promises |
