@@ -38,6 +38,13 @@ Founding takes the same path, so it is run by every test.
 - Unreadable rows that have passed their checksums stop the node instead of rebuilding it. Such a fault is in
   the code, so all three replicas would throw their state away.
 
+## A wrong guess
+
+We took "all the others have answered" for proof even when those answers came from wiped disks, reasoning that two bad
+disks are outside the contract. An independent check wiped two nodes, and the cluster came back in 1.6 s without thirty
+acknowledged starts, and without a word. The contract also says that a shard which cannot prove its data waits. A
+replica that knows it has forgotten now says so, and two such wait for an operator unless all logs are empty.
+
 ## What it costs
 
 After a reboot with another replica down, the shard waits. The contract accepts that, and offers

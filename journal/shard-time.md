@@ -28,6 +28,13 @@ writes. Taking the later of the two would let the wrong one drag the shard's tim
 A message's time to live is set by the later time and judged against the earlier one of the wait, so that
 doubt never expires a message that had a taker.
 
-The price is that a journal's times run ahead by that doubt: about a millisecond, or up to a round trip over slow
-links. `verify` once caught 109 ms, from a leader whose own clock was twenty years out and whose first reading
-of a peer had been slow. A leader now waits a few ticks for a sharper reading before it accepts a blurred one.
+## Waiting the doubt out
+
+At first the later time went straight into the journal, so it ran ahead by the doubt. `verify` caught 109 ms, from a
+leader whose own clock was twenty years out and whose first reading of a peer had been slow. Waiting a few ticks for a
+sharper reading cured that case and no other: the simulation then found 6 ms over jittery links, and a check by hand
+75 ms with one replica down and a clock 80 ms fast.
+
+Now the leader notes the later time when it takes a batch, and proposes it only when the earlier time has caught up.
+The stamp is then after every request's sending and before the present by both clocks, whichever is wrong. It costs a
+wait as long as the doubt, which on a sound network is none. Two excuses in the simulation's rules went with it.

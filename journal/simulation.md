@@ -51,7 +51,7 @@ Bugs planted in the engine, and how many of 100 seeds failed: reads without conf
 writes without the ascending ids, 1; time from the leader's clock alone, 26; checkpoints without a
 sync, 27. So a bug in a narrow race needs the long form.
 
-## Five rules are amended
+## Three rules are amended
 
 Each asks more than the contract does, in a corner that real faults had not reached. `amendments.go`
 says exactly what is excused.
@@ -59,8 +59,7 @@ says exactly what is excused.
 - A wait that opened in time, and whose commit a fault held up, may take a message that has expired since.
 - A message through a node that the deployment named as not reached may start nothing.
 - Two leases may overlap across a change of leader that no client saw, because every node lost power 38 ms later.
-  The elections then come from the engines' logs.
-- While a link is slow, a stamp may be up to 1 s ahead, and a timer due that much later (two rules).
+  The elections then come from the engines' logs, and only one between the two leases, won by another node, counts.
 
 ## What it does not show
 

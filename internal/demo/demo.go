@@ -69,7 +69,7 @@ func (d *demo) play(ctx context.Context) (Account, error) {
 }
 
 func (d *demo) openForBusiness(ctx context.Context) error {
-	d.narrate("%d nodes are up, each a process with a disk of its own. The console is at http://%s/",
+	d.narrate("%d nodes are up, each a process with a disk of its own. See them at http://%s/api/v1/cluster",
 		len(d.cluster.Nodes), d.cluster.Nodes[0].HTTP)
 	resources := []client.Resource{{Name: "shipment.bpmn", Content: models.Shipment}}
 	if _, err := d.client.Deploy(ctx, client.DeployRequest{Resources: resources}); err != nil {
@@ -87,7 +87,7 @@ func (d *demo) closePort(ctx context.Context) error {
 	return d.kestrel.closePort()
 }
 
-// victim is not the node whose console the viewer may have open.
+// victim is not the node whose address the viewer was given.
 func (d *demo) victim() *localcluster.Node { return d.cluster.Nodes[len(d.cluster.Nodes)-1] }
 
 func (d *demo) crash(context.Context) error {

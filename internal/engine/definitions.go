@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -88,7 +89,16 @@ type installation struct{ shard, definition uint64 }
 // it, and then tries those again.
 func (e *Engine) install(c *call, definition uint64) {
 	id := installation{c.Group, definition}
-	if e.installing[id] = append(e.installing[id], c); len(e.installing[id]) > 1 {
+	_, underWay := e.installing[id]
+	e.installing[id] = append(e.installing[id], c)
+	if underWay {
+		// It runs to the deadline of the call that began it, which may be later than c's.
+		e.loop.After(c.Deadline-e.Runtime.Now(), func() {
+			if at := slices.Index(e.installing[id], c); at >= 0 {
+				e.installing[id] = slices.Delete(e.installing[id], at, at+1)
+				c.attempt()
+			}
+		})
 		return
 	}
 	d := e.copy.Map().Definition(definition)

@@ -83,7 +83,7 @@ func (g *group) square() {
 	term, err := g.log.Term(at.Index)
 	logLags := at.Index > 0 && (err != nil || term != at.Term)
 	switch {
-	case at.Index+1 < first || logLags && !g.log.Proven():
+	case at.Index+1 < first || logLags && !g.log.Proven() && !g.proof.bound:
 		// The store has lost entries that the log no longer has, or the log may have
 		// lost its own. The replica must not pass for sound even if it crashes halfway
 		// through starting afresh.
@@ -145,6 +145,8 @@ func (g *group) trouble() string {
 	switch {
 	case !g.squared:
 		return "opening its store"
+	case len(g.proof.awaited) > 0 && g.proof.lost && len(g.proof.alsoLost) > 0:
+		return fmt.Sprintf("has lost its data, and so have nodes %v, so writes that were acknowledged may be gone; it waits for their disks or for millrace recover", g.proof.alsoLost)
 	case len(g.proof.awaited) > 0:
 		return fmt.Sprintf("cannot prove that its disk holds all that it acknowledged, and waits to hear from nodes %v", g.proof.awaited)
 	case g.run == nil:

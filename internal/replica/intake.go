@@ -15,11 +15,8 @@ const (
 	maxEntryBytes = 512 << 10
 	// stuckTicks is how long commands wait for a time or for a hand-over to end.
 	stuckTicks = 10
-	// The first reading of a peer's clock is often blurred by a slow reply. The
-	// leader's own clock hides that, unless it is wrong: then shard time would leap
-	// ahead by the blur. So a stamp that spans more than sharpStamp milliseconds is
-	// used only once a few more readings have shown that the network is that slow.
-	sharpStamp, blurredTicks = 40, 4
+	// sharpStamp is the doubt, in milliseconds, that comes of rounding alone.
+	sharpStamp = 2
 )
 
 // intake holds a leader's calls from their arrival until they reach the apply loop.
@@ -35,8 +32,10 @@ type intake struct {
 	// timeless counts the ticks for which the replicas' clocks have not agreed, and
 	// stuck those for which commands could not be proposed.
 	timeless, stuck int
-	// blurred counts the ticks since a stamp was sharp.
-	blurred int
+	// The first few commands had all been sent by the time sentBy; see ripen.
+	ripening    int
+	sentBy      int64
+	ripenPosted bool
 
 	throttle throttle
 	proposed []proposal
@@ -113,8 +112,8 @@ func (r *run) cutIfDue() {
 
 // propose packs the queued commands into entries.
 func (r *run) propose() {
-	at, ok := r.stamp()
-	if !ok || len(r.commands) == 0 {
+	at, ok := r.ripen()
+	if !ok {
 		return
 	}
 	if r.opening != nil {
@@ -123,38 +122,61 @@ func (r *run) propose() {
 		}
 		r.opening, r.appended = nil, r.appended+1
 	}
-	for len(r.commands) > 0 {
+	for r.ripening > 0 {
 		n, size := 1, len(r.commands[0])
-		for ; n < len(r.commands) && size+len(r.commands[n]) <= maxEntryBytes; n++ {
+		for ; n < r.ripening && size+len(r.commands[n]) <= maxEntryBytes; n++ {
 			size += len(r.commands[n])
 		}
 		if r.raft.Propose(encodeEntry(at, r.commands[:n], size)) != nil {
 			return // The lead is being handed over.
 		}
-		r.appended++
+		r.appended, r.ripening = r.appended+1, r.ripening-n
 		r.proposed = append(r.proposed, proposal{r.appended, r.replies[:n]})
 		r.commands, r.replies, r.queuedSize = r.commands[n:], r.replies[n:], r.queuedSize-size
 	}
-	r.commands, r.replies = make([][]byte, 0, 64), make([]Reply, 0, 64)
+	r.commands, r.replies = append(make([][]byte, 0, 64), r.commands...), append(make([]Reply, 0, 64), r.replies...)
 	r.stuck = 0
 	r.notePace()
 }
 
+// ripen returns a stamp for the first r.ripening commands, once they have one.
+//
+// It must be no earlier than their sending, and it must not lie in the future, or a
+// slow link or a wrong clock would drag the shard's time along. So the leader notes
+// the latest that it could be, and waits until that has surely passed. On a sound
+// network that is no wait at all.
+func (r *run) ripen() (Stamp, bool) {
+	at, ok := r.stamp()
+	if !ok || len(r.commands) == 0 {
+		return at, false
+	}
+	if r.ripening == 0 || at.Latest < r.sentBy {
+		r.ripening, r.sentBy = len(r.commands), at.Latest
+	}
+	doubt := r.sentBy - at.Earliest
+	if doubt > sharpStamp && !r.ripenPosted {
+		r.ripenPosted = true
+		r.host.Loop.After(time.Duration(doubt-1)*time.Millisecond, func() {
+			if r.ripenPosted = false; r.leading {
+				r.drain()
+				r.propose()
+				r.host.wake()
+			}
+		})
+	}
+	return Stamp{at.Earliest, max(at.Earliest, r.sentBy)}, doubt <= sharpStamp
+}
+
 func (r *run) stamp() (Stamp, bool) {
 	earliest, latest, ok := r.host.Mesh.Time(r.Replicas)
-	if !ok {
-		return Stamp{}, false
+	if ok {
+		r.applier.clockOffset.Store(earliest - r.host.Runtime.Now().Milliseconds())
 	}
-	r.applier.clockOffset.Store(earliest - r.host.Runtime.Now().Milliseconds())
-	if latest-earliest <= sharpStamp {
-		r.blurred = 0
-	}
-	return Stamp{earliest, latest}, latest-earliest <= sharpStamp || r.blurred > blurredTicks
+	return Stamp{earliest, latest}, ok
 }
 
 func (r *run) tickIntake() {
 	r.throttle.tick(r.busy())
-	r.blurred++
 	if _, ok := r.stamp(); ok {
 		r.timeless = 0
 	} else {
@@ -198,7 +220,7 @@ func (r *run) releaseReads() {
 
 func (r *run) failQueued() {
 	fail(r.replies, wire.Reply_NOT_LEADER)
-	r.commands, r.replies, r.queuedSize, r.stuck = nil, nil, 0, 0
+	r.commands, r.replies, r.queuedSize, r.stuck, r.ripening = nil, nil, 0, 0, 0
 }
 
 func (r *run) failCalls() {

@@ -26,6 +26,9 @@ import (
 // The best of them may end in entries that were never committed, and that are gone
 // with that replica's disk. So while there is no leader, the replica asks again. A
 // later answer proves as much as the first.
+//
+// All this holds while only a minority has forgotten. Replicas that know they have
+// say so, and if too few are left to speak for every majority, they wait.
 type proof struct {
 	// lost says that the replica is known to have forgotten something.
 	lost bool
@@ -37,6 +40,8 @@ type proof struct {
 	// is the best of those.
 	ends  map[uint64]store.Position
 	floor store.Position
+	// alsoLost has the others whose last answer was that they have forgotten too.
+	alsoLost []uint64
 	// bound says that the replica runs, held to the floor.
 	bound bool
 }
@@ -94,6 +99,9 @@ func (g *group) receiveProbe(from uint64, probe *wire.Probe) {
 		p.ends[from] = theirs
 		p.floor = slices.MaxFunc(slices.Collect(maps.Values(p.ends)), comparePositions)
 	}
+	if p.alsoLost = slices.DeleteFunc(p.alsoLost, func(id uint64) bool { return id == from }); probe.Lost {
+		p.alsoLost = append(p.alsoLost, from)
+	}
 	if at := slices.Index(p.awaited, from); at >= 0 {
 		p.awaited, p.term = slices.Delete(p.awaited, at, at+1), max(p.term, probe.Term)
 		g.concludeIfAnswered()
@@ -109,7 +117,7 @@ func (g *group) answerProbe(to, nonce uint64) {
 	g.then(func() {
 		last := g.last()
 		g.host.Mesh.Send(to, mesh.Probe, mesh.Now, &wire.Probe{
-			Group: g.ID, Nonce: nonce, Answer: true,
+			Group: g.ID, Nonce: nonce, Answer: true, Lost: g.proof.lost && !g.log.Proven(),
 			Term: g.log.HardState().GetTerm(), LastTerm: last.Term, LastIndex: last.Index,
 		})
 	})
@@ -120,30 +128,49 @@ func (g *group) concludeIfAnswered() {
 	if len(p.awaited) > 0 {
 		return
 	}
+	// If all logs are empty, the group is new and nothing was lost.
+	if majority := len(g.Replicas)/2 + 1; p.lost && 1+len(p.alsoLost) >= majority && p.floor.Index > 0 {
+		p.awaited = slices.Sorted(slices.Values(p.alsoLost))
+		return
+	}
+	g.conclude()
+}
+
+func (g *group) conclude() {
+	p := &g.proof
 	// With no term anywhere, the group is new and nothing was ever promised.
 	if hard := g.log.HardState(); max(p.term, hard.GetTerm()) > 0 {
 		g.log.SetHardState(max(p.term, hard.GetTerm())+1, g.host.Self, hard.GetCommit())
 	}
 	g.then(func() {
-		p.bound = true
-		g.checkFloor()
-		g.start()
+		if g.reachedFloor() {
+			g.vouch(g.start)
+		} else {
+			p.bound = true
+			g.start()
+		}
 	})
 }
 
-func (g *group) checkFloor() {
-	if p := &g.proof; p.bound && comparePositions(g.last(), p.floor) >= 0 {
-		g.applier.noteLost(false, func() {})
+func (g *group) reachedFloor() bool { return comparePositions(g.last(), g.proof.floor) >= 0 }
+
+// vouch ends the proof. The note of a loss goes first, or a replica that others
+// count on could come back from a reboot saying that it has forgotten.
+func (g *group) vouch(then func()) {
+	g.applier.noteLost(false, func() {
 		g.log.SetProven(true)
 		g.host.wake()
-		*p = proof{}
-	}
+		g.proof = proof{}
+		then()
+	})
 }
 
 func (g *group) tickProof() {
 	if g.squared {
 		g.sendProbes()
-		g.checkFloor()
+		if g.proof.bound && g.reachedFloor() {
+			g.vouch(func() {})
+		}
 	}
 }
 
@@ -158,6 +185,6 @@ func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
 	silent := g.proof.awaited
 	g.logger.Warn("an operator accepted the loss of writes that only these nodes hold", "nodes", silent)
 	g.proof.awaited = nil
-	g.concludeIfAnswered()
+	g.conclude()
 	return silent, nil
 }

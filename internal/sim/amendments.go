@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"time"
 
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
@@ -12,11 +11,9 @@ import (
 // amendment returns instead, and to no other rule do these make a difference.
 func (w *world) amendments() map[string]func(record.Record) []record.Record {
 	return map[string]func(record.Record) []record.Record{
-		"lease-exclusive":        w.withTrueElections,
+		"lease-exclusive":        w.byLeader,
 		"expired-reaches-nobody": excuseStalledOpenings,
 		"message-starts":         excuseUnreachedNodes,
-		"time-not-dragged":       excuseSlowClockReadings,
-		"timer-due-as-asked":     excuseSlowClockReadings,
 	}
 }
 
@@ -58,21 +55,4 @@ func excuseUnreachedNodes(history record.Record) []record.Record {
 	}
 	history.Calls = without(history.Calls, func(c *record.Call) bool { return excused[c.Token] })
 	return []record.Record{history}
-}
-
-// excuseSlowClockReadings allows a second more to the instances with an event
-// stamped while a link was slow. A clock read over such a link is only known to within
-// that, and a shard then takes the latest time that it could be.
-func excuseSlowClockReadings(history record.Record) []record.Record {
-	doubtful := func(in *record.Instance) bool {
-		return slices.ContainsFunc(in.Events, func(e record.Event) bool {
-			return slices.ContainsFunc(history.Faults, func(f *record.Fault) bool {
-				return f.Kind == record.Delay && inForce(f, e.Time.Add(-clockRest), e.Time)
-			})
-		})
-	}
-	strict, lenient := history, history
-	strict.Instances = without(history.Instances, doubtful)
-	lenient.Run.Skew += time.Second
-	return []record.Record{strict, lenient}
 }

@@ -80,6 +80,27 @@ func TestAForgetfulNodeAndAStaleOneAreNoMajority(t *testing.T) {
 	}
 }
 
+// Two bad disks need not be survived, but the loss must not pass unnoticed.
+func TestTwoWipedNodesWaitForAnOperator(t *testing.T) {
+	for _, stop := range []record.Kind{record.Kill, record.Reboot} {
+		eachSeed(t, string(stop), func(t *testing.T, seed uint64) {
+			v := play(t, plainPlan(seed, 3), func(w *world) {
+				starts, restartA := amnesia{stop: stop, disk: record.Wipe}.befall(w)
+				w.nodes[0].disk.replace(dataDir, nil)
+				restartA()
+				w.sleep(5 * time.Second)
+				for _, n := range w.nodes {
+					w.mustNotAnswer(n, starts)
+				}
+				w.acceptLoss(w.nodes[1])
+				w.awaitReady()
+				w.mustKeep(w.startWaiters())
+			})
+			require.NotZero(t, v.rules["acknowledged-durable"].Violations, v.details)
+		})
+	}
+}
+
 func TestAnOperatorCanAcceptTheLoss(t *testing.T) {
 	for _, s := range []amnesia{{stop: record.Kill, disk: record.Wipe}, {stop: record.Reboot, disk: record.Rollback}} {
 		eachSeed(t, s.String(), func(t *testing.T, seed uint64) {

@@ -71,3 +71,32 @@ func TestAHandOverIsNotUndone(t *testing.T) {
 		})
 	})
 }
+
+// Random faults seldom leave one shard dead and another alive for long enough.
+func TestLiveShardsDeliverASignalPastADeadOne(t *testing.T) {
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		v := mustHold(t, reliablePlan(seed, 6), func(w *world) {
+			var signals []record.Request
+			var listeners []record.Key
+			for range 10 {
+				name := w.fresh("signal")
+				signals = append(signals, w.identify(record.Request{Op: record.Signal, Name: name}))
+				for range 12 {
+					listeners = append(listeners, w.start(record.Request{Process: patrol, Name: name, Box: w.fresh("box")}))
+				}
+			}
+			dead := w.groups()[1].nodes[:2]
+			restarts := []func(){w.stop(record.Kill, dead[0]), w.stop(record.Kill, dead[1])}
+			w.sleep(3 * time.Second)
+			all(w, signals, func(signal record.Request) { w.call(w.others(dead...)[0], signal) })
+			for _, restart := range restarts {
+				restart()
+			}
+			all(w, signals, func(signal record.Request) { w.insist(signal) })
+			all(w, listeners, func(key record.Key) { w.cancel(key) })
+		})
+		for _, rule := range scriptedRules {
+			require.NotZero(t, v.rules[rule].Cases, rule)
+		}
+	})
+}

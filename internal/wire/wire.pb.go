@@ -480,13 +480,15 @@ func (x *Lease) GetRelease() []uint64 {
 // Probe is how a replica that cannot vouch for its disk learns what it may have
 // promised. The answer is the same message with the rest filled in.
 type Probe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Answer        bool                   `protobuf:"varint,3,opt,name=answer,proto3" json:"answer,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm      uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Nonce     uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Answer    bool                   `protobuf:"varint,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	Term      uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The replica that answers knows that it has forgotten something.
+	Lost          bool `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +563,13 @@ func (x *Probe) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *Probe) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 // Chunk asks for one piece of a snapshot, or carries it.
@@ -1145,7 +1154,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aNOT_YET\x10\x05\"X\n" +
 	"\x05Lease\x125\n" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x18\n" +
-	"\arelease\x18\x02 \x03(\x04R\arelease\"\x9b\x01\n" +
+	"\arelease\x18\x02 \x03(\x04R\arelease\"\xaf\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -1153,7 +1162,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x06 \x01(\x04R\tlastIndex\"\xbb\x01\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x12\n" +
+	"\x04lost\x18\a \x01(\bR\x04lost\"\xbb\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\x06R\btransfer\x12\x16\n" +
