@@ -59,14 +59,15 @@ func explainLoss(ctx context.Context, r *remote, shard uint64) error {
 	return fmt.Errorf(`nothing was done.
 
 Node %d cannot prove that its replica of shard %d holds all that it acknowledged.
-It waits to hear from %s. If they can be started, start them: that loses nothing.
+It waits for %s, which may be down or have lost their disks too.
+If they can be started with their data, do that: it loses nothing.
 
 If you go on without them, any acknowledged write that is now on their disks alone is
 lost for good, and nothing here can tell whether there is one. At stake are
 %s
 
-To accept that, run this again with --accept-data-loss. Those nodes must then be wiped
-before they are started again`, cluster.Self, shard, describeNodes(cluster, replica.WaitsFor), describeStake(cluster, shard))
+To accept that, run this again with --accept-data-loss. Any of those nodes that is down
+must then be wiped before it is started again`, cluster.Self, shard, describeNodes(cluster, replica.WaitsFor), describeStake(cluster, shard))
 }
 
 func describeNodes(cluster rest.Cluster, ids []uint64) string {

@@ -208,7 +208,8 @@ func (e *Engine) join(m *catalog.Map) error {
 	})
 	e.router = router.New(router.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Host: e.host, Rand: e.rand,
-		Replicas: func(group uint64) []uint64 { return e.copy.Map().Placement(group).GetReplicas() },
+		Replicas:   func(group uint64) []uint64 { return e.copy.Map().Placement(group).GetReplicas() },
+		Neighbours: func() []uint64 { return neighbours(e.copy.Map(), e.self, held) },
 	})
 	e.newsroom = catalog.NewNewsroom(catalog.NewsroomConfig{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Copy: e.copy, Greeter: e.greeter,
@@ -223,6 +224,16 @@ func (e *Engine) join(m *catalog.Map) error {
 		e.addCatalog(m)
 	}
 	return nil
+}
+
+// neighbours returns the nodes that a node talks to anyway: on the ring, and in its cell.
+func neighbours(m *catalog.Map, self uint64, held []*record.Placement) []uint64 {
+	nodes := m.Neighbours(self)
+	for _, p := range held {
+		nodes = append(nodes, p.Replicas...)
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(id uint64) bool { return id == self })
 }
 
 func (e *Engine) addShard(m *catalog.Map, p *record.Placement, cacheBytes int) {

@@ -6,11 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/errors/oserror"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/millrace-io/millrace/internal/folder"
 	"github.com/millrace-io/millrace/internal/loop"
 	"github.com/millrace-io/millrace/internal/store"
 	"github.com/millrace-io/millrace/internal/wire"
@@ -35,8 +32,8 @@ type applier struct {
 	leading bool
 	applied store.Position
 	scratch [][]byte
-	// wasLost says that the replica was still recovering from a loss when it was opened.
-	wasLost bool
+	// These say which flags were set when the replica was opened.
+	wasLost, wasInstalling bool
 
 	checkpointing  bool
 	checkpointDue  time.Duration
@@ -147,8 +144,7 @@ func (a *applier) openMachine() {
 		a.host.Fatal(fmt.Errorf("group %d: %w", a.group.ID, err))
 		return
 	}
-	_, err = a.host.Store.FS.Stat(a.lostFile())
-	a.wasLost, a.applied = !oserror.IsNotExist(err), a.store.Durable()
+	a.wasLost, a.wasInstalling, a.applied = a.flagged(flagLost), a.flagged(flagInstalling), a.store.Durable()
 	a.checkpointDue = a.host.Runtime.Now() + a.checkpointSpan
 	loop.Every(a, upkeepEvery, a.upkeep)
 	at := a.applied
@@ -165,37 +161,6 @@ func (a *applier) close() {
 		_ = a.store.Close() // All that matters is in the log.
 		a.store = nil
 	}
-}
-
-func (a *applier) lostFile() string { return a.group.dir + ".recovering" }
-
-// noteLost records on disk whether the replica is recovering from a known loss, so
-// that --trust-disks does not trust it after a restart halfway through.
-func (a *applier) noteLost(lost bool, then func()) {
-	a.Post(func() {
-		if err := setFlagFile(a.host.Store.FS, a.lostFile(), lost); err != nil {
-			a.group.logger.Error("cannot note the replica's state; trying again", "error", err)
-			a.After(retryDiskAfter, func() { a.noteLost(lost, then) })
-			return
-		}
-		a.tell(func(*group) { then() })
-	})
-}
-
-func setFlagFile(fs vfs.FS, path string, present bool) error {
-	var err error
-	if present {
-		var file vfs.File
-		if file, err = fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
-			err = file.Close()
-		}
-	} else if err = fs.Remove(path); oserror.IsNotExist(err) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	return folder.Sync(fs, fs.PathDir(path))
 }
 
 func (a *applier) apply(entries []committedEntry, done func()) {

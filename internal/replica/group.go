@@ -82,18 +82,22 @@ func (g *group) square() {
 	at := g.durable
 	term, err := g.log.Term(at.Index)
 	logLags := at.Index > 0 && (err != nil || term != at.Term)
+	installing := g.applier.wasInstalling && g.log.HardState().GetTerm() > 0
 	switch {
-	case at.Index+1 < first || logLags && !g.log.Proven() && !g.proof.bound:
+	case at.Index+1 < first || logLags && !g.log.Proven() && !installing:
 		// The store has lost entries that the log no longer has, or the log may have
 		// lost its own. The replica must not pass for sound even if it crashes halfway
 		// through starting afresh.
 		g.log.SetProven(false)
 		g.proof.lost = true
-		g.applier.noteLost(true, func() { g.then(func() { g.resetLog(at) }) })
+		g.applier.note(flagLost, true, func() { g.then(func() { g.resetLog(at) }) })
 	case logLags:
 		g.resetLog(at)
 	default:
 		g.log.Release(at.Index)
+		if g.applier.wasInstalling {
+			g.applier.note(flagInstalling, false, func() {})
+		}
 		g.squared = true
 		g.prove()
 	}

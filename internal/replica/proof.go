@@ -60,7 +60,7 @@ func (g *group) prove() {
 		g.log.SetProven(true)
 		g.then(g.start)
 	default:
-		g.applier.noteLost(p.lost, func() {
+		g.applier.note(flagLost, p.lost, func() {
 			p.nonce, p.awaited, p.ends = g.host.Rand.Uint64(), g.others(), map[uint64]store.Position{}
 			g.sendProbes()
 			g.concludeIfAnswered()
@@ -157,7 +157,7 @@ func (g *group) reachedFloor() bool { return comparePositions(g.last(), g.proof.
 // vouch ends the proof. The note of a loss goes first, or a replica that others
 // count on could come back from a reboot saying that it has forgotten.
 func (g *group) vouch(then func()) {
-	g.applier.noteLost(false, func() {
+	g.applier.note(flagLost, false, func() {
 		g.log.SetProven(true)
 		g.host.wake()
 		g.proof = proof{}

@@ -246,8 +246,13 @@ func (g *group) staged(f *fetching, c *wire.Chunk, err error) {
 		g.logger.Info("installing a snapshot", "index", c.Index)
 		g.transfers.fetched, g.transfers.installed = nil, true
 		// A snapshot forgets no promise, and proving anew would cost the group an election.
-		proof := g.proof
-		g.open(f.staged.Install)
+		proof, a := g.proof, g.applier
+		g.open(func() error {
+			if err := a.setFlag(flagInstalling, true); err != nil {
+				return err
+			}
+			return f.staged.Install()
+		})
 		g.proof = proof
 	}
 }

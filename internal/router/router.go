@@ -21,6 +21,8 @@ const (
 	// resendAfter covers a frame that was lost between two healthy nodes.
 	resendAfter = 2500 * time.Millisecond
 	tick        = 50 * time.Millisecond
+	// directPings is how many ticks a search keeps to the group's replicas.
+	directPings = 4
 )
 
 // A Request is a call on its way. It may be given to Send again once it is done,
@@ -52,6 +54,8 @@ type Config struct {
 	Rand    *rand.Rand
 	// Replicas returns the nodes that hold a group, the usual leader first.
 	Replicas func(group uint64) []uint64
+	// Neighbours returns a few other nodes that may relay.
+	Neighbours func() []uint64
 }
 
 // A Router belongs to its loop.
@@ -76,11 +80,12 @@ type Router struct {
 type route struct {
 	group        uint64
 	leader, term uint64
-	// via is the leader, or a follower that can reach it when this node cannot.
+	// via is the leader, or a node that can reach it when this node cannot.
 	via    uint64
 	parked []*Request
 	// searching says that the route is in Router.lost.
 	searching bool
+	pings     int
 }
 
 // New returns a router that also serves the calls of other nodes.
@@ -142,9 +147,7 @@ func (r *Router) call(to uint64, call *wire.Call) {
 }
 
 func (r *Router) receiveCall(from uint64, call *wire.Call) {
-	if leader := r.Host.Leader(call.Group); call.Relay && leader != 0 && leader != r.Self && leader != from {
-		call.Relay, call.Origin = false, from
-		r.Mesh.Send(leader, mesh.Call, mesh.Soon, call)
+	if call.Relay && r.relay(from, call) {
 		return
 	}
 	r.Host.Serve(call, func(reply *wire.Reply) {
@@ -154,6 +157,23 @@ func (r *Router) receiveCall(from uint64, call *wire.Call) {
 		}
 		r.Loop.Post(func() { r.Mesh.Send(from, mesh.Reply, mesh.Soon, reply) })
 	})
+}
+
+// relay passes a call on to its group's leader, if that is a third node.
+func (r *Router) relay(from uint64, call *wire.Call) bool {
+	leader := r.Host.Leader(call.Group)
+	if replicas := r.Replicas(call.Group); len(replicas) > 0 && !slices.Contains(replicas, r.Self) {
+		route := r.route(call.Group)
+		if leader = route.leader; call.Kind == wire.Call_PING {
+			r.pingAll(route, replicas) // So as to know by the caller's next ping.
+		}
+	}
+	if leader == 0 || leader == r.Self || leader == from {
+		return false
+	}
+	call.Relay, call.Origin = false, from
+	r.Mesh.Send(leader, mesh.Call, mesh.Soon, call)
+	return true
 }
 
 func (r *Router) receiveReply(from uint64, reply *wire.Reply) {
@@ -202,13 +222,24 @@ func (r *Router) park(route *route, req *Request) {
 	route.lose()
 	route.parked = append(route.parked, req)
 	if !route.searching {
-		route.searching, r.lost = true, append(r.lost, route)
+		route.searching, route.pings, r.lost = true, 0, append(r.lost, route)
 		r.ping(route)
 	}
 }
 
+// ping asks a group's replicas who leads. A node can be cut off from all of those and
+// still reach others, so a search that goes on also asks its neighbours, in turn.
 func (r *Router) ping(route *route) {
-	for _, node := range r.Replicas(route.group) {
+	r.pingAll(route, r.Replicas(route.group))
+	if route.pings++; route.pings > directPings {
+		if others := r.Neighbours(); len(others) > 0 {
+			r.pingAll(route, others[route.pings%len(others):][:1])
+		}
+	}
+}
+
+func (r *Router) pingAll(route *route, nodes []uint64) {
+	for _, node := range nodes {
 		if !r.Mesh.Suspect(node) {
 			r.call(node, &wire.Call{Id: r.pingID, Group: route.group, Kind: wire.Call_PING, Relay: true})
 		}

@@ -205,7 +205,7 @@ type Call struct {
 	Group uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	Kind  Call_Kind              `protobuf:"varint,3,opt,name=kind,proto3,enum=millrace.wire.v1.Call_Kind" json:"kind,omitempty"`
 	Body  []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
-	// Asks a follower to pass the call on, for a caller that cannot reach the leader.
+	// Asks the receiver to pass the call on, for a caller that cannot reach the leader.
 	Relay bool `protobuf:"varint,5,opt,name=relay,proto3" json:"relay,omitempty"`
 	// The caller, on a call that was passed on.
 	Origin uint64 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"`
