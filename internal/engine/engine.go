@@ -71,6 +71,9 @@ type Sizes struct {
 	LogSegment, LogSpare                       int64
 }
 
+// slowReplicaFactor is how many times LogSpare is kept for a replica that is slow but in touch.
+const slowReplicaFactor = 16
+
 // DefaultSizes keep a node under 2 GiB.
 var DefaultSizes = Sizes{
 	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
@@ -203,7 +206,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	})
 	e.host = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
-		Log: e.log, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Yield: e.Yield, Strict: e.Strict},
+		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Yield: e.Yield, Strict: e.Strict},
 		CheckpointBytes: e.Sizes.CheckpointBytes / max(1, len(held)), CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
 	})
 	e.router = router.New(router.Config{

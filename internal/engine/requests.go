@@ -20,6 +20,8 @@ import (
 // get only a part of it, so that live instances can go on when that is full.
 const maxLoad, maxLoadForStarts = 100_000, 40_000
 
+const retryBusyAfter = 100 * time.Millisecond
+
 type requests struct {
 	// A request without an id gets this prefix and the next number.
 	idPrefix string
@@ -142,6 +144,10 @@ func (c *call) replied(reply *wire.Reply) {
 	switch {
 	case reply.GetStatus() == wire.Reply_NEEDS_MODEL:
 		c.engine.install(c, reply.Model)
+		return
+	case reply.GetStatus() == wire.Reply_OVERLOADED && c.InDoubt && c.Kind != wire.Call_READ:
+		// It cannot be refused any more, and the shard may soon have room or a fitter leader.
+		c.engine.loop.After(retryBusyAfter, c.attempt)
 		return
 	case reply.GetStatus() == wire.Reply_OVERLOADED:
 		if c.Kind == wire.Call_START {

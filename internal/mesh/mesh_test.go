@@ -149,3 +149,21 @@ func FuzzFrames(f *testing.F) {
 		require.True(t, n.Suspect(2), "a frame has made a dead peer look alive")
 	})
 }
+
+func TestFramesOfAnEarlierRunAreDropped(t *testing.T) {
+	r := newRig(time.Millisecond)
+	r.chat(time.Second)
+	r.nodes[2].mute = true
+	r.nodes[2].say(1, Now, "from before the restart")
+	r.Advance(0)
+	late := r.nodes[2].sent[len(r.nodes[2].sent)-1]
+
+	r.boot(2)
+	r.chat(time.Second)
+	a := r.nodes[1]
+	a.got = nil
+	a.Receive(late)
+	r.nodes[2].say(1, Now, "from after")
+	r.Advance(time.Millisecond)
+	require.Equal(t, []string{"from after"}, a.got)
+}

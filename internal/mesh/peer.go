@@ -31,6 +31,8 @@ type peer struct {
 	// since when we have waited without the second moving.
 	asked, echoed, waitingSince time.Duration
 	wantedAt                    time.Duration
+	// echoedBy is the boot that sent that echo.
+	echoedBy uint64
 
 	clock clock
 }
@@ -52,12 +54,19 @@ func (m *Mesh) hear(p *peer, h *header, now time.Duration) bool {
 	if h.boot == p.boot && h.sent <= p.sent {
 		return now-p.heardAt+p.sent-h.sent <= staleAfter
 	}
+	// The run that has heard from us last is the one alive. Late heartbeats of an earlier
+	// one would keep followers from replacing it. A new run that has only heard something
+	// old is sent something new.
+	if h.boot != p.echoedBy && h.echoBoot == m.Boot && h.echo <= p.echoed {
+		p.owedEcho = true
+		return false
+	}
 	p.noteLoss(h, now)
 	p.boot, p.sent, p.heardAt = h.boot, h.sent, now
 	if h.echoBoot == m.Boot && h.echo <= p.lastFlush {
 		p.clock.sample(h.wall, h.echo+h.held, now)
 		if h.echo > p.echoed {
-			p.echoed, p.waitingSince = h.echo, now
+			p.echoed, p.echoedBy, p.waitingSince = h.echo, h.boot, now
 		}
 	}
 	return true

@@ -78,6 +78,7 @@ func (r *run) tick() {
 	}
 	if r.leading {
 		r.wellTicks = 0
+		r.noteReplicated()
 		r.raft.Tick()
 		r.tickIntake()
 		if r.handOverIn--; r.fitTicks == 0 && r.handOverIn <= 0 {

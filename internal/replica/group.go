@@ -30,7 +30,9 @@ type group struct {
 	squared bool
 	// durable is the store's last checkpoint.
 	durable store.Position
-	vitals  vitals
+	// replicated is how much of the log every replica in touch has, by the leader's last word.
+	replicated uint64
+	vitals     vitals
 
 	proof     proof
 	run       *run
@@ -94,7 +96,7 @@ func (g *group) square() {
 	case logLags:
 		g.resetLog(at)
 	default:
-		g.log.Release(at.Index)
+		g.releaseLog()
 		if g.applier.wasInstalling {
 			g.applier.note(flagInstalling, false, func() {})
 		}
@@ -128,7 +130,7 @@ func (g *group) tick() {
 	if g.run != nil {
 		g.run.tick()
 		g.transfers.tick(g)
-		if g.log.Pins() {
+		if g.releaseLog() && g.log.Pins() {
 			g.applier.hurry.Store(true)
 		}
 	}

@@ -38,6 +38,8 @@ type Config struct {
 	Logger  *slog.Logger
 
 	Log *raftlog.Log
+	// LogLimit is the size up to which the log is kept for replicas that are slow.
+	LogLimit int64
 	// Dir gets a folder for each group's store.
 	Dir   string
 	Store store.Options

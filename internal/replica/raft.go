@@ -177,32 +177,38 @@ func hasteOf(m *raftpb.Message) mesh.Haste {
 }
 
 // send wraps a message with its group, the sender's commit index, which Raft does
-// not show a follower that lags, and whether the sender is fit to lead.
+// not show a follower that lags, how much every replica has, and whether the sender is fit to lead.
 func (r *run) send(m *raftpb.Message, haste mesh.Haste) {
 	if m.GetType() == raftpb.MsgSnap {
 		r.transfers.offered(m.GetTo(), r.host.Runtime.Now())
 	}
 	r.host.Mesh.SendBytes(m.GetTo(), mesh.Raft, haste, func(frame []byte) []byte {
 		frame = binary.AppendUvarint(binary.AppendUvarint(frame, r.ID), r.committed)
-		frame = append(frame, byte(min(r.fitTicks, 1)))
+		frame = append(binary.AppendUvarint(frame, r.replicated), byte(min(r.fitTicks, 1)))
 		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
 		return frame
 	})
 }
 
 func (h *Host) receiveRaft(from uint64, payload []byte) {
-	id, n := binary.Uvarint(payload)
-	committed, m := binary.Uvarint(payload[max(n, 0):])
-	if n <= 0 || m <= 0 || len(payload) == n+m {
-		return
+	var id, committed, replicated uint64
+	for _, field := range [...]*uint64{&id, &committed, &replicated} {
+		value, n := binary.Uvarint(payload)
+		if n <= 0 || n == len(payload) {
+			return
+		}
+		*field, payload = value, payload[n:]
 	}
 	g, msg := h.sharedWith(from, id), new(raftpb.Message)
-	if g == nil || g.run == nil || proto.Unmarshal(payload[n+m+1:], msg) != nil || msg.GetFrom() != from {
+	if g == nil || g.run == nil || proto.Unmarshal(payload[1:], msg) != nil || msg.GetFrom() != from {
 		return
 	}
 	r := g.run
 	r.committed = max(r.committed, committed)
-	if r.admitRaft(msg, payload[n+m] == 1) {
+	if from == r.leader && msg.GetType() == raftpb.MsgHeartbeat {
+		r.replicated = replicated
+	}
+	if r.admitRaft(msg, payload[0] == 1) {
 		_ = r.raft.Step(msg)
 	}
 	h.wake()

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/millrace-io/millrace/internal/mesh"
 	"github.com/millrace-io/millrace/internal/store"
@@ -112,13 +113,32 @@ func (t *transfers) stopFetching(g *group) {
 	}
 }
 
-// releaseLog lets go of the entries that neither the store nor a transfer needs.
-func (g *group) releaseLog() {
+// releaseLog lets go of the entries that nobody needs, and reports whether that is all
+// that the store has.
+//
+// A replica that is slow but in touch may be needed for a majority at any moment, and a
+// snapshot would then take longer than timers can wait. So the others keep their logs for
+// it, up to a limit. Any of them may be the one to lead.
+func (g *group) releaseLog() (all bool) {
 	index := g.durable.Index
+	if g.host.Log.Bytes() < g.host.LogLimit && !g.host.disk.nearlyFull {
+		index = min(index, g.replicated)
+	}
 	for _, s := range g.transfers.sending {
 		index = min(index, s.from)
 	}
 	g.log.Release(index)
+	return index == g.durable.Index
+}
+
+// noteReplicated works out, on the leader, how much of the log all who are in touch have.
+func (r *run) noteReplicated() {
+	r.replicated = r.appended
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if !r.host.Mesh.Suspect(id) {
+			r.replicated = min(r.replicated, p.Match)
+		}
+	})
 }
 
 // answerOffer fetches a snapshot, unless one has just been installed. The leader

@@ -100,3 +100,18 @@ func TestLiveShardsDeliverASignalPastADeadOne(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatReachesNoReplicaGoesThroughANeighbour(t *testing.T) {
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 6), func(w *world) {
+			cell := w.groups()[1].nodes
+			outsider := w.others(cell...)[0]
+			w.meanwhile(0, func() { w.block(record.Partition, []*node{outsider}, cell, time.Minute) })
+			w.sleep(2 * time.Second)
+			for range 20 {
+				c := w.call(outsider, w.waiter())
+				w.must(c.OK(), "a start got %s", c.Exchange)
+			}
+		})
+	})
+}
