@@ -76,6 +76,9 @@ func (s Summary) View(key uint64) *api.View {
 func (inst *Instance) Describe() *api.Instance {
 	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.root.visible()}
 	for _, w := range inst.waits {
+		if w.Pending {
+			continue // A reader would take it for open, and send a signal that it misses.
+		}
 		shown := &api.Wait{
 			Kind: w.Kind.String(), ElementId: elementID(w.element), ElementInstanceKey: w.token.key,
 			Since: w.OpenedAt, Name: w.Name, CorrelationKey: w.CorrelationKey, DueAt: w.DueAt,

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -79,6 +81,9 @@ func (d *disk) open(cache *Cache) error {
 	if err := removeFiles(d.fs, d.dir, withSuffix(".log")); err != nil {
 		return err
 	}
+	if err := syncManifests(d.fs, d.dir); err != nil {
+		return err
+	}
 	o := tuning()
 	o.ErrorIfNotExists = exists
 	o.Lock = d.lock
@@ -97,6 +102,30 @@ func (d *disk) open(cache *Cache) error {
 		return err
 	}
 	return writeFormat(d.fs, d.dir)
+}
+
+// syncManifests finishes a checkpoint whose process was killed before its last fsync.
+// Pebble would read it from the page cache, the log would be released up to it, and a
+// later loss of power would take it away again.
+func syncManifests(fs vfs.FS, dir string) error {
+	names, err := fs.List(dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if !strings.HasPrefix(name, "MANIFEST") {
+			continue
+		}
+		file, err := fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // use runs work, which close waits for, unless the disk is closed or has failed.
