@@ -363,3 +363,46 @@ func TestOpenRefusesANewerFormat(t *testing.T) {
 	require.ErrorIs(t, err, ErrFormat)
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
+
+// lateSync leaves a manifest's edits in the page cache once killed is set, as a
+// process does that dies between the write and the fsync.
+type lateSync struct {
+	vfs.FS
+	killed *atomic.Bool
+}
+
+type lateSyncFile struct {
+	vfs.File
+	killed *atomic.Bool
+}
+
+func (fs lateSync) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || !strings.Contains(name, "MANIFEST-") {
+		return file, err
+	}
+	return lateSyncFile{file, fs.killed}, nil
+}
+
+func (f lateSyncFile) Sync() error {
+	if f.killed.Load() {
+		return nil
+	}
+	return f.File.Sync()
+}
+
+func TestACheckpointFoundAfterAKillSurvivesALossOfPower(t *testing.T) {
+	states := []rows{{}, generation("old", 20, 10), generation("new", 20, 10)}
+	fs, killed := vfs.NewCrashableMem(), new(atomic.Bool)
+	s := open(t, lateSync{fs, killed})
+	states[1].putInto(s)
+	checkpoint(t, s)
+	killed.Store(true)
+	states[2].putInto(s)
+	checkpoint(t, s)
+	require.NoError(t, s.Close())
+
+	s = open(t, fs)
+	require.EqualValues(t, 2, s.Durable().Index)
+	require.EqualValues(t, 2, requireWhole(t, fs.CrashClone(vfs.CrashCloneCfg{}), states...))
+}
