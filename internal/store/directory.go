@@ -159,5 +159,3 @@ func rename(files vfs.FS, from, to string) error {
 	}
 	return folder.Sync(files, files.PathDir(to))
 }
-
-// makeDir durably creates dir and any parents that it lacks.
