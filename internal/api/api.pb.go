@@ -198,7 +198,7 @@ func (x MessageStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageStatus_State.Descriptor instead.
 func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{34, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type RequestBatch struct {
@@ -317,6 +317,7 @@ type Request struct {
 	//	*Request_GetSignal
 	//	*Request_ListInstances
 	//	*Request_GetCluster
+	//	*Request_EvaluateDecision
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -553,6 +554,15 @@ func (x *Request) GetGetCluster() *GetCluster {
 	return nil
 }
 
+func (x *Request) GetEvaluateDecision() *EvaluateDecision {
+	if x != nil {
+		if x, ok := x.Op.(*Request_EvaluateDecision); ok {
+			return x.EvaluateDecision
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -637,6 +647,10 @@ type Request_GetCluster struct {
 	GetCluster *GetCluster `protobuf:"bytes,22,opt,name=get_cluster,json=getCluster,proto3,oneof"`
 }
 
+type Request_EvaluateDecision struct {
+	EvaluateDecision *EvaluateDecision `protobuf:"bytes,40,opt,name=evaluate_decision,json=evaluateDecision,proto3,oneof"`
+}
+
 func (*Request_Start) isRequest_Op() {}
 
 func (*Request_Publish) isRequest_Op() {}
@@ -677,6 +691,8 @@ func (*Request_ListInstances) isRequest_Op() {}
 
 func (*Request_GetCluster) isRequest_Op() {}
 
+func (*Request_EvaluateDecision) isRequest_Op() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -697,6 +713,7 @@ type Response struct {
 	//	*Response_Signal
 	//	*Response_Keys
 	//	*Response_Cluster
+	//	*Response_Evaluation
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -857,6 +874,15 @@ func (x *Response) GetCluster() *Cluster {
 	return nil
 }
 
+func (x *Response) GetEvaluation() *Evaluation {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Evaluation); ok {
+			return x.Evaluation
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -902,6 +928,10 @@ type Response_Cluster struct {
 	Cluster *Cluster `protobuf:"bytes,14,opt,name=cluster,proto3,oneof"`
 }
 
+type Response_Evaluation struct {
+	Evaluation *Evaluation `protobuf:"bytes,40,opt,name=evaluation,proto3,oneof"`
+}
+
 func (*Response_Definition) isResponse_Result() {}
 
 func (*Response_Jobs) isResponse_Result() {}
@@ -921,6 +951,8 @@ func (*Response_Signal) isResponse_Result() {}
 func (*Response_Keys) isResponse_Result() {}
 
 func (*Response_Cluster) isResponse_Result() {}
+
+func (*Response_Evaluation) isResponse_Result() {}
 
 type Start struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2169,7 +2201,10 @@ type Deployment struct {
 	Key         uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
 	Definitions []*Definition          `protobuf:"bytes,2,rep,name=definitions,proto3" json:"definitions,omitempty"`
 	// The nodes that may still start an earlier version.
-	UnreachedNodes []uint64 `protobuf:"varint,3,rep,packed,name=unreached_nodes,json=unreachedNodes,proto3" json:"unreached_nodes,omitempty"`
+	UnreachedNodes []uint64        `protobuf:"varint,3,rep,packed,name=unreached_nodes,json=unreachedNodes,proto3" json:"unreached_nodes,omitempty"`
+	Requirements   []*Requirements `protobuf:"bytes,10,rep,name=requirements,proto3" json:"requirements,omitempty"`
+	Decisions      []*Decision     `protobuf:"bytes,11,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	Forms          []*Form         `protobuf:"bytes,12,rep,name=forms,proto3" json:"forms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2225,6 +2260,614 @@ func (x *Deployment) GetUnreachedNodes() []uint64 {
 	return nil
 }
 
+func (x *Deployment) GetRequirements() []*Requirements {
+	if x != nil {
+		return x.Requirements
+	}
+	return nil
+}
+
+func (x *Deployment) GetDecisions() []*Decision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+func (x *Deployment) GetForms() []*Form {
+	if x != nil {
+		return x.Forms
+	}
+	return nil
+}
+
+// Requirements is one version of a DMN file: a graph of decisions.
+type Requirements struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Version       int32                  `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	ResourceName  string                 `protobuf:"bytes,5,opt,name=resource_name,json=resourceName,proto3" json:"resource_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Requirements) Reset() {
+	*x = Requirements{}
+	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Requirements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Requirements) ProtoMessage() {}
+
+func (x *Requirements) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Requirements.ProtoReflect.Descriptor instead.
+func (*Requirements) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Requirements) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Requirements) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Requirements) GetVersion() int32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Requirements) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Requirements) GetResourceName() string {
+	if x != nil {
+		return x.ResourceName
+	}
+	return ""
+}
+
+// Decision is one version of a decision.
+type Decision struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Key             uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	Id              string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Version         int32                  `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Name            string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	VersionTag      string                 `protobuf:"bytes,5,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	RequirementsKey uint64                 `protobuf:"varint,6,opt,name=requirements_key,json=requirementsKey,proto3" json:"requirements_key,omitempty"`
+	RequirementsId  string                 `protobuf:"bytes,7,opt,name=requirements_id,json=requirementsId,proto3" json:"requirements_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Decision) Reset() {
+	*x = Decision{}
+	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decision) ProtoMessage() {}
+
+func (x *Decision) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decision.ProtoReflect.Descriptor instead.
+func (*Decision) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Decision) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Decision) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Decision) GetVersion() int32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Decision) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Decision) GetVersionTag() string {
+	if x != nil {
+		return x.VersionTag
+	}
+	return ""
+}
+
+func (x *Decision) GetRequirementsKey() uint64 {
+	if x != nil {
+		return x.RequirementsKey
+	}
+	return 0
+}
+
+func (x *Decision) GetRequirementsId() string {
+	if x != nil {
+		return x.RequirementsId
+	}
+	return ""
+}
+
+// Form is one version of a form.
+type Form struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Version       int32                  `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	ResourceName  string                 `protobuf:"bytes,4,opt,name=resource_name,json=resourceName,proto3" json:"resource_name,omitempty"`
+	VersionTag    string                 `protobuf:"bytes,5,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Form) Reset() {
+	*x = Form{}
+	mi := &file_millrace_v1_api_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Form) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Form) ProtoMessage() {}
+
+func (x *Form) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Form.ProtoReflect.Descriptor instead.
+func (*Form) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Form) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Form) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Form) GetVersion() int32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Form) GetResourceName() string {
+	if x != nil {
+		return x.ResourceName
+	}
+	return ""
+}
+
+func (x *Form) GetVersionTag() string {
+	if x != nil {
+		return x.VersionTag
+	}
+	return ""
+}
+
+// EvaluateDecision is answered by the node that gets it, and stores nothing.
+type EvaluateDecision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Either an id, for the latest version, or a key.
+	DecisionId    string `protobuf:"bytes,1,opt,name=decision_id,json=decisionId,proto3" json:"decision_id,omitempty"`
+	DecisionKey   uint64 `protobuf:"varint,2,opt,name=decision_key,json=decisionKey,proto3" json:"decision_key,omitempty"`
+	Variables     []byte `protobuf:"bytes,3,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvaluateDecision) Reset() {
+	*x = EvaluateDecision{}
+	mi := &file_millrace_v1_api_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvaluateDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvaluateDecision) ProtoMessage() {}
+
+func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvaluateDecision.ProtoReflect.Descriptor instead.
+func (*EvaluateDecision) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *EvaluateDecision) GetDecisionId() string {
+	if x != nil {
+		return x.DecisionId
+	}
+	return ""
+}
+
+func (x *EvaluateDecision) GetDecisionKey() uint64 {
+	if x != nil {
+		return x.DecisionKey
+	}
+	return 0
+}
+
+func (x *EvaluateDecision) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+// Evaluation has the code OK even if a decision failed, as in Camunda.
+type Evaluation struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Decision *Decision              `protobuf:"bytes,1,opt,name=decision,proto3" json:"decision,omitempty"`
+	// JSON, as are all the values below; null after a failure.
+	Output []byte `protobuf:"bytes,2,opt,name=output,proto3" json:"output,omitempty"`
+	// The required decisions first, and last the one that was asked for or that failed.
+	Decisions        []*EvaluatedDecision `protobuf:"bytes,3,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	FailedDecisionId string               `protobuf:"bytes,4,opt,name=failed_decision_id,json=failedDecisionId,proto3" json:"failed_decision_id,omitempty"`
+	FailureMessage   string               `protobuf:"bytes,5,opt,name=failure_message,json=failureMessage,proto3" json:"failure_message,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Evaluation) Reset() {
+	*x = Evaluation{}
+	mi := &file_millrace_v1_api_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evaluation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evaluation) ProtoMessage() {}
+
+func (x *Evaluation) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evaluation.ProtoReflect.Descriptor instead.
+func (*Evaluation) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Evaluation) GetDecision() *Decision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
+func (x *Evaluation) GetOutput() []byte {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *Evaluation) GetDecisions() []*EvaluatedDecision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+func (x *Evaluation) GetFailedDecisionId() string {
+	if x != nil {
+		return x.FailedDecisionId
+	}
+	return ""
+}
+
+func (x *Evaluation) GetFailureMessage() string {
+	if x != nil {
+		return x.FailureMessage
+	}
+	return ""
+}
+
+type EvaluatedDecision struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Decision *Decision              `protobuf:"bytes,1,opt,name=decision,proto3" json:"decision,omitempty"`
+	// DECISION_TABLE or LITERAL_EXPRESSION.
+	Type          string            `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	Output        []byte            `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`
+	Inputs        []*EvaluatedValue `protobuf:"bytes,4,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Rules         []*MatchedRule    `protobuf:"bytes,5,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvaluatedDecision) Reset() {
+	*x = EvaluatedDecision{}
+	mi := &file_millrace_v1_api_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvaluatedDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvaluatedDecision) ProtoMessage() {}
+
+func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvaluatedDecision.ProtoReflect.Descriptor instead.
+func (*EvaluatedDecision) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *EvaluatedDecision) GetDecision() *Decision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
+func (x *EvaluatedDecision) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *EvaluatedDecision) GetOutput() []byte {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *EvaluatedDecision) GetInputs() []*EvaluatedValue {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
+func (x *EvaluatedDecision) GetRules() []*MatchedRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+// EvaluatedValue is what a column of a decision table came to.
+type EvaluatedValue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvaluatedValue) Reset() {
+	*x = EvaluatedValue{}
+	mi := &file_millrace_v1_api_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvaluatedValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvaluatedValue) ProtoMessage() {}
+
+func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvaluatedValue.ProtoReflect.Descriptor instead.
+func (*EvaluatedValue) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *EvaluatedValue) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *EvaluatedValue) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *EvaluatedValue) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+type MatchedRule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The rule's place in its table, from 1.
+	Index         int32             `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Outputs       []*EvaluatedValue `protobuf:"bytes,3,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MatchedRule) Reset() {
+	*x = MatchedRule{}
+	mi := &file_millrace_v1_api_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MatchedRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MatchedRule) ProtoMessage() {}
+
+func (x *MatchedRule) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
+func (*MatchedRule) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *MatchedRule) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *MatchedRule) GetIndex() int32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MatchedRule) GetOutputs() []*EvaluatedValue {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
 type Jobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
@@ -2234,7 +2877,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	mi := &file_millrace_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2889,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	mi := &file_millrace_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2902,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -2290,7 +2933,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	mi := &file_millrace_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2945,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	mi := &file_millrace_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2958,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -2418,7 +3061,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_millrace_v1_api_proto_msgTypes[29]
+	mi := &file_millrace_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +3073,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[29]
+	mi := &file_millrace_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +3086,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *View) GetInstanceKey() uint64 {
@@ -2513,7 +3156,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[30]
+	mi := &file_millrace_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +3168,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[30]
+	mi := &file_millrace_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +3181,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Instance) GetSummary() *View {
@@ -2584,7 +3227,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_millrace_v1_api_proto_msgTypes[31]
+	mi := &file_millrace_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +3239,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[31]
+	mi := &file_millrace_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +3252,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Wait) GetKind() string {
@@ -2693,7 +3336,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[32]
+	mi := &file_millrace_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +3348,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[32]
+	mi := &file_millrace_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +3361,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Journal) GetEvents() []*Event {
@@ -2759,7 +3402,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_millrace_v1_api_proto_msgTypes[33]
+	mi := &file_millrace_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +3414,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[33]
+	mi := &file_millrace_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +3427,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -2896,7 +3539,7 @@ type MessageStatus struct {
 
 func (x *MessageStatus) Reset() {
 	*x = MessageStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[34]
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3551,7 @@ func (x *MessageStatus) String() string {
 func (*MessageStatus) ProtoMessage() {}
 
 func (x *MessageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[34]
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3564,7 @@ func (x *MessageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageStatus.ProtoReflect.Descriptor instead.
 func (*MessageStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MessageStatus) GetKey() uint64 {
@@ -2990,7 +3633,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_millrace_v1_api_proto_msgTypes[35]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3645,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[35]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3658,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Delivery) GetProcessId() string {
@@ -3048,7 +3691,7 @@ type SignalStatus struct {
 
 func (x *SignalStatus) Reset() {
 	*x = SignalStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[36]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3703,7 @@ func (x *SignalStatus) String() string {
 func (*SignalStatus) ProtoMessage() {}
 
 func (x *SignalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[36]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3716,7 @@ func (x *SignalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalStatus.ProtoReflect.Descriptor instead.
 func (*SignalStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SignalStatus) GetKey() uint64 {
@@ -3134,7 +3777,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_millrace_v1_api_proto_msgTypes[37]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3789,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[37]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3802,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Keys) GetKeys() []uint64 {
@@ -3184,7 +3827,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3839,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3852,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Cluster) GetId() string {
@@ -3266,7 +3909,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3921,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3934,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Node) GetId() uint64 {
@@ -3364,7 +4007,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +4019,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +4032,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -3435,7 +4078,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"D\n" +
 	"\rResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\xcd\t\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\x9b\n" +
+	"\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -3466,8 +4110,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"get_signal\x18\x14 \x01(\v2\x16.millrace.v1.GetSignalH\x00R\tgetSignal\x12C\n" +
 	"\x0elist_instances\x18\x15 \x01(\v2\x1a.millrace.v1.ListInstancesH\x00R\rlistInstances\x12:\n" +
 	"\vget_cluster\x18\x16 \x01(\v2\x17.millrace.v1.GetClusterH\x00R\n" +
-	"getClusterB\x04\n" +
-	"\x02op\"\xee\x04\n" +
+	"getCluster\x12L\n" +
+	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecisionB\x04\n" +
+	"\x02op\"\xa9\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
@@ -3487,7 +4132,10 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\amessage\x18\v \x01(\v2\x1a.millrace.v1.MessageStatusH\x00R\amessage\x123\n" +
 	"\x06signal\x18\f \x01(\v2\x19.millrace.v1.SignalStatusH\x00R\x06signal\x12'\n" +
 	"\x04keys\x18\r \x01(\v2\x11.millrace.v1.KeysH\x00R\x04keys\x120\n" +
-	"\acluster\x18\x0e \x01(\v2\x14.millrace.v1.ClusterH\x00R\aclusterB\b\n" +
+	"\acluster\x18\x0e \x01(\v2\x14.millrace.v1.ClusterH\x00R\acluster\x129\n" +
+	"\n" +
+	"evaluation\x18( \x01(\v2\x17.millrace.v1.EvaluationH\x00R\n" +
+	"evaluationB\b\n" +
 	"\x06result\"\xa6\x01\n" +
 	"\x05Start\x12\x1d\n" +
 	"\n" +
@@ -3578,12 +4226,64 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x02 \x01(\tR\tprocessId\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x05R\aversion\x12#\n" +
-	"\rresource_name\x18\x04 \x01(\tR\fresourceName\"\x82\x01\n" +
+	"\rresource_name\x18\x04 \x01(\tR\fresourceName\"\x9f\x02\n" +
 	"\n" +
 	"Deployment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x129\n" +
 	"\vdefinitions\x18\x02 \x03(\v2\x17.millrace.v1.DefinitionR\vdefinitions\x12'\n" +
-	"\x0funreached_nodes\x18\x03 \x03(\x04R\x0eunreachedNodes\",\n" +
+	"\x0funreached_nodes\x18\x03 \x03(\x04R\x0eunreachedNodes\x12=\n" +
+	"\frequirements\x18\n" +
+	" \x03(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
+	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12'\n" +
+	"\x05forms\x18\f \x03(\v2\x11.millrace.v1.FormR\x05forms\"\x83\x01\n" +
+	"\fRequirements\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x05R\aversion\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12#\n" +
+	"\rresource_name\x18\x05 \x01(\tR\fresourceName\"\xcf\x01\n" +
+	"\bDecision\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x05R\aversion\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1f\n" +
+	"\vversion_tag\x18\x05 \x01(\tR\n" +
+	"versionTag\x12)\n" +
+	"\x10requirements_key\x18\x06 \x01(\x04R\x0frequirementsKey\x12'\n" +
+	"\x0frequirements_id\x18\a \x01(\tR\x0erequirementsId\"\x88\x01\n" +
+	"\x04Form\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x05R\aversion\x12#\n" +
+	"\rresource_name\x18\x04 \x01(\tR\fresourceName\x12\x1f\n" +
+	"\vversion_tag\x18\x05 \x01(\tR\n" +
+	"versionTag\"t\n" +
+	"\x10EvaluateDecision\x12\x1f\n" +
+	"\vdecision_id\x18\x01 \x01(\tR\n" +
+	"decisionId\x12!\n" +
+	"\fdecision_key\x18\x02 \x01(\x04R\vdecisionKey\x12\x1c\n" +
+	"\tvariables\x18\x03 \x01(\fR\tvariables\"\xec\x01\n" +
+	"\n" +
+	"Evaluation\x121\n" +
+	"\bdecision\x18\x01 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12\x16\n" +
+	"\x06output\x18\x02 \x01(\fR\x06output\x12<\n" +
+	"\tdecisions\x18\x03 \x03(\v2\x1e.millrace.v1.EvaluatedDecisionR\tdecisions\x12,\n" +
+	"\x12failed_decision_id\x18\x04 \x01(\tR\x10failedDecisionId\x12'\n" +
+	"\x0ffailure_message\x18\x05 \x01(\tR\x0efailureMessage\"\xd7\x01\n" +
+	"\x11EvaluatedDecision\x121\n" +
+	"\bdecision\x18\x01 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x12\x16\n" +
+	"\x06output\x18\x03 \x01(\fR\x06output\x123\n" +
+	"\x06inputs\x18\x04 \x03(\v2\x1b.millrace.v1.EvaluatedValueR\x06inputs\x12.\n" +
+	"\x05rules\x18\x05 \x03(\v2\x18.millrace.v1.MatchedRuleR\x05rules\"J\n" +
+	"\x0eEvaluatedValue\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"j\n" +
+	"\vMatchedRule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x05R\x05index\x125\n" +
+	"\aoutputs\x18\x03 \x03(\v2\x1b.millrace.v1.EvaluatedValueR\aoutputs\",\n" +
 	"\x04Jobs\x12$\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x10.millrace.v1.JobR\x04jobs\"\x8c\x03\n" +
 	"\x03Job\x12\x10\n" +
@@ -3740,52 +4440,60 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_millrace_v1_api_proto_goTypes = []any{
-	(Code)(0),                // 0: millrace.v1.Code
-	(State)(0),               // 1: millrace.v1.State
-	(MessageStatus_State)(0), // 2: millrace.v1.MessageStatus.State
-	(*RequestBatch)(nil),     // 3: millrace.v1.RequestBatch
-	(*ResponseBatch)(nil),    // 4: millrace.v1.ResponseBatch
-	(*Request)(nil),          // 5: millrace.v1.Request
-	(*Response)(nil),         // 6: millrace.v1.Response
-	(*Start)(nil),            // 7: millrace.v1.Start
-	(*Publish)(nil),          // 8: millrace.v1.Publish
-	(*Broadcast)(nil),        // 9: millrace.v1.Broadcast
-	(*SendMessage)(nil),      // 10: millrace.v1.SendMessage
-	(*Cancel)(nil),           // 11: millrace.v1.Cancel
-	(*ActivateJobs)(nil),     // 12: millrace.v1.ActivateJobs
-	(*CompleteJob)(nil),      // 13: millrace.v1.CompleteJob
-	(*FailJob)(nil),          // 14: millrace.v1.FailJob
-	(*ThrowError)(nil),       // 15: millrace.v1.ThrowError
-	(*UpdateJob)(nil),        // 16: millrace.v1.UpdateJob
-	(*ResolveIncident)(nil),  // 17: millrace.v1.ResolveIncident
-	(*SetVariables)(nil),     // 18: millrace.v1.SetVariables
-	(*Deploy)(nil),           // 19: millrace.v1.Deploy
-	(*Resource)(nil),         // 20: millrace.v1.Resource
-	(*GetView)(nil),          // 21: millrace.v1.GetView
-	(*GetInstance)(nil),      // 22: millrace.v1.GetInstance
-	(*GetJournal)(nil),       // 23: millrace.v1.GetJournal
-	(*GetMessage)(nil),       // 24: millrace.v1.GetMessage
-	(*GetSignal)(nil),        // 25: millrace.v1.GetSignal
-	(*ListInstances)(nil),    // 26: millrace.v1.ListInstances
-	(*GetCluster)(nil),       // 27: millrace.v1.GetCluster
-	(*Definition)(nil),       // 28: millrace.v1.Definition
-	(*Deployment)(nil),       // 29: millrace.v1.Deployment
-	(*Jobs)(nil),             // 30: millrace.v1.Jobs
-	(*Job)(nil),              // 31: millrace.v1.Job
-	(*View)(nil),             // 32: millrace.v1.View
-	(*Instance)(nil),         // 33: millrace.v1.Instance
-	(*Wait)(nil),             // 34: millrace.v1.Wait
-	(*Journal)(nil),          // 35: millrace.v1.Journal
-	(*Event)(nil),            // 36: millrace.v1.Event
-	(*MessageStatus)(nil),    // 37: millrace.v1.MessageStatus
-	(*Delivery)(nil),         // 38: millrace.v1.Delivery
-	(*SignalStatus)(nil),     // 39: millrace.v1.SignalStatus
-	(*Keys)(nil),             // 40: millrace.v1.Keys
-	(*Cluster)(nil),          // 41: millrace.v1.Cluster
-	(*Node)(nil),             // 42: millrace.v1.Node
-	(*Shard)(nil),            // 43: millrace.v1.Shard
+	(Code)(0),                 // 0: millrace.v1.Code
+	(State)(0),                // 1: millrace.v1.State
+	(MessageStatus_State)(0),  // 2: millrace.v1.MessageStatus.State
+	(*RequestBatch)(nil),      // 3: millrace.v1.RequestBatch
+	(*ResponseBatch)(nil),     // 4: millrace.v1.ResponseBatch
+	(*Request)(nil),           // 5: millrace.v1.Request
+	(*Response)(nil),          // 6: millrace.v1.Response
+	(*Start)(nil),             // 7: millrace.v1.Start
+	(*Publish)(nil),           // 8: millrace.v1.Publish
+	(*Broadcast)(nil),         // 9: millrace.v1.Broadcast
+	(*SendMessage)(nil),       // 10: millrace.v1.SendMessage
+	(*Cancel)(nil),            // 11: millrace.v1.Cancel
+	(*ActivateJobs)(nil),      // 12: millrace.v1.ActivateJobs
+	(*CompleteJob)(nil),       // 13: millrace.v1.CompleteJob
+	(*FailJob)(nil),           // 14: millrace.v1.FailJob
+	(*ThrowError)(nil),        // 15: millrace.v1.ThrowError
+	(*UpdateJob)(nil),         // 16: millrace.v1.UpdateJob
+	(*ResolveIncident)(nil),   // 17: millrace.v1.ResolveIncident
+	(*SetVariables)(nil),      // 18: millrace.v1.SetVariables
+	(*Deploy)(nil),            // 19: millrace.v1.Deploy
+	(*Resource)(nil),          // 20: millrace.v1.Resource
+	(*GetView)(nil),           // 21: millrace.v1.GetView
+	(*GetInstance)(nil),       // 22: millrace.v1.GetInstance
+	(*GetJournal)(nil),        // 23: millrace.v1.GetJournal
+	(*GetMessage)(nil),        // 24: millrace.v1.GetMessage
+	(*GetSignal)(nil),         // 25: millrace.v1.GetSignal
+	(*ListInstances)(nil),     // 26: millrace.v1.ListInstances
+	(*GetCluster)(nil),        // 27: millrace.v1.GetCluster
+	(*Definition)(nil),        // 28: millrace.v1.Definition
+	(*Deployment)(nil),        // 29: millrace.v1.Deployment
+	(*Requirements)(nil),      // 30: millrace.v1.Requirements
+	(*Decision)(nil),          // 31: millrace.v1.Decision
+	(*Form)(nil),              // 32: millrace.v1.Form
+	(*EvaluateDecision)(nil),  // 33: millrace.v1.EvaluateDecision
+	(*Evaluation)(nil),        // 34: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil), // 35: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),    // 36: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),       // 37: millrace.v1.MatchedRule
+	(*Jobs)(nil),              // 38: millrace.v1.Jobs
+	(*Job)(nil),               // 39: millrace.v1.Job
+	(*View)(nil),              // 40: millrace.v1.View
+	(*Instance)(nil),          // 41: millrace.v1.Instance
+	(*Wait)(nil),              // 42: millrace.v1.Wait
+	(*Journal)(nil),           // 43: millrace.v1.Journal
+	(*Event)(nil),             // 44: millrace.v1.Event
+	(*MessageStatus)(nil),     // 45: millrace.v1.MessageStatus
+	(*Delivery)(nil),          // 46: millrace.v1.Delivery
+	(*SignalStatus)(nil),      // 47: millrace.v1.SignalStatus
+	(*Keys)(nil),              // 48: millrace.v1.Keys
+	(*Cluster)(nil),           // 49: millrace.v1.Cluster
+	(*Node)(nil),              // 50: millrace.v1.Node
+	(*Shard)(nil),             // 51: millrace.v1.Shard
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	5,  // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -3810,37 +4518,48 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	25, // 19: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
 	26, // 20: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
 	27, // 21: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
-	0,  // 22: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	28, // 23: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	30, // 24: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	32, // 25: millrace.v1.Response.view:type_name -> millrace.v1.View
-	29, // 26: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	33, // 27: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	35, // 28: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	37, // 29: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	39, // 30: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	40, // 31: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	41, // 32: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	20, // 33: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	28, // 34: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	31, // 35: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	28, // 36: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	1,  // 37: millrace.v1.View.state:type_name -> millrace.v1.State
-	28, // 38: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	32, // 39: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	34, // 40: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	36, // 41: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	2,  // 42: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	38, // 43: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	42, // 44: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	43, // 45: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	3,  // 46: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	4,  // 47: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	47, // [47:48] is the sub-list for method output_type
-	46, // [46:47] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	33, // 22: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
+	0,  // 23: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	28, // 24: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	38, // 25: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	40, // 26: millrace.v1.Response.view:type_name -> millrace.v1.View
+	29, // 27: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	41, // 28: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	43, // 29: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	45, // 30: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	47, // 31: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	48, // 32: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	49, // 33: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	34, // 34: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	20, // 35: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	28, // 36: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	30, // 37: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	31, // 38: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	32, // 39: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	31, // 40: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	35, // 41: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	31, // 42: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	36, // 43: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	37, // 44: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	36, // 45: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	39, // 46: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	28, // 47: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	1,  // 48: millrace.v1.View.state:type_name -> millrace.v1.State
+	28, // 49: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	40, // 50: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	42, // 51: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	44, // 52: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	2,  // 53: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	46, // 54: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	50, // 55: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	51, // 56: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	3,  // 57: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	4,  // 58: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	58, // [58:59] is the sub-list for method output_type
+	57, // [57:58] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -3869,6 +4588,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_GetSignal)(nil),
 		(*Request_ListInstances)(nil),
 		(*Request_GetCluster)(nil),
+		(*Request_EvaluateDecision)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Definition)(nil),
@@ -3881,6 +4601,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Signal)(nil),
 		(*Response_Keys)(nil),
 		(*Response_Cluster)(nil),
+		(*Response_Evaluation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3888,7 +4609,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   41,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
