@@ -15,6 +15,9 @@ const (
 	MaxName              = 256
 )
 
+// MaxPriority is the highest priority of a user task.
+const MaxPriority = 100
+
 // A Backend answers requests.
 type Backend interface {
 	// Submit takes over req and calls done exactly once, on any goroutine and

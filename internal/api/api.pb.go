@@ -152,6 +152,55 @@ func (State) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_v1_api_proto_rawDescGZIP(), []int{1}
 }
 
+type UserTask_State int32
+
+const (
+	UserTask_CREATED   UserTask_State = 0
+	UserTask_COMPLETED UserTask_State = 1
+	UserTask_CANCELED  UserTask_State = 2
+)
+
+// Enum value maps for UserTask_State.
+var (
+	UserTask_State_name = map[int32]string{
+		0: "CREATED",
+		1: "COMPLETED",
+		2: "CANCELED",
+	}
+	UserTask_State_value = map[string]int32{
+		"CREATED":   0,
+		"COMPLETED": 1,
+		"CANCELED":  2,
+	}
+)
+
+func (x UserTask_State) Enum() *UserTask_State {
+	p := new(UserTask_State)
+	*p = x
+	return p
+}
+
+func (x UserTask_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UserTask_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_v1_api_proto_enumTypes[2].Descriptor()
+}
+
+func (UserTask_State) Type() protoreflect.EnumType {
+	return &file_millrace_v1_api_proto_enumTypes[2]
+}
+
+func (x UserTask_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UserTask_State.Descriptor instead.
+func (UserTask_State) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50, 0}
+}
+
 type MessageStatus_State int32
 
 const (
@@ -185,11 +234,11 @@ func (x MessageStatus_State) String() string {
 }
 
 func (MessageStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[2].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[3].Descriptor()
 }
 
 func (MessageStatus_State) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[2]
+	return &file_millrace_v1_api_proto_enumTypes[3]
 }
 
 func (x MessageStatus_State) Number() protoreflect.EnumNumber {
@@ -198,7 +247,7 @@ func (x MessageStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageStatus_State.Descriptor instead.
 func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type RequestBatch struct {
@@ -310,6 +359,13 @@ type Request struct {
 	//	*Request_UpdateJob
 	//	*Request_ResolveIncident
 	//	*Request_SetVariables
+	//	*Request_Modify
+	//	*Request_Migrate
+	//	*Request_CompleteUserTask
+	//	*Request_AssignUserTask
+	//	*Request_UpdateUserTask
+	//	*Request_GetUserTask
+	//	*Request_DeleteResource
 	//	*Request_Deploy
 	//	*Request_GetInstance
 	//	*Request_GetJournal
@@ -491,6 +547,69 @@ func (x *Request) GetSetVariables() *SetVariables {
 	return nil
 }
 
+func (x *Request) GetModify() *Modify {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Modify); ok {
+			return x.Modify
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetMigrate() *Migrate {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Migrate); ok {
+			return x.Migrate
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetCompleteUserTask() *CompleteUserTask {
+	if x != nil {
+		if x, ok := x.Op.(*Request_CompleteUserTask); ok {
+			return x.CompleteUserTask
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAssignUserTask() *AssignUserTask {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AssignUserTask); ok {
+			return x.AssignUserTask
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetUpdateUserTask() *UpdateUserTask {
+	if x != nil {
+		if x, ok := x.Op.(*Request_UpdateUserTask); ok {
+			return x.UpdateUserTask
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetUserTask() *GetUserTask {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetUserTask); ok {
+			return x.GetUserTask
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetDeleteResource() *DeleteResource {
+	if x != nil {
+		if x, ok := x.Op.(*Request_DeleteResource); ok {
+			return x.DeleteResource
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetDeploy() *Deploy {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Deploy); ok {
@@ -619,6 +738,34 @@ type Request_SetVariables struct {
 	SetVariables *SetVariables `protobuf:"bytes,15,opt,name=set_variables,json=setVariables,proto3,oneof"`
 }
 
+type Request_Modify struct {
+	Modify *Modify `protobuf:"bytes,30,opt,name=modify,proto3,oneof"`
+}
+
+type Request_Migrate struct {
+	Migrate *Migrate `protobuf:"bytes,31,opt,name=migrate,proto3,oneof"`
+}
+
+type Request_CompleteUserTask struct {
+	CompleteUserTask *CompleteUserTask `protobuf:"bytes,32,opt,name=complete_user_task,json=completeUserTask,proto3,oneof"`
+}
+
+type Request_AssignUserTask struct {
+	AssignUserTask *AssignUserTask `protobuf:"bytes,33,opt,name=assign_user_task,json=assignUserTask,proto3,oneof"`
+}
+
+type Request_UpdateUserTask struct {
+	UpdateUserTask *UpdateUserTask `protobuf:"bytes,34,opt,name=update_user_task,json=updateUserTask,proto3,oneof"`
+}
+
+type Request_GetUserTask struct {
+	GetUserTask *GetUserTask `protobuf:"bytes,35,opt,name=get_user_task,json=getUserTask,proto3,oneof"`
+}
+
+type Request_DeleteResource struct {
+	DeleteResource *DeleteResource `protobuf:"bytes,36,opt,name=delete_resource,json=deleteResource,proto3,oneof"`
+}
+
 type Request_Deploy struct {
 	Deploy *Deploy `protobuf:"bytes,16,opt,name=deploy,proto3,oneof"`
 }
@@ -677,6 +824,20 @@ func (*Request_ResolveIncident) isRequest_Op() {}
 
 func (*Request_SetVariables) isRequest_Op() {}
 
+func (*Request_Modify) isRequest_Op() {}
+
+func (*Request_Migrate) isRequest_Op() {}
+
+func (*Request_CompleteUserTask) isRequest_Op() {}
+
+func (*Request_AssignUserTask) isRequest_Op() {}
+
+func (*Request_UpdateUserTask) isRequest_Op() {}
+
+func (*Request_GetUserTask) isRequest_Op() {}
+
+func (*Request_DeleteResource) isRequest_Op() {}
+
 func (*Request_Deploy) isRequest_Op() {}
 
 func (*Request_GetInstance) isRequest_Op() {}
@@ -704,6 +865,7 @@ type Response struct {
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Response_Definition
+	//	*Response_UserTask
 	//	*Response_Jobs
 	//	*Response_View
 	//	*Response_Deployment
@@ -788,6 +950,15 @@ func (x *Response) GetDefinition() *Definition {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Definition); ok {
 			return x.Definition
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetUserTask() *UserTask {
+	if x != nil {
+		if x, ok := x.Result.(*Response_UserTask); ok {
+			return x.UserTask
 		}
 	}
 	return nil
@@ -888,8 +1059,12 @@ type isResponse_Result interface {
 }
 
 type Response_Definition struct {
-	// Answers Start.
+	// Answers Start, unless it awaits the instance's end: then Instance does.
 	Definition *Definition `protobuf:"bytes,5,opt,name=definition,proto3,oneof"`
+}
+
+type Response_UserTask struct {
+	UserTask *UserTask `protobuf:"bytes,30,opt,name=user_task,json=userTask,proto3,oneof"`
 }
 
 type Response_Jobs struct {
@@ -934,6 +1109,8 @@ type Response_Evaluation struct {
 
 func (*Response_Definition) isResponse_Result() {}
 
+func (*Response_UserTask) isResponse_Result() {}
+
 func (*Response_Jobs) isResponse_Result() {}
 
 func (*Response_View) isResponse_Result() {}
@@ -962,6 +1139,11 @@ type Start struct {
 	DefinitionKey uint64 `protobuf:"varint,3,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
 	BusinessId    string `protobuf:"bytes,4,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
 	Variables     []byte `protobuf:"bytes,5,opt,name=variables,proto3" json:"variables,omitempty"`
+	// The ids of the elements to begin at, in place of the none start event.
+	StartBefore []string `protobuf:"bytes,6,rep,name=start_before,json=startBefore,proto3" json:"start_before,omitempty"`
+	// Holds the answer until the instance has completed. If it has not in time, or
+	// was cancelled, the code is UNKNOWN and Response.key names the instance.
+	Await         *Await `protobuf:"bytes,7,opt,name=await,proto3" json:"await,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1213,74 @@ func (x *Start) GetVariables() []byte {
 	return nil
 }
 
+func (x *Start) GetStartBefore() []string {
+	if x != nil {
+		return x.StartBefore
+	}
+	return nil
+}
+
+func (x *Start) GetAwait() *Await {
+	if x != nil {
+		return x.Await
+	}
+	return nil
+}
+
+type Await struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero is the default of 10 s.
+	Timeout int64 `protobuf:"varint,1,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// Empty means all.
+	FetchVariables []string `protobuf:"bytes,2,rep,name=fetch_variables,json=fetchVariables,proto3" json:"fetch_variables,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Await) Reset() {
+	*x = Await{}
+	mi := &file_millrace_v1_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Await) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Await) ProtoMessage() {}
+
+func (x *Await) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Await.ProtoReflect.Descriptor instead.
+func (*Await) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Await) GetTimeout() int64 {
+	if x != nil {
+		return x.Timeout
+	}
+	return 0
+}
+
+func (x *Await) GetFetchVariables() []string {
+	if x != nil {
+		return x.FetchVariables
+	}
+	return nil
+}
+
 type Publish struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1043,7 +1293,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_millrace_v1_api_proto_msgTypes[5]
+	mi := &file_millrace_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1305,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[5]
+	mi := &file_millrace_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1318,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Publish) GetName() string {
@@ -1109,7 +1359,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_v1_api_proto_msgTypes[6]
+	mi := &file_millrace_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1371,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[6]
+	mi := &file_millrace_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1384,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Broadcast) GetName() string {
@@ -1162,7 +1412,7 @@ type SendMessage struct {
 
 func (x *SendMessage) Reset() {
 	*x = SendMessage{}
-	mi := &file_millrace_v1_api_proto_msgTypes[7]
+	mi := &file_millrace_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1424,7 @@ func (x *SendMessage) String() string {
 func (*SendMessage) ProtoMessage() {}
 
 func (x *SendMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[7]
+	mi := &file_millrace_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1437,7 @@ func (x *SendMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendMessage.ProtoReflect.Descriptor instead.
 func (*SendMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SendMessage) GetInstanceKey() uint64 {
@@ -1220,7 +1470,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_millrace_v1_api_proto_msgTypes[8]
+	mi := &file_millrace_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1482,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[8]
+	mi := &file_millrace_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1495,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cancel) GetInstanceKey() uint64 {
@@ -1273,7 +1523,7 @@ type ActivateJobs struct {
 
 func (x *ActivateJobs) Reset() {
 	*x = ActivateJobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[9]
+	mi := &file_millrace_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1535,7 @@ func (x *ActivateJobs) String() string {
 func (*ActivateJobs) ProtoMessage() {}
 
 func (x *ActivateJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[9]
+	mi := &file_millrace_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1548,7 @@ func (x *ActivateJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateJobs.ProtoReflect.Descriptor instead.
 func (*ActivateJobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ActivateJobs) GetType() string {
@@ -1353,7 +1603,7 @@ type CompleteJob struct {
 
 func (x *CompleteJob) Reset() {
 	*x = CompleteJob{}
-	mi := &file_millrace_v1_api_proto_msgTypes[10]
+	mi := &file_millrace_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1615,7 @@ func (x *CompleteJob) String() string {
 func (*CompleteJob) ProtoMessage() {}
 
 func (x *CompleteJob) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[10]
+	mi := &file_millrace_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1628,7 @@ func (x *CompleteJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteJob.ProtoReflect.Descriptor instead.
 func (*CompleteJob) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompleteJob) GetJobKey() uint64 {
@@ -1409,7 +1659,7 @@ type FailJob struct {
 
 func (x *FailJob) Reset() {
 	*x = FailJob{}
-	mi := &file_millrace_v1_api_proto_msgTypes[11]
+	mi := &file_millrace_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1671,7 @@ func (x *FailJob) String() string {
 func (*FailJob) ProtoMessage() {}
 
 func (x *FailJob) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[11]
+	mi := &file_millrace_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1684,7 @@ func (x *FailJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailJob.ProtoReflect.Descriptor instead.
 func (*FailJob) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FailJob) GetJobKey() uint64 {
@@ -1484,7 +1734,7 @@ type ThrowError struct {
 
 func (x *ThrowError) Reset() {
 	*x = ThrowError{}
-	mi := &file_millrace_v1_api_proto_msgTypes[12]
+	mi := &file_millrace_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1746,7 @@ func (x *ThrowError) String() string {
 func (*ThrowError) ProtoMessage() {}
 
 func (x *ThrowError) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[12]
+	mi := &file_millrace_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1759,7 @@ func (x *ThrowError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThrowError.ProtoReflect.Descriptor instead.
 func (*ThrowError) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ThrowError) GetJobKey() uint64 {
@@ -1540,17 +1790,21 @@ func (x *ThrowError) GetVariables() []byte {
 	return nil
 }
 
+// UpdateJob changes the retries, the lease or both.
 type UpdateJob struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	JobKey        uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
-	Retries       int32                  `protobuf:"varint,2,opt,name=retries,proto3" json:"retries,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	JobKey uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
+	// Zero leaves them as they are.
+	Retries int32 `protobuf:"varint,2,opt,name=retries,proto3" json:"retries,omitempty"`
+	// The lease of an activated job is to end this long from now.
+	Timeout       *int64 `protobuf:"varint,3,opt,name=timeout,proto3,oneof" json:"timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateJob) Reset() {
 	*x = UpdateJob{}
-	mi := &file_millrace_v1_api_proto_msgTypes[13]
+	mi := &file_millrace_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1816,7 @@ func (x *UpdateJob) String() string {
 func (*UpdateJob) ProtoMessage() {}
 
 func (x *UpdateJob) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[13]
+	mi := &file_millrace_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1829,7 @@ func (x *UpdateJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateJob.ProtoReflect.Descriptor instead.
 func (*UpdateJob) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateJob) GetJobKey() uint64 {
@@ -1592,6 +1846,13 @@ func (x *UpdateJob) GetRetries() int32 {
 	return 0
 }
 
+func (x *UpdateJob) GetTimeout() int64 {
+	if x != nil && x.Timeout != nil {
+		return *x.Timeout
+	}
+	return 0
+}
+
 type ResolveIncident struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IncidentKey   uint64                 `protobuf:"varint,1,opt,name=incident_key,json=incidentKey,proto3" json:"incident_key,omitempty"`
@@ -1601,7 +1862,7 @@ type ResolveIncident struct {
 
 func (x *ResolveIncident) Reset() {
 	*x = ResolveIncident{}
-	mi := &file_millrace_v1_api_proto_msgTypes[14]
+	mi := &file_millrace_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1874,7 @@ func (x *ResolveIncident) String() string {
 func (*ResolveIncident) ProtoMessage() {}
 
 func (x *ResolveIncident) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[14]
+	mi := &file_millrace_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1887,7 @@ func (x *ResolveIncident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveIncident.ProtoReflect.Descriptor instead.
 func (*ResolveIncident) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResolveIncident) GetIncidentKey() uint64 {
@@ -1648,7 +1909,7 @@ type SetVariables struct {
 
 func (x *SetVariables) Reset() {
 	*x = SetVariables{}
-	mi := &file_millrace_v1_api_proto_msgTypes[15]
+	mi := &file_millrace_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1921,7 @@ func (x *SetVariables) String() string {
 func (*SetVariables) ProtoMessage() {}
 
 func (x *SetVariables) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[15]
+	mi := &file_millrace_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1934,7 @@ func (x *SetVariables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVariables.ProtoReflect.Descriptor instead.
 func (*SetVariables) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetVariables) GetScopeKey() uint64 {
@@ -1697,6 +1958,680 @@ func (x *SetVariables) GetLocal() bool {
 	return false
 }
 
+// Modify activates some elements of an instance and terminates others, all or none.
+type Modify struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InstanceKey   uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	Activate      []*Activation          `protobuf:"bytes,2,rep,name=activate,proto3" json:"activate,omitempty"`
+	Terminate     []*Termination         `protobuf:"bytes,3,rep,name=terminate,proto3" json:"terminate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Modify) Reset() {
+	*x = Modify{}
+	mi := &file_millrace_v1_api_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Modify) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Modify) ProtoMessage() {}
+
+func (x *Modify) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Modify.ProtoReflect.Descriptor instead.
+func (*Modify) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Modify) GetInstanceKey() uint64 {
+	if x != nil {
+		return x.InstanceKey
+	}
+	return 0
+}
+
+func (x *Modify) GetActivate() []*Activation {
+	if x != nil {
+		return x.Activate
+	}
+	return nil
+}
+
+func (x *Modify) GetTerminate() []*Termination {
+	if x != nil {
+		return x.Terminate
+	}
+	return nil
+}
+
+type Activation struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ElementId string                 `protobuf:"bytes,1,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
+	// The element instance to activate it under, where more than one could be meant.
+	AncestorKey   uint64             `protobuf:"varint,2,opt,name=ancestor_key,json=ancestorKey,proto3" json:"ancestor_key,omitempty"`
+	Variables     []*ScopedVariables `protobuf:"bytes,3,rep,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activation) Reset() {
+	*x = Activation{}
+	mi := &file_millrace_v1_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activation) ProtoMessage() {}
+
+func (x *Activation) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activation.ProtoReflect.Descriptor instead.
+func (*Activation) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Activation) GetElementId() string {
+	if x != nil {
+		return x.ElementId
+	}
+	return ""
+}
+
+func (x *Activation) GetAncestorKey() uint64 {
+	if x != nil {
+		return x.AncestorKey
+	}
+	return 0
+}
+
+func (x *Activation) GetVariables() []*ScopedVariables {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+type ScopedVariables struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id of the activated element or of one around it. Empty means the process.
+	ScopeId       string `protobuf:"bytes,1,opt,name=scope_id,json=scopeId,proto3" json:"scope_id,omitempty"`
+	Variables     []byte `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScopedVariables) Reset() {
+	*x = ScopedVariables{}
+	mi := &file_millrace_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScopedVariables) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScopedVariables) ProtoMessage() {}
+
+func (x *ScopedVariables) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScopedVariables.ProtoReflect.Descriptor instead.
+func (*ScopedVariables) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ScopedVariables) GetScopeId() string {
+	if x != nil {
+		return x.ScopeId
+	}
+	return ""
+}
+
+func (x *ScopedVariables) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+// Termination names one element instance, or all of one element.
+type Termination struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ElementInstanceKey uint64                 `protobuf:"varint,1,opt,name=element_instance_key,json=elementInstanceKey,proto3" json:"element_instance_key,omitempty"`
+	ElementId          string                 `protobuf:"bytes,2,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Termination) Reset() {
+	*x = Termination{}
+	mi := &file_millrace_v1_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Termination) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Termination) ProtoMessage() {}
+
+func (x *Termination) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Termination.ProtoReflect.Descriptor instead.
+func (*Termination) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Termination) GetElementInstanceKey() uint64 {
+	if x != nil {
+		return x.ElementInstanceKey
+	}
+	return 0
+}
+
+func (x *Termination) GetElementId() string {
+	if x != nil {
+		return x.ElementId
+	}
+	return ""
+}
+
+// Migrate moves an instance to another definition.
+type Migrate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InstanceKey   uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	DefinitionKey uint64                 `protobuf:"varint,2,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
+	Mappings      []*ElementMapping      `protobuf:"bytes,3,rep,name=mappings,proto3" json:"mappings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Migrate) Reset() {
+	*x = Migrate{}
+	mi := &file_millrace_v1_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Migrate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Migrate) ProtoMessage() {}
+
+func (x *Migrate) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
+func (*Migrate) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Migrate) GetInstanceKey() uint64 {
+	if x != nil {
+		return x.InstanceKey
+	}
+	return 0
+}
+
+func (x *Migrate) GetDefinitionKey() uint64 {
+	if x != nil {
+		return x.DefinitionKey
+	}
+	return 0
+}
+
+func (x *Migrate) GetMappings() []*ElementMapping {
+	if x != nil {
+		return x.Mappings
+	}
+	return nil
+}
+
+type ElementMapping struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SourceId      string                 `protobuf:"bytes,1,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	TargetId      string                 `protobuf:"bytes,2,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ElementMapping) Reset() {
+	*x = ElementMapping{}
+	mi := &file_millrace_v1_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ElementMapping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ElementMapping) ProtoMessage() {}
+
+func (x *ElementMapping) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ElementMapping.ProtoReflect.Descriptor instead.
+func (*ElementMapping) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ElementMapping) GetSourceId() string {
+	if x != nil {
+		return x.SourceId
+	}
+	return ""
+}
+
+func (x *ElementMapping) GetTargetId() string {
+	if x != nil {
+		return x.TargetId
+	}
+	return ""
+}
+
+type CompleteUserTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UserTaskKey   uint64                 `protobuf:"varint,1,opt,name=user_task_key,json=userTaskKey,proto3" json:"user_task_key,omitempty"`
+	Variables     []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompleteUserTask) Reset() {
+	*x = CompleteUserTask{}
+	mi := &file_millrace_v1_api_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteUserTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteUserTask) ProtoMessage() {}
+
+func (x *CompleteUserTask) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteUserTask.ProtoReflect.Descriptor instead.
+func (*CompleteUserTask) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CompleteUserTask) GetUserTaskKey() uint64 {
+	if x != nil {
+		return x.UserTaskKey
+	}
+	return 0
+}
+
+func (x *CompleteUserTask) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+type AssignUserTask struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	UserTaskKey uint64                 `protobuf:"varint,1,opt,name=user_task_key,json=userTaskKey,proto3" json:"user_task_key,omitempty"`
+	// Empty unassigns the task.
+	Assignee string `protobuf:"bytes,2,opt,name=assignee,proto3" json:"assignee,omitempty"`
+	// Refuses the request if the task has an assignee.
+	OnlyIfUnassigned bool `protobuf:"varint,3,opt,name=only_if_unassigned,json=onlyIfUnassigned,proto3" json:"only_if_unassigned,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AssignUserTask) Reset() {
+	*x = AssignUserTask{}
+	mi := &file_millrace_v1_api_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssignUserTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssignUserTask) ProtoMessage() {}
+
+func (x *AssignUserTask) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssignUserTask.ProtoReflect.Descriptor instead.
+func (*AssignUserTask) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *AssignUserTask) GetUserTaskKey() uint64 {
+	if x != nil {
+		return x.UserTaskKey
+	}
+	return 0
+}
+
+func (x *AssignUserTask) GetAssignee() string {
+	if x != nil {
+		return x.Assignee
+	}
+	return ""
+}
+
+func (x *AssignUserTask) GetOnlyIfUnassigned() bool {
+	if x != nil {
+		return x.OnlyIfUnassigned
+	}
+	return false
+}
+
+// UpdateUserTask changes what is set, and leaves the rest.
+type UpdateUserTask struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	UserTaskKey     uint64                 `protobuf:"varint,1,opt,name=user_task_key,json=userTaskKey,proto3" json:"user_task_key,omitempty"`
+	CandidateUsers  *Names                 `protobuf:"bytes,2,opt,name=candidate_users,json=candidateUsers,proto3" json:"candidate_users,omitempty"`
+	CandidateGroups *Names                 `protobuf:"bytes,3,opt,name=candidate_groups,json=candidateGroups,proto3" json:"candidate_groups,omitempty"`
+	// RFC 3339, or empty to remove the date.
+	DueDate       *string `protobuf:"bytes,4,opt,name=due_date,json=dueDate,proto3,oneof" json:"due_date,omitempty"`
+	FollowUpDate  *string `protobuf:"bytes,5,opt,name=follow_up_date,json=followUpDate,proto3,oneof" json:"follow_up_date,omitempty"`
+	Priority      *int32  `protobuf:"varint,6,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateUserTask) Reset() {
+	*x = UpdateUserTask{}
+	mi := &file_millrace_v1_api_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateUserTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateUserTask) ProtoMessage() {}
+
+func (x *UpdateUserTask) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateUserTask.ProtoReflect.Descriptor instead.
+func (*UpdateUserTask) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *UpdateUserTask) GetUserTaskKey() uint64 {
+	if x != nil {
+		return x.UserTaskKey
+	}
+	return 0
+}
+
+func (x *UpdateUserTask) GetCandidateUsers() *Names {
+	if x != nil {
+		return x.CandidateUsers
+	}
+	return nil
+}
+
+func (x *UpdateUserTask) GetCandidateGroups() *Names {
+	if x != nil {
+		return x.CandidateGroups
+	}
+	return nil
+}
+
+func (x *UpdateUserTask) GetDueDate() string {
+	if x != nil && x.DueDate != nil {
+		return *x.DueDate
+	}
+	return ""
+}
+
+func (x *UpdateUserTask) GetFollowUpDate() string {
+	if x != nil && x.FollowUpDate != nil {
+		return *x.FollowUpDate
+	}
+	return ""
+}
+
+func (x *UpdateUserTask) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+type Names struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Names) Reset() {
+	*x = Names{}
+	mi := &file_millrace_v1_api_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Names) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Names) ProtoMessage() {}
+
+func (x *Names) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Names.ProtoReflect.Descriptor instead.
+func (*Names) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Names) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type GetUserTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UserTaskKey   uint64                 `protobuf:"varint,1,opt,name=user_task_key,json=userTaskKey,proto3" json:"user_task_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUserTask) Reset() {
+	*x = GetUserTask{}
+	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUserTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUserTask) ProtoMessage() {}
+
+func (x *GetUserTask) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUserTask.ProtoReflect.Descriptor instead.
+func (*GetUserTask) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *GetUserTask) GetUserTaskKey() uint64 {
+	if x != nil {
+		return x.UserTaskKey
+	}
+	return 0
+}
+
+// DeleteResource stops new instances of a definition. Those that run go on.
+type DeleteResource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ResourceKey   uint64                 `protobuf:"varint,1,opt,name=resource_key,json=resourceKey,proto3" json:"resource_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteResource) Reset() {
+	*x = DeleteResource{}
+	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteResource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteResource) ProtoMessage() {}
+
+func (x *DeleteResource) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteResource.ProtoReflect.Descriptor instead.
+func (*DeleteResource) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DeleteResource) GetResourceKey() uint64 {
+	if x != nil {
+		return x.ResourceKey
+	}
+	return 0
+}
+
 type Deploy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resources     []*Resource            `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`
@@ -1706,7 +2641,7 @@ type Deploy struct {
 
 func (x *Deploy) Reset() {
 	*x = Deploy{}
-	mi := &file_millrace_v1_api_proto_msgTypes[16]
+	mi := &file_millrace_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +2653,7 @@ func (x *Deploy) String() string {
 func (*Deploy) ProtoMessage() {}
 
 func (x *Deploy) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[16]
+	mi := &file_millrace_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +2666,7 @@ func (x *Deploy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deploy.ProtoReflect.Descriptor instead.
 func (*Deploy) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Deploy) GetResources() []*Resource {
@@ -1751,7 +2686,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[17]
+	mi := &file_millrace_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +2698,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[17]
+	mi := &file_millrace_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +2711,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Resource) GetName() string {
@@ -1804,7 +2739,7 @@ type GetView struct {
 
 func (x *GetView) Reset() {
 	*x = GetView{}
-	mi := &file_millrace_v1_api_proto_msgTypes[18]
+	mi := &file_millrace_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +2751,7 @@ func (x *GetView) String() string {
 func (*GetView) ProtoMessage() {}
 
 func (x *GetView) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[18]
+	mi := &file_millrace_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +2764,7 @@ func (x *GetView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetView.ProtoReflect.Descriptor instead.
 func (*GetView) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetView) GetInstanceKey() uint64 {
@@ -1847,15 +2782,17 @@ func (x *GetView) GetMinVersion() uint64 {
 }
 
 type GetInstance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	InstanceKey   uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	InstanceKey uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	// If set, waits for the instance to end, and answers as it is once time is up.
+	Await         *Await `protobuf:"bytes,2,opt,name=await,proto3" json:"await,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetInstance) Reset() {
 	*x = GetInstance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[19]
+	mi := &file_millrace_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2804,7 @@ func (x *GetInstance) String() string {
 func (*GetInstance) ProtoMessage() {}
 
 func (x *GetInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[19]
+	mi := &file_millrace_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2817,7 @@ func (x *GetInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInstance.ProtoReflect.Descriptor instead.
 func (*GetInstance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetInstance) GetInstanceKey() uint64 {
@@ -1888,6 +2825,13 @@ func (x *GetInstance) GetInstanceKey() uint64 {
 		return x.InstanceKey
 	}
 	return 0
+}
+
+func (x *GetInstance) GetAwait() *Await {
+	if x != nil {
+		return x.Await
+	}
+	return nil
 }
 
 type GetJournal struct {
@@ -1903,7 +2847,7 @@ type GetJournal struct {
 
 func (x *GetJournal) Reset() {
 	*x = GetJournal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[20]
+	mi := &file_millrace_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2859,7 @@ func (x *GetJournal) String() string {
 func (*GetJournal) ProtoMessage() {}
 
 func (x *GetJournal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[20]
+	mi := &file_millrace_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2872,7 @@ func (x *GetJournal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJournal.ProtoReflect.Descriptor instead.
 func (*GetJournal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetJournal) GetInstanceKey() uint64 {
@@ -1961,7 +2905,7 @@ type GetMessage struct {
 
 func (x *GetMessage) Reset() {
 	*x = GetMessage{}
-	mi := &file_millrace_v1_api_proto_msgTypes[21]
+	mi := &file_millrace_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2917,7 @@ func (x *GetMessage) String() string {
 func (*GetMessage) ProtoMessage() {}
 
 func (x *GetMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[21]
+	mi := &file_millrace_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2930,7 @@ func (x *GetMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMessage.ProtoReflect.Descriptor instead.
 func (*GetMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetMessage) GetMessageKey() uint64 {
@@ -2005,7 +2949,7 @@ type GetSignal struct {
 
 func (x *GetSignal) Reset() {
 	*x = GetSignal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[22]
+	mi := &file_millrace_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2961,7 @@ func (x *GetSignal) String() string {
 func (*GetSignal) ProtoMessage() {}
 
 func (x *GetSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[22]
+	mi := &file_millrace_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2974,7 @@ func (x *GetSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSignal.ProtoReflect.Descriptor instead.
 func (*GetSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetSignal) GetSignalKey() uint64 {
@@ -2050,7 +2994,7 @@ type ListInstances struct {
 
 func (x *ListInstances) Reset() {
 	*x = ListInstances{}
-	mi := &file_millrace_v1_api_proto_msgTypes[23]
+	mi := &file_millrace_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +3006,7 @@ func (x *ListInstances) String() string {
 func (*ListInstances) ProtoMessage() {}
 
 func (x *ListInstances) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[23]
+	mi := &file_millrace_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +3019,7 @@ func (x *ListInstances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstances.ProtoReflect.Descriptor instead.
 func (*ListInstances) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListInstances) GetShard() uint64 {
@@ -2100,7 +3044,7 @@ type GetCluster struct {
 
 func (x *GetCluster) Reset() {
 	*x = GetCluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[24]
+	mi := &file_millrace_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +3056,7 @@ func (x *GetCluster) String() string {
 func (*GetCluster) ProtoMessage() {}
 
 func (x *GetCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[24]
+	mi := &file_millrace_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +3069,7 @@ func (x *GetCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCluster.ProtoReflect.Descriptor instead.
 func (*GetCluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 type Definition struct {
@@ -2140,7 +3084,7 @@ type Definition struct {
 
 func (x *Definition) Reset() {
 	*x = Definition{}
-	mi := &file_millrace_v1_api_proto_msgTypes[25]
+	mi := &file_millrace_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +3096,7 @@ func (x *Definition) String() string {
 func (*Definition) ProtoMessage() {}
 
 func (x *Definition) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[25]
+	mi := &file_millrace_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +3109,7 @@ func (x *Definition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Definition.ProtoReflect.Descriptor instead.
 func (*Definition) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Definition) GetKey() uint64 {
@@ -2211,7 +3155,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_millrace_v1_api_proto_msgTypes[26]
+	mi := &file_millrace_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +3167,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[26]
+	mi := &file_millrace_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +3180,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Deployment) GetKey() uint64 {
@@ -2295,7 +3239,7 @@ type Requirements struct {
 
 func (x *Requirements) Reset() {
 	*x = Requirements{}
-	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	mi := &file_millrace_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +3251,7 @@ func (x *Requirements) String() string {
 func (*Requirements) ProtoMessage() {}
 
 func (x *Requirements) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	mi := &file_millrace_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +3264,7 @@ func (x *Requirements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requirements.ProtoReflect.Descriptor instead.
 func (*Requirements) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Requirements) GetKey() uint64 {
@@ -2374,7 +3318,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	mi := &file_millrace_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +3330,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	mi := &file_millrace_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +3343,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Decision) GetKey() uint64 {
@@ -2465,7 +3409,7 @@ type Form struct {
 
 func (x *Form) Reset() {
 	*x = Form{}
-	mi := &file_millrace_v1_api_proto_msgTypes[29]
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +3421,7 @@ func (x *Form) String() string {
 func (*Form) ProtoMessage() {}
 
 func (x *Form) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[29]
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +3434,7 @@ func (x *Form) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Form.ProtoReflect.Descriptor instead.
 func (*Form) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Form) GetKey() uint64 {
@@ -2541,7 +3485,7 @@ type EvaluateDecision struct {
 
 func (x *EvaluateDecision) Reset() {
 	*x = EvaluateDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[30]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +3497,7 @@ func (x *EvaluateDecision) String() string {
 func (*EvaluateDecision) ProtoMessage() {}
 
 func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[30]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +3510,7 @@ func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluateDecision.ProtoReflect.Descriptor instead.
 func (*EvaluateDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EvaluateDecision) GetDecisionId() string {
@@ -2606,7 +3550,7 @@ type Evaluation struct {
 
 func (x *Evaluation) Reset() {
 	*x = Evaluation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[31]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +3562,7 @@ func (x *Evaluation) String() string {
 func (*Evaluation) ProtoMessage() {}
 
 func (x *Evaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[31]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +3575,7 @@ func (x *Evaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evaluation.ProtoReflect.Descriptor instead.
 func (*Evaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Evaluation) GetDecision() *Decision {
@@ -2683,7 +3627,7 @@ type EvaluatedDecision struct {
 
 func (x *EvaluatedDecision) Reset() {
 	*x = EvaluatedDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[32]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +3639,7 @@ func (x *EvaluatedDecision) String() string {
 func (*EvaluatedDecision) ProtoMessage() {}
 
 func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[32]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +3652,7 @@ func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedDecision.ProtoReflect.Descriptor instead.
 func (*EvaluatedDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EvaluatedDecision) GetDecision() *Decision {
@@ -2758,7 +3702,7 @@ type EvaluatedValue struct {
 
 func (x *EvaluatedValue) Reset() {
 	*x = EvaluatedValue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[33]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +3714,7 @@ func (x *EvaluatedValue) String() string {
 func (*EvaluatedValue) ProtoMessage() {}
 
 func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[33]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +3727,7 @@ func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedValue.ProtoReflect.Descriptor instead.
 func (*EvaluatedValue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *EvaluatedValue) GetId() string {
@@ -2819,7 +3763,7 @@ type MatchedRule struct {
 
 func (x *MatchedRule) Reset() {
 	*x = MatchedRule{}
-	mi := &file_millrace_v1_api_proto_msgTypes[34]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +3775,7 @@ func (x *MatchedRule) String() string {
 func (*MatchedRule) ProtoMessage() {}
 
 func (x *MatchedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[34]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +3788,7 @@ func (x *MatchedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
 func (*MatchedRule) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MatchedRule) GetId() string {
@@ -2877,7 +3821,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[35]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +3833,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[35]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3846,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -2933,7 +3877,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_millrace_v1_api_proto_msgTypes[36]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3889,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[36]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3902,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -3045,6 +3989,191 @@ func (x *Job) GetBusinessId() string {
 	return ""
 }
 
+type UserTask struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Key                uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	State              UserTask_State         `protobuf:"varint,2,opt,name=state,proto3,enum=millrace.v1.UserTask_State" json:"state,omitempty"`
+	InstanceKey        uint64                 `protobuf:"varint,3,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	Definition         *Definition            `protobuf:"bytes,4,opt,name=definition,proto3" json:"definition,omitempty"`
+	ElementId          string                 `protobuf:"bytes,5,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
+	ElementInstanceKey uint64                 `protobuf:"varint,6,opt,name=element_instance_key,json=elementInstanceKey,proto3" json:"element_instance_key,omitempty"`
+	// The element's name in the model.
+	Name            string   `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	Assignee        string   `protobuf:"bytes,8,opt,name=assignee,proto3" json:"assignee,omitempty"`
+	CandidateUsers  []string `protobuf:"bytes,9,rep,name=candidate_users,json=candidateUsers,proto3" json:"candidate_users,omitempty"`
+	CandidateGroups []string `protobuf:"bytes,10,rep,name=candidate_groups,json=candidateGroups,proto3" json:"candidate_groups,omitempty"`
+	// RFC 3339, or empty.
+	DueDate      string `protobuf:"bytes,11,opt,name=due_date,json=dueDate,proto3" json:"due_date,omitempty"`
+	FollowUpDate string `protobuf:"bytes,12,opt,name=follow_up_date,json=followUpDate,proto3" json:"follow_up_date,omitempty"`
+	// From 0 to 100.
+	Priority int32 `protobuf:"varint,13,opt,name=priority,proto3" json:"priority,omitempty"`
+	// The id of a deployed form, or a reference that only the client understands.
+	FormId                string `protobuf:"bytes,14,opt,name=form_id,json=formId,proto3" json:"form_id,omitempty"`
+	ExternalFormReference string `protobuf:"bytes,15,opt,name=external_form_reference,json=externalFormReference,proto3" json:"external_form_reference,omitempty"`
+	// A JSON object of strings.
+	CustomHeaders []byte `protobuf:"bytes,16,opt,name=custom_headers,json=customHeaders,proto3" json:"custom_headers,omitempty"`
+	CreatedAt     int64  `protobuf:"varint,17,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	EndedAt       int64  `protobuf:"varint,18,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserTask) Reset() {
+	*x = UserTask{}
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserTask) ProtoMessage() {}
+
+func (x *UserTask) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserTask.ProtoReflect.Descriptor instead.
+func (*UserTask) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *UserTask) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *UserTask) GetState() UserTask_State {
+	if x != nil {
+		return x.State
+	}
+	return UserTask_CREATED
+}
+
+func (x *UserTask) GetInstanceKey() uint64 {
+	if x != nil {
+		return x.InstanceKey
+	}
+	return 0
+}
+
+func (x *UserTask) GetDefinition() *Definition {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *UserTask) GetElementId() string {
+	if x != nil {
+		return x.ElementId
+	}
+	return ""
+}
+
+func (x *UserTask) GetElementInstanceKey() uint64 {
+	if x != nil {
+		return x.ElementInstanceKey
+	}
+	return 0
+}
+
+func (x *UserTask) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UserTask) GetAssignee() string {
+	if x != nil {
+		return x.Assignee
+	}
+	return ""
+}
+
+func (x *UserTask) GetCandidateUsers() []string {
+	if x != nil {
+		return x.CandidateUsers
+	}
+	return nil
+}
+
+func (x *UserTask) GetCandidateGroups() []string {
+	if x != nil {
+		return x.CandidateGroups
+	}
+	return nil
+}
+
+func (x *UserTask) GetDueDate() string {
+	if x != nil {
+		return x.DueDate
+	}
+	return ""
+}
+
+func (x *UserTask) GetFollowUpDate() string {
+	if x != nil {
+		return x.FollowUpDate
+	}
+	return ""
+}
+
+func (x *UserTask) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *UserTask) GetFormId() string {
+	if x != nil {
+		return x.FormId
+	}
+	return ""
+}
+
+func (x *UserTask) GetExternalFormReference() string {
+	if x != nil {
+		return x.ExternalFormReference
+	}
+	return ""
+}
+
+func (x *UserTask) GetCustomHeaders() []byte {
+	if x != nil {
+		return x.CustomHeaders
+	}
+	return nil
+}
+
+func (x *UserTask) GetCreatedAt() int64 {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return 0
+}
+
+func (x *UserTask) GetEndedAt() int64 {
+	if x != nil {
+		return x.EndedAt
+	}
+	return 0
+}
+
 type View struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	InstanceKey    uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
@@ -3055,13 +4184,16 @@ type View struct {
 	StartedAt      int64                  `protobuf:"varint,6,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
 	EndedAt        int64                  `protobuf:"varint,7,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	HasIncident    bool                   `protobuf:"varint,8,opt,name=has_incident,json=hasIncident,proto3" json:"has_incident,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The instance and the call activity that started this one, if one did.
+	ParentInstanceKey        uint64 `protobuf:"varint,30,opt,name=parent_instance_key,json=parentInstanceKey,proto3" json:"parent_instance_key,omitempty"`
+	ParentElementInstanceKey uint64 `protobuf:"varint,31,opt,name=parent_element_instance_key,json=parentElementInstanceKey,proto3" json:"parent_element_instance_key,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_millrace_v1_api_proto_msgTypes[37]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +4205,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[37]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +4218,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *View) GetInstanceKey() uint64 {
@@ -3145,6 +4277,20 @@ func (x *View) GetHasIncident() bool {
 	return false
 }
 
+func (x *View) GetParentInstanceKey() uint64 {
+	if x != nil {
+		return x.ParentInstanceKey
+	}
+	return 0
+}
+
+func (x *View) GetParentElementInstanceKey() uint64 {
+	if x != nil {
+		return x.ParentElementInstanceKey
+	}
+	return 0
+}
+
 type Instance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Summary       *View                  `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
@@ -3156,7 +4302,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +4314,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +4327,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Instance) GetSummary() *View {
@@ -3227,7 +4373,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +4385,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +4398,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Wait) GetKind() string {
@@ -3336,7 +4482,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +4494,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +4507,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Journal) GetEvents() []*Event {
@@ -3395,14 +4541,16 @@ type Event struct {
 	Retries        int32  `protobuf:"varint,11,opt,name=retries,proto3" json:"retries,omitempty"`
 	ErrorMessage   string `protobuf:"bytes,12,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	// Set where the variables went to an element's own scope, not the instance's.
-	Local         bool `protobuf:"varint,13,opt,name=local,proto3" json:"local,omitempty"`
+	Local bool `protobuf:"varint,13,opt,name=local,proto3" json:"local,omitempty"`
+	// On the events of a user task: the task as it is afterwards, without its definition.
+	UserTask      *UserTask `protobuf:"bytes,30,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_millrace_v1_api_proto_msgTypes[41]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +4562,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[41]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +4575,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -3521,6 +4669,13 @@ func (x *Event) GetLocal() bool {
 	return false
 }
 
+func (x *Event) GetUserTask() *UserTask {
+	if x != nil {
+		return x.UserTask
+	}
+	return nil
+}
+
 type MessageStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3539,7 +4694,7 @@ type MessageStatus struct {
 
 func (x *MessageStatus) Reset() {
 	*x = MessageStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +4706,7 @@ func (x *MessageStatus) String() string {
 func (*MessageStatus) ProtoMessage() {}
 
 func (x *MessageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +4719,7 @@ func (x *MessageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageStatus.ProtoReflect.Descriptor instead.
 func (*MessageStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *MessageStatus) GetKey() uint64 {
@@ -3633,7 +4788,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +4800,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +4813,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Delivery) GetProcessId() string {
@@ -3691,7 +4846,7 @@ type SignalStatus struct {
 
 func (x *SignalStatus) Reset() {
 	*x = SignalStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +4858,7 @@ func (x *SignalStatus) String() string {
 func (*SignalStatus) ProtoMessage() {}
 
 func (x *SignalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +4871,7 @@ func (x *SignalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalStatus.ProtoReflect.Descriptor instead.
 func (*SignalStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SignalStatus) GetKey() uint64 {
@@ -3777,7 +4932,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +4944,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +4957,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Keys) GetKeys() []uint64 {
@@ -3827,7 +4982,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +4994,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +5007,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Cluster) GetId() string {
@@ -3909,7 +5064,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +5076,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +5089,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Node) GetId() uint64 {
@@ -4007,7 +5162,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +5174,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +5187,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -4078,8 +5233,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"D\n" +
 	"\rResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\x9b\n" +
-	"\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\xe5\r\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -4100,6 +5254,13 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"update_job\x18\r \x01(\v2\x16.millrace.v1.UpdateJobH\x00R\tupdateJob\x12I\n" +
 	"\x10resolve_incident\x18\x0e \x01(\v2\x1c.millrace.v1.ResolveIncidentH\x00R\x0fresolveIncident\x12@\n" +
 	"\rset_variables\x18\x0f \x01(\v2\x19.millrace.v1.SetVariablesH\x00R\fsetVariables\x12-\n" +
+	"\x06modify\x18\x1e \x01(\v2\x13.millrace.v1.ModifyH\x00R\x06modify\x120\n" +
+	"\amigrate\x18\x1f \x01(\v2\x14.millrace.v1.MigrateH\x00R\amigrate\x12M\n" +
+	"\x12complete_user_task\x18  \x01(\v2\x1d.millrace.v1.CompleteUserTaskH\x00R\x10completeUserTask\x12G\n" +
+	"\x10assign_user_task\x18! \x01(\v2\x1b.millrace.v1.AssignUserTaskH\x00R\x0eassignUserTask\x12G\n" +
+	"\x10update_user_task\x18\" \x01(\v2\x1b.millrace.v1.UpdateUserTaskH\x00R\x0eupdateUserTask\x12>\n" +
+	"\rget_user_task\x18# \x01(\v2\x18.millrace.v1.GetUserTaskH\x00R\vgetUserTask\x12F\n" +
+	"\x0fdelete_resource\x18$ \x01(\v2\x1b.millrace.v1.DeleteResourceH\x00R\x0edeleteResource\x12-\n" +
 	"\x06deploy\x18\x10 \x01(\v2\x13.millrace.v1.DeployH\x00R\x06deploy\x12=\n" +
 	"\fget_instance\x18\x11 \x01(\v2\x18.millrace.v1.GetInstanceH\x00R\vgetInstance\x12:\n" +
 	"\vget_journal\x18\x12 \x01(\v2\x17.millrace.v1.GetJournalH\x00R\n" +
@@ -4112,7 +5273,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\vget_cluster\x18\x16 \x01(\v2\x17.millrace.v1.GetClusterH\x00R\n" +
 	"getCluster\x12L\n" +
 	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecisionB\x04\n" +
-	"\x02op\"\xa9\x05\n" +
+	"\x02op\"\xdf\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
@@ -4120,7 +5281,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\x04R\x03key\x129\n" +
 	"\n" +
 	"definition\x18\x05 \x01(\v2\x17.millrace.v1.DefinitionH\x00R\n" +
-	"definition\x12'\n" +
+	"definition\x124\n" +
+	"\tuser_task\x18\x1e \x01(\v2\x15.millrace.v1.UserTaskH\x00R\buserTask\x12'\n" +
 	"\x04jobs\x18\x06 \x01(\v2\x11.millrace.v1.JobsH\x00R\x04jobs\x12'\n" +
 	"\x04view\x18\a \x01(\v2\x11.millrace.v1.ViewH\x00R\x04view\x129\n" +
 	"\n" +
@@ -4136,7 +5298,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"evaluation\x18( \x01(\v2\x17.millrace.v1.EvaluationH\x00R\n" +
 	"evaluationB\b\n" +
-	"\x06result\"\xa6\x01\n" +
+	"\x06result\"\xf3\x01\n" +
 	"\x05Start\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x18\n" +
@@ -4144,7 +5306,12 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x0edefinition_key\x18\x03 \x01(\x04R\rdefinitionKey\x12\x1f\n" +
 	"\vbusiness_id\x18\x04 \x01(\tR\n" +
 	"businessId\x12\x1c\n" +
-	"\tvariables\x18\x05 \x01(\fR\tvariables\"\x86\x01\n" +
+	"\tvariables\x18\x05 \x01(\fR\tvariables\x12!\n" +
+	"\fstart_before\x18\x06 \x03(\tR\vstartBefore\x12(\n" +
+	"\x05await\x18\a \x01(\v2\x12.millrace.v1.AwaitR\x05await\"J\n" +
+	"\x05Await\x12\x18\n" +
+	"\atimeout\x18\x01 \x01(\x03R\atimeout\x12'\n" +
+	"\x0ffetch_variables\x18\x02 \x03(\tR\x0efetchVariables\"\x86\x01\n" +
 	"\aPublish\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12 \n" +
@@ -4182,16 +5349,66 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x02 \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12\x1c\n" +
-	"\tvariables\x18\x04 \x01(\fR\tvariables\">\n" +
+	"\tvariables\x18\x04 \x01(\fR\tvariables\"i\n" +
 	"\tUpdateJob\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x18\n" +
-	"\aretries\x18\x02 \x01(\x05R\aretries\"4\n" +
+	"\aretries\x18\x02 \x01(\x05R\aretries\x12\x1d\n" +
+	"\atimeout\x18\x03 \x01(\x03H\x00R\atimeout\x88\x01\x01B\n" +
+	"\n" +
+	"\b_timeout\"4\n" +
 	"\x0fResolveIncident\x12!\n" +
 	"\fincident_key\x18\x01 \x01(\x04R\vincidentKey\"_\n" +
 	"\fSetVariables\x12\x1b\n" +
 	"\tscope_key\x18\x01 \x01(\x04R\bscopeKey\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x12\x14\n" +
-	"\x05local\x18\x03 \x01(\bR\x05local\"=\n" +
+	"\x05local\x18\x03 \x01(\bR\x05local\"\x98\x01\n" +
+	"\x06Modify\x12!\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x123\n" +
+	"\bactivate\x18\x02 \x03(\v2\x17.millrace.v1.ActivationR\bactivate\x126\n" +
+	"\tterminate\x18\x03 \x03(\v2\x18.millrace.v1.TerminationR\tterminate\"\x8a\x01\n" +
+	"\n" +
+	"Activation\x12\x1d\n" +
+	"\n" +
+	"element_id\x18\x01 \x01(\tR\telementId\x12!\n" +
+	"\fancestor_key\x18\x02 \x01(\x04R\vancestorKey\x12:\n" +
+	"\tvariables\x18\x03 \x03(\v2\x1c.millrace.v1.ScopedVariablesR\tvariables\"J\n" +
+	"\x0fScopedVariables\x12\x19\n" +
+	"\bscope_id\x18\x01 \x01(\tR\ascopeId\x12\x1c\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\"^\n" +
+	"\vTermination\x120\n" +
+	"\x14element_instance_key\x18\x01 \x01(\x04R\x12elementInstanceKey\x12\x1d\n" +
+	"\n" +
+	"element_id\x18\x02 \x01(\tR\telementId\"\x8c\x01\n" +
+	"\aMigrate\x12!\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12%\n" +
+	"\x0edefinition_key\x18\x02 \x01(\x04R\rdefinitionKey\x127\n" +
+	"\bmappings\x18\x03 \x03(\v2\x1b.millrace.v1.ElementMappingR\bmappings\"J\n" +
+	"\x0eElementMapping\x12\x1b\n" +
+	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12\x1b\n" +
+	"\ttarget_id\x18\x02 \x01(\tR\btargetId\"T\n" +
+	"\x10CompleteUserTask\x12\"\n" +
+	"\ruser_task_key\x18\x01 \x01(\x04R\vuserTaskKey\x12\x1c\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\"~\n" +
+	"\x0eAssignUserTask\x12\"\n" +
+	"\ruser_task_key\x18\x01 \x01(\x04R\vuserTaskKey\x12\x1a\n" +
+	"\bassignee\x18\x02 \x01(\tR\bassignee\x12,\n" +
+	"\x12only_if_unassigned\x18\x03 \x01(\bR\x10onlyIfUnassigned\"\xc9\x02\n" +
+	"\x0eUpdateUserTask\x12\"\n" +
+	"\ruser_task_key\x18\x01 \x01(\x04R\vuserTaskKey\x12;\n" +
+	"\x0fcandidate_users\x18\x02 \x01(\v2\x12.millrace.v1.NamesR\x0ecandidateUsers\x12=\n" +
+	"\x10candidate_groups\x18\x03 \x01(\v2\x12.millrace.v1.NamesR\x0fcandidateGroups\x12\x1e\n" +
+	"\bdue_date\x18\x04 \x01(\tH\x00R\adueDate\x88\x01\x01\x12)\n" +
+	"\x0efollow_up_date\x18\x05 \x01(\tH\x01R\ffollowUpDate\x88\x01\x01\x12\x1f\n" +
+	"\bpriority\x18\x06 \x01(\x05H\x02R\bpriority\x88\x01\x01B\v\n" +
+	"\t_due_dateB\x11\n" +
+	"\x0f_follow_up_dateB\v\n" +
+	"\t_priority\"\x1d\n" +
+	"\x05Names\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"1\n" +
+	"\vGetUserTask\x12\"\n" +
+	"\ruser_task_key\x18\x01 \x01(\x04R\vuserTaskKey\"3\n" +
+	"\x0eDeleteResource\x12!\n" +
+	"\fresource_key\x18\x01 \x01(\x04R\vresourceKey\"=\n" +
 	"\x06Deploy\x123\n" +
 	"\tresources\x18\x01 \x03(\v2\x15.millrace.v1.ResourceR\tresources\"8\n" +
 	"\bResource\x12\x12\n" +
@@ -4200,9 +5417,10 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\aGetView\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12\x1f\n" +
 	"\vmin_version\x18\x02 \x01(\x04R\n" +
-	"minVersion\"0\n" +
+	"minVersion\"Z\n" +
 	"\vGetInstance\x12!\n" +
-	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"Y\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12(\n" +
+	"\x05await\x18\x02 \x01(\v2\x12.millrace.v1.AwaitR\x05await\"Y\n" +
 	"\n" +
 	"GetJournal\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12\x12\n" +
@@ -4303,7 +5521,35 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	" \x01(\x03R\bdeadline\x12\x1c\n" +
 	"\tvariables\x18\v \x01(\fR\tvariables\x12\x1f\n" +
 	"\vbusiness_id\x18\f \x01(\tR\n" +
-	"businessId\"\xb3\x02\n" +
+	"businessId\"\xc2\x05\n" +
+	"\bUserTask\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1b.millrace.v1.UserTask.StateR\x05state\x12!\n" +
+	"\finstance_key\x18\x03 \x01(\x04R\vinstanceKey\x127\n" +
+	"\n" +
+	"definition\x18\x04 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
+	"definition\x12\x1d\n" +
+	"\n" +
+	"element_id\x18\x05 \x01(\tR\telementId\x120\n" +
+	"\x14element_instance_key\x18\x06 \x01(\x04R\x12elementInstanceKey\x12\x12\n" +
+	"\x04name\x18\a \x01(\tR\x04name\x12\x1a\n" +
+	"\bassignee\x18\b \x01(\tR\bassignee\x12'\n" +
+	"\x0fcandidate_users\x18\t \x03(\tR\x0ecandidateUsers\x12)\n" +
+	"\x10candidate_groups\x18\n" +
+	" \x03(\tR\x0fcandidateGroups\x12\x19\n" +
+	"\bdue_date\x18\v \x01(\tR\adueDate\x12$\n" +
+	"\x0efollow_up_date\x18\f \x01(\tR\ffollowUpDate\x12\x1a\n" +
+	"\bpriority\x18\r \x01(\x05R\bpriority\x12\x17\n" +
+	"\aform_id\x18\x0e \x01(\tR\x06formId\x126\n" +
+	"\x17external_form_reference\x18\x0f \x01(\tR\x15externalFormReference\x12%\n" +
+	"\x0ecustom_headers\x18\x10 \x01(\fR\rcustomHeaders\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x11 \x01(\x03R\tcreatedAt\x12\x19\n" +
+	"\bended_at\x18\x12 \x01(\x03R\aendedAt\"1\n" +
+	"\x05State\x12\v\n" +
+	"\aCREATED\x10\x00\x12\r\n" +
+	"\tCOMPLETED\x10\x01\x12\f\n" +
+	"\bCANCELED\x10\x02\"\xa2\x03\n" +
 	"\x04View\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12'\n" +
 	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\x12(\n" +
@@ -4316,7 +5562,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"started_at\x18\x06 \x01(\x03R\tstartedAt\x12\x19\n" +
 	"\bended_at\x18\a \x01(\x03R\aendedAt\x12!\n" +
-	"\fhas_incident\x18\b \x01(\bR\vhasIncident\"~\n" +
+	"\fhas_incident\x18\b \x01(\bR\vhasIncident\x12.\n" +
+	"\x13parent_instance_key\x18\x1e \x01(\x04R\x11parentInstanceKey\x12=\n" +
+	"\x1bparent_element_instance_key\x18\x1f \x01(\x04R\x18parentElementInstanceKey\"~\n" +
 	"\bInstance\x12+\n" +
 	"\asummary\x18\x01 \x01(\v2\x11.millrace.v1.ViewR\asummary\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x12'\n" +
@@ -4336,7 +5584,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	" \x01(\tR\ferrorMessage\"^\n" +
 	"\aJournal\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.millrace.v1.EventR\x06events\x12'\n" +
-	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\xe0\x02\n" +
+	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\x94\x03\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x12\n" +
@@ -4353,7 +5601,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	" \x01(\tR\x0ecorrelationKey\x12\x18\n" +
 	"\aretries\x18\v \x01(\x05R\aretries\x12#\n" +
 	"\rerror_message\x18\f \x01(\tR\ferrorMessage\x12\x14\n" +
-	"\x05local\x18\r \x01(\bR\x05local\"\xe1\x02\n" +
+	"\x05local\x18\r \x01(\bR\x05local\x122\n" +
+	"\tuser_task\x18\x1e \x01(\v2\x15.millrace.v1.UserTaskR\buserTask\"\xe1\x02\n" +
 	"\rMessageStatus\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -4439,127 +5688,161 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 	return file_millrace_v1_api_proto_rawDescData
 }
 
-var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(State)(0),                // 1: millrace.v1.State
-	(MessageStatus_State)(0),  // 2: millrace.v1.MessageStatus.State
-	(*RequestBatch)(nil),      // 3: millrace.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 4: millrace.v1.ResponseBatch
-	(*Request)(nil),           // 5: millrace.v1.Request
-	(*Response)(nil),          // 6: millrace.v1.Response
-	(*Start)(nil),             // 7: millrace.v1.Start
-	(*Publish)(nil),           // 8: millrace.v1.Publish
-	(*Broadcast)(nil),         // 9: millrace.v1.Broadcast
-	(*SendMessage)(nil),       // 10: millrace.v1.SendMessage
-	(*Cancel)(nil),            // 11: millrace.v1.Cancel
-	(*ActivateJobs)(nil),      // 12: millrace.v1.ActivateJobs
-	(*CompleteJob)(nil),       // 13: millrace.v1.CompleteJob
-	(*FailJob)(nil),           // 14: millrace.v1.FailJob
-	(*ThrowError)(nil),        // 15: millrace.v1.ThrowError
-	(*UpdateJob)(nil),         // 16: millrace.v1.UpdateJob
-	(*ResolveIncident)(nil),   // 17: millrace.v1.ResolveIncident
-	(*SetVariables)(nil),      // 18: millrace.v1.SetVariables
-	(*Deploy)(nil),            // 19: millrace.v1.Deploy
-	(*Resource)(nil),          // 20: millrace.v1.Resource
-	(*GetView)(nil),           // 21: millrace.v1.GetView
-	(*GetInstance)(nil),       // 22: millrace.v1.GetInstance
-	(*GetJournal)(nil),        // 23: millrace.v1.GetJournal
-	(*GetMessage)(nil),        // 24: millrace.v1.GetMessage
-	(*GetSignal)(nil),         // 25: millrace.v1.GetSignal
-	(*ListInstances)(nil),     // 26: millrace.v1.ListInstances
-	(*GetCluster)(nil),        // 27: millrace.v1.GetCluster
-	(*Definition)(nil),        // 28: millrace.v1.Definition
-	(*Deployment)(nil),        // 29: millrace.v1.Deployment
-	(*Requirements)(nil),      // 30: millrace.v1.Requirements
-	(*Decision)(nil),          // 31: millrace.v1.Decision
-	(*Form)(nil),              // 32: millrace.v1.Form
-	(*EvaluateDecision)(nil),  // 33: millrace.v1.EvaluateDecision
-	(*Evaluation)(nil),        // 34: millrace.v1.Evaluation
-	(*EvaluatedDecision)(nil), // 35: millrace.v1.EvaluatedDecision
-	(*EvaluatedValue)(nil),    // 36: millrace.v1.EvaluatedValue
-	(*MatchedRule)(nil),       // 37: millrace.v1.MatchedRule
-	(*Jobs)(nil),              // 38: millrace.v1.Jobs
-	(*Job)(nil),               // 39: millrace.v1.Job
-	(*View)(nil),              // 40: millrace.v1.View
-	(*Instance)(nil),          // 41: millrace.v1.Instance
-	(*Wait)(nil),              // 42: millrace.v1.Wait
-	(*Journal)(nil),           // 43: millrace.v1.Journal
-	(*Event)(nil),             // 44: millrace.v1.Event
-	(*MessageStatus)(nil),     // 45: millrace.v1.MessageStatus
-	(*Delivery)(nil),          // 46: millrace.v1.Delivery
-	(*SignalStatus)(nil),      // 47: millrace.v1.SignalStatus
-	(*Keys)(nil),              // 48: millrace.v1.Keys
-	(*Cluster)(nil),           // 49: millrace.v1.Cluster
-	(*Node)(nil),              // 50: millrace.v1.Node
-	(*Shard)(nil),             // 51: millrace.v1.Shard
+	(UserTask_State)(0),       // 2: millrace.v1.UserTask.State
+	(MessageStatus_State)(0),  // 3: millrace.v1.MessageStatus.State
+	(*RequestBatch)(nil),      // 4: millrace.v1.RequestBatch
+	(*ResponseBatch)(nil),     // 5: millrace.v1.ResponseBatch
+	(*Request)(nil),           // 6: millrace.v1.Request
+	(*Response)(nil),          // 7: millrace.v1.Response
+	(*Start)(nil),             // 8: millrace.v1.Start
+	(*Await)(nil),             // 9: millrace.v1.Await
+	(*Publish)(nil),           // 10: millrace.v1.Publish
+	(*Broadcast)(nil),         // 11: millrace.v1.Broadcast
+	(*SendMessage)(nil),       // 12: millrace.v1.SendMessage
+	(*Cancel)(nil),            // 13: millrace.v1.Cancel
+	(*ActivateJobs)(nil),      // 14: millrace.v1.ActivateJobs
+	(*CompleteJob)(nil),       // 15: millrace.v1.CompleteJob
+	(*FailJob)(nil),           // 16: millrace.v1.FailJob
+	(*ThrowError)(nil),        // 17: millrace.v1.ThrowError
+	(*UpdateJob)(nil),         // 18: millrace.v1.UpdateJob
+	(*ResolveIncident)(nil),   // 19: millrace.v1.ResolveIncident
+	(*SetVariables)(nil),      // 20: millrace.v1.SetVariables
+	(*Modify)(nil),            // 21: millrace.v1.Modify
+	(*Activation)(nil),        // 22: millrace.v1.Activation
+	(*ScopedVariables)(nil),   // 23: millrace.v1.ScopedVariables
+	(*Termination)(nil),       // 24: millrace.v1.Termination
+	(*Migrate)(nil),           // 25: millrace.v1.Migrate
+	(*ElementMapping)(nil),    // 26: millrace.v1.ElementMapping
+	(*CompleteUserTask)(nil),  // 27: millrace.v1.CompleteUserTask
+	(*AssignUserTask)(nil),    // 28: millrace.v1.AssignUserTask
+	(*UpdateUserTask)(nil),    // 29: millrace.v1.UpdateUserTask
+	(*Names)(nil),             // 30: millrace.v1.Names
+	(*GetUserTask)(nil),       // 31: millrace.v1.GetUserTask
+	(*DeleteResource)(nil),    // 32: millrace.v1.DeleteResource
+	(*Deploy)(nil),            // 33: millrace.v1.Deploy
+	(*Resource)(nil),          // 34: millrace.v1.Resource
+	(*GetView)(nil),           // 35: millrace.v1.GetView
+	(*GetInstance)(nil),       // 36: millrace.v1.GetInstance
+	(*GetJournal)(nil),        // 37: millrace.v1.GetJournal
+	(*GetMessage)(nil),        // 38: millrace.v1.GetMessage
+	(*GetSignal)(nil),         // 39: millrace.v1.GetSignal
+	(*ListInstances)(nil),     // 40: millrace.v1.ListInstances
+	(*GetCluster)(nil),        // 41: millrace.v1.GetCluster
+	(*Definition)(nil),        // 42: millrace.v1.Definition
+	(*Deployment)(nil),        // 43: millrace.v1.Deployment
+	(*Requirements)(nil),      // 44: millrace.v1.Requirements
+	(*Decision)(nil),          // 45: millrace.v1.Decision
+	(*Form)(nil),              // 46: millrace.v1.Form
+	(*EvaluateDecision)(nil),  // 47: millrace.v1.EvaluateDecision
+	(*Evaluation)(nil),        // 48: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil), // 49: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),    // 50: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),       // 51: millrace.v1.MatchedRule
+	(*Jobs)(nil),              // 52: millrace.v1.Jobs
+	(*Job)(nil),               // 53: millrace.v1.Job
+	(*UserTask)(nil),          // 54: millrace.v1.UserTask
+	(*View)(nil),              // 55: millrace.v1.View
+	(*Instance)(nil),          // 56: millrace.v1.Instance
+	(*Wait)(nil),              // 57: millrace.v1.Wait
+	(*Journal)(nil),           // 58: millrace.v1.Journal
+	(*Event)(nil),             // 59: millrace.v1.Event
+	(*MessageStatus)(nil),     // 60: millrace.v1.MessageStatus
+	(*Delivery)(nil),          // 61: millrace.v1.Delivery
+	(*SignalStatus)(nil),      // 62: millrace.v1.SignalStatus
+	(*Keys)(nil),              // 63: millrace.v1.Keys
+	(*Cluster)(nil),           // 64: millrace.v1.Cluster
+	(*Node)(nil),              // 65: millrace.v1.Node
+	(*Shard)(nil),             // 66: millrace.v1.Shard
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
-	5,  // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
-	6,  // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
-	7,  // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
-	8,  // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
-	13, // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
-	12, // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
-	21, // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	9,  // 7: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
-	10, // 8: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
-	11, // 9: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
-	14, // 10: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
-	15, // 11: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
-	16, // 12: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
-	17, // 13: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
-	18, // 14: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
-	19, // 15: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
-	22, // 16: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
-	23, // 17: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
-	24, // 18: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
-	25, // 19: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
-	26, // 20: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
-	27, // 21: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
-	33, // 22: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
-	0,  // 23: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	28, // 24: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	38, // 25: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	40, // 26: millrace.v1.Response.view:type_name -> millrace.v1.View
-	29, // 27: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	41, // 28: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	43, // 29: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	45, // 30: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	47, // 31: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	48, // 32: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	49, // 33: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	34, // 34: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	20, // 35: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	28, // 36: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	30, // 37: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	31, // 38: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	32, // 39: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	31, // 40: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	35, // 41: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	31, // 42: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	36, // 43: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	37, // 44: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	36, // 45: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	39, // 46: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	28, // 47: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	1,  // 48: millrace.v1.View.state:type_name -> millrace.v1.State
-	28, // 49: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	40, // 50: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	42, // 51: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	44, // 52: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	2,  // 53: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	46, // 54: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	50, // 55: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	51, // 56: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	3,  // 57: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	4,  // 58: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	58, // [58:59] is the sub-list for method output_type
-	57, // [57:58] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	6,  // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
+	7,  // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
+	8,  // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
+	10, // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
+	15, // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
+	14, // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
+	35, // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
+	11, // 7: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
+	12, // 8: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
+	13, // 9: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
+	16, // 10: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
+	17, // 11: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
+	18, // 12: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
+	19, // 13: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
+	20, // 14: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
+	21, // 15: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
+	25, // 16: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
+	27, // 17: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
+	28, // 18: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
+	29, // 19: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
+	31, // 20: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
+	32, // 21: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
+	33, // 22: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
+	36, // 23: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
+	37, // 24: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
+	38, // 25: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
+	39, // 26: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
+	40, // 27: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
+	41, // 28: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
+	47, // 29: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
+	0,  // 30: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	42, // 31: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	54, // 32: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	52, // 33: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	55, // 34: millrace.v1.Response.view:type_name -> millrace.v1.View
+	43, // 35: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	56, // 36: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	58, // 37: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	60, // 38: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	62, // 39: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	63, // 40: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	64, // 41: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	48, // 42: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	9,  // 43: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	22, // 44: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	24, // 45: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	23, // 46: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	26, // 47: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	30, // 48: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	30, // 49: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	34, // 50: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	9,  // 51: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	42, // 52: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	44, // 53: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	45, // 54: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	46, // 55: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	45, // 56: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	49, // 57: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	45, // 58: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	50, // 59: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	51, // 60: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	50, // 61: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	53, // 62: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	42, // 63: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	2,  // 64: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	42, // 65: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	1,  // 66: millrace.v1.View.state:type_name -> millrace.v1.State
+	42, // 67: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	55, // 68: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	57, // 69: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	59, // 70: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	54, // 71: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	3,  // 72: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	61, // 73: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	65, // 74: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	66, // 75: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	4,  // 76: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	5,  // 77: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	77, // [77:78] is the sub-list for method output_type
+	76, // [76:77] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -4581,6 +5864,13 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_UpdateJob)(nil),
 		(*Request_ResolveIncident)(nil),
 		(*Request_SetVariables)(nil),
+		(*Request_Modify)(nil),
+		(*Request_Migrate)(nil),
+		(*Request_CompleteUserTask)(nil),
+		(*Request_AssignUserTask)(nil),
+		(*Request_UpdateUserTask)(nil),
+		(*Request_GetUserTask)(nil),
+		(*Request_DeleteResource)(nil),
 		(*Request_Deploy)(nil),
 		(*Request_GetInstance)(nil),
 		(*Request_GetJournal)(nil),
@@ -4592,6 +5882,7 @@ func file_millrace_v1_api_proto_init() {
 	}
 	file_millrace_v1_api_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Definition)(nil),
+		(*Response_UserTask)(nil),
 		(*Response_Jobs)(nil),
 		(*Response_View)(nil),
 		(*Response_Deployment)(nil),
@@ -4603,13 +5894,15 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Cluster)(nil),
 		(*Response_Evaluation)(nil),
 	}
+	file_millrace_v1_api_proto_msgTypes[14].OneofWrappers = []any{}
+	file_millrace_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   49,
+			NumEnums:      4,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

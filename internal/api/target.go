@@ -23,6 +23,18 @@ func (r *Request) Target() (key uint64, noun string) {
 		return op.SendMessage.GetInstanceKey(), NounInstance
 	case *Request_Cancel:
 		return op.Cancel.GetInstanceKey(), NounInstance
+	case *Request_Modify:
+		return op.Modify.GetInstanceKey(), NounInstance
+	case *Request_Migrate:
+		return op.Migrate.GetInstanceKey(), NounInstance
+	case *Request_CompleteUserTask:
+		return op.CompleteUserTask.GetUserTaskKey(), "user task"
+	case *Request_AssignUserTask:
+		return op.AssignUserTask.GetUserTaskKey(), "user task"
+	case *Request_UpdateUserTask:
+		return op.UpdateUserTask.GetUserTaskKey(), "user task"
+	case *Request_GetUserTask:
+		return op.GetUserTask.GetUserTaskKey(), "user task"
 	case *Request_GetView:
 		return op.GetView.GetInstanceKey(), NounInstance
 	case *Request_GetInstance:

@@ -16,6 +16,7 @@ func fingerprint(req *api.Request) uint64 {
 	switch op := req.Op.(type) {
 	case *api.Request_Start:
 		f = f.number(1).number(uint64(op.Start.Version)).number(op.Start.DefinitionKey).variables(op.Start.Variables)
+		f = f.texts(op.Start.StartBefore)
 	case *api.Request_Publish:
 		f = f.number(2).number(uint64(op.Publish.TimeToLive)).variables(op.Publish.Variables)
 	case *api.Request_Broadcast:
@@ -32,13 +33,25 @@ func fingerprint(req *api.Request) uint64 {
 	case *api.Request_ThrowError:
 		f = f.number(8).text(op.ThrowError.ErrorCode).text(op.ThrowError.ErrorMessage).variables(op.ThrowError.Variables)
 	case *api.Request_UpdateJob:
-		f = f.number(9).number(uint64(op.UpdateJob.Retries))
+		if f = f.number(9).number(uint64(op.UpdateJob.Retries)); op.UpdateJob.Timeout != nil {
+			f = f.number(uint64(*op.UpdateJob.Timeout))
+		}
 	case *api.Request_ResolveIncident:
 		f = f.number(10)
 	case *api.Request_SetVariables:
 		if f = f.number(11).variables(op.SetVariables.Variables); op.SetVariables.Local {
 			f = f.number(1)
 		}
+	case *api.Request_Modify:
+		f = f.number(13).modification(op.Modify)
+	case *api.Request_Migrate:
+		f = f.number(14).encoding(op.Migrate)
+	case *api.Request_CompleteUserTask:
+		f = f.number(15).variables(op.CompleteUserTask.Variables)
+	case *api.Request_AssignUserTask:
+		f = f.number(16).encoding(op.AssignUserTask)
+	case *api.Request_UpdateUserTask:
+		f = f.number(17).encoding(op.UpdateUserTask)
 	case *api.Request_Deploy:
 		f = f.number(12)
 		for _, r := range op.Deploy.Resources {
@@ -53,3 +66,29 @@ type fields []byte
 func (f fields) number(n uint64) fields      { return binary.LittleEndian.AppendUint64(f, n) }
 func (f fields) text(s string) fields        { return f.number(xxhash.Sum64String(s)) }
 func (f fields) variables(doc []byte) fields { return f.number(variables.Fingerprint(doc)) }
+
+func (f fields) texts(list []string) fields {
+	for _, s := range list {
+		f = f.text(s)
+	}
+	return f
+}
+
+// encoding suits a message without variables, whose order must not count.
+func (f fields) encoding(m interface{ MarshalVT() ([]byte, error) }) fields {
+	return f.number(xxhash.Sum64(marshal(m)))
+}
+
+func (f fields) modification(m *api.Modify) fields {
+	f = f.number(uint64(len(m.Activate)))
+	for _, a := range m.Activate {
+		f = f.text(a.ElementId).number(a.AncestorKey).number(uint64(len(a.Variables)))
+		for _, v := range a.Variables {
+			f = f.text(v.ScopeId).variables(v.Variables)
+		}
+	}
+	for _, t := range m.Terminate {
+		f = f.encoding(t)
+	}
+	return f
+}

@@ -43,6 +43,19 @@ func (c *check) optional(what, name string) {
 	}
 }
 
+func (c *check) names(what string, names []string) {
+	c.count(what, len(names))
+	for _, name := range names {
+		c.required(what, name)
+	}
+}
+
+func (c *check) count(what string, n int) {
+	if n > maxList {
+		c.invalid("the %s is given %d times: give at most %d", what, n, maxList)
+	}
+}
+
 func (c *check) key(what string, key uint64) {
 	if !keys.Valid(key) {
 		c.invalid("the %s is %d: it must be a positive 64-bit integer", what, int64(key))

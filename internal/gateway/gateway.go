@@ -34,6 +34,8 @@ const (
 	MaxDuration = 100 * 365 * 24 * 3600 * 1000
 	// MaxPollWait bounds the wait of a job activation, in milliseconds.
 	MaxPollWait = 60 * 1000
+	// MaxAwait bounds the wait for an instance's end, in milliseconds.
+	MaxAwait = 3600 * 1000
 	// MaxJobs bounds the jobs of one activation.
 	MaxJobs = 1024
 	// MaxJournalPage bounds the events of one page.
@@ -43,8 +45,10 @@ const (
 )
 
 const (
-	// maxList bounds a deployment's files and an activation's variable names.
+	// maxList bounds every list in a request.
 	maxList = 1000
+	// defaultAwait is how long to wait for an instance's end, in milliseconds.
+	defaultAwait = 10 * 1000
 	// maxEnvelope is room for all of a request but its variables or files.
 	maxEnvelope = 2 * maxList * api.MaxName
 )
@@ -97,13 +101,28 @@ func (c *check) op() {
 		op.ThrowError.ErrorMessage = truncate(op.ThrowError.ErrorMessage)
 		c.variables(&op.ThrowError.Variables)
 	case *api.Request_UpdateJob:
-		c.key("job key", op.UpdateJob.JobKey)
-		c.positive("number of retries", int64(op.UpdateJob.Retries))
+		c.updateJob(op.UpdateJob)
 	case *api.Request_ResolveIncident:
 		c.key("incident key", op.ResolveIncident.IncidentKey)
 	case *api.Request_SetVariables:
 		c.key("scope key", op.SetVariables.ScopeKey)
 		c.variables(&op.SetVariables.Variables)
+	case *api.Request_Modify:
+		c.modify(op.Modify)
+	case *api.Request_Migrate:
+		c.migrate(op.Migrate)
+	case *api.Request_CompleteUserTask:
+		c.key("user task key", op.CompleteUserTask.UserTaskKey)
+		c.variables(&op.CompleteUserTask.Variables)
+	case *api.Request_AssignUserTask:
+		c.key("user task key", op.AssignUserTask.UserTaskKey)
+		c.optional("assignee", op.AssignUserTask.Assignee)
+	case *api.Request_UpdateUserTask:
+		c.updateUserTask(op.UpdateUserTask)
+	case *api.Request_GetUserTask:
+		c.key("user task key", op.GetUserTask.UserTaskKey)
+	case *api.Request_DeleteResource:
+		c.key("resource key", op.DeleteResource.ResourceKey)
 	case *api.Request_Deploy:
 		c.deploy(op.Deploy)
 	case *api.Request_GetView:
@@ -111,6 +130,7 @@ func (c *check) op() {
 		c.position("least version", op.GetView.MinVersion)
 	case *api.Request_GetInstance:
 		c.key("instance key", op.GetInstance.InstanceKey)
+		c.await(op.GetInstance.Await)
 	case *api.Request_GetJournal:
 		c.key("instance key", op.GetJournal.InstanceKey)
 		c.position("first version", op.GetJournal.From)
@@ -143,6 +163,29 @@ func (c *check) start(s *api.Start) {
 	}
 	c.optional("business id", s.BusinessId)
 	c.variables(&s.Variables)
+	c.names("element id of a start instruction", s.StartBefore)
+	c.await(s.Await)
+}
+
+func (c *check) await(a *api.Await) {
+	if a == nil {
+		return
+	}
+	if a.Timeout <= 0 {
+		a.Timeout = defaultAwait
+	}
+	a.Timeout = min(a.Timeout, MaxAwait)
+	c.names("name of a variable to fetch", a.FetchVariables)
+}
+
+func (c *check) updateJob(u *api.UpdateJob) {
+	c.key("job key", u.JobKey)
+	if u.Timeout != nil {
+		c.duration("job timeout", u.Timeout)
+	}
+	if u.Retries != 0 || u.Timeout == nil {
+		c.positive("number of retries", int64(u.Retries))
+	}
 }
 
 func (c *check) activate(a *api.ActivateJobs) {

@@ -1,0 +1,37 @@
+package gateway
+
+import "github.com/millrace-io/millrace/internal/api"
+
+func (c *check) modify(m *api.Modify) {
+	c.key("instance key", m.InstanceKey)
+	c.count("instruction", len(m.Activate)+len(m.Terminate))
+	for _, a := range m.Activate {
+		c.required("id of the element to activate", a.ElementId)
+		if int64(a.AncestorKey) == -1 { // Camunda's clients say -1 for none.
+			a.AncestorKey = 0
+		}
+		c.position("ancestor's key", a.AncestorKey)
+		c.count("variable instruction", len(a.Variables))
+		for _, v := range a.Variables {
+			c.optional("id of a variable's scope", v.ScopeId)
+			c.variables(&v.Variables)
+		}
+	}
+	for _, t := range m.Terminate {
+		if (t.ElementId == "") == (t.ElementInstanceKey == 0) {
+			c.invalid("give either the key of an element instance to terminate or the id of an element")
+		}
+		c.optional("id of the element to terminate", t.ElementId)
+		c.position("key of the element instance to terminate", t.ElementInstanceKey)
+	}
+}
+
+func (c *check) migrate(m *api.Migrate) {
+	c.key("instance key", m.InstanceKey)
+	c.key("target process definition key", m.DefinitionKey)
+	c.count("mapping instruction", len(m.Mappings))
+	for _, mapping := range m.Mappings {
+		c.required("source element id", mapping.SourceId)
+		c.required("target element id", mapping.TargetId)
+	}
+}

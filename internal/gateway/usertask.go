@@ -1,0 +1,25 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+func (c *check) updateUserTask(u *api.UpdateUserTask) {
+	c.key("user task key", u.UserTaskKey)
+	c.names("name of a candidate user", u.CandidateUsers.GetNames())
+	c.names("name of a candidate group", u.CandidateGroups.GetNames())
+	c.date("due date", u.GetDueDate())
+	c.date("follow-up date", u.GetFollowUpDate())
+	if priority := u.GetPriority(); priority < 0 || priority > api.MaxPriority {
+		c.invalid("the priority is %d: it must be from 0 to %d", priority, api.MaxPriority)
+	}
+}
+
+func (c *check) date(what, date string) {
+	c.optional(what, date)
+	if _, err := time.Parse(time.RFC3339, date); err != nil && date != "" {
+		c.invalid("the %s %q is not RFC 3339: write it like 2027-01-31T12:00:00Z", what, date)
+	}
+}
