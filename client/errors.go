@@ -28,6 +28,10 @@ const (
 	CodeTooLarge          = Code(api.Code_TOO_LARGE)
 	CodeResourceExhausted = Code(api.Code_RESOURCE_EXHAUSTED)
 	CodeUnavailable       = Code(api.Code_UNAVAILABLE)
+	// CodeUnauthenticated means that the token is missing, unknown or expired.
+	CodeUnauthenticated = Code(api.Code_UNAUTHENTICATED)
+	// CodePermissionDenied means that the token's role is too weak.
+	CodePermissionDenied = Code(api.Code_PERMISSION_DENIED)
 )
 
 func (c Code) String() string { return api.Code(c).String() }

@@ -46,21 +46,27 @@ const (
 	Code_TOO_LARGE          Code = 7
 	Code_RESOURCE_EXHAUSTED Code = 8
 	Code_UNAVAILABLE        Code = 9
+	// The credential is missing, unknown or expired.
+	Code_UNAUTHENTICATED Code = 20
+	// The credential is good, but its role is too weak.
+	Code_PERMISSION_DENIED Code = 21
 )
 
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0: "OK",
-		1: "UNKNOWN",
-		2: "INVALID_ARGUMENT",
-		3: "NOT_FOUND",
-		4: "ALREADY_EXISTS",
-		5: "INVALID_STATE",
-		6: "REQUEST_ID_REUSED",
-		7: "TOO_LARGE",
-		8: "RESOURCE_EXHAUSTED",
-		9: "UNAVAILABLE",
+		0:  "OK",
+		1:  "UNKNOWN",
+		2:  "INVALID_ARGUMENT",
+		3:  "NOT_FOUND",
+		4:  "ALREADY_EXISTS",
+		5:  "INVALID_STATE",
+		6:  "REQUEST_ID_REUSED",
+		7:  "TOO_LARGE",
+		8:  "RESOURCE_EXHAUSTED",
+		9:  "UNAVAILABLE",
+		20: "UNAUTHENTICATED",
+		21: "PERMISSION_DENIED",
 	}
 	Code_value = map[string]int32{
 		"OK":                 0,
@@ -73,6 +79,8 @@ var (
 		"TOO_LARGE":          7,
 		"RESOURCE_EXHAUSTED": 8,
 		"UNAVAILABLE":        9,
+		"UNAUTHENTICATED":    20,
+		"PERMISSION_DENIED":  21,
 	}
 )
 
@@ -5655,7 +5663,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\x04R\breplicas\x12\x1b\n" +
 	"\tfirst_key\x18\x04 \x01(\x04R\bfirstKey\x12\x19\n" +
-	"\blast_key\x18\x05 \x01(\x04R\alastKey*\xb6\x01\n" +
+	"\blast_key\x18\x05 \x01(\x04R\alastKey*\xe2\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\v\n" +
 	"\aUNKNOWN\x10\x01\x12\x14\n" +
@@ -5666,7 +5674,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x11REQUEST_ID_REUSED\x10\x06\x12\r\n" +
 	"\tTOO_LARGE\x10\a\x12\x16\n" +
 	"\x12RESOURCE_EXHAUSTED\x10\b\x12\x0f\n" +
-	"\vUNAVAILABLE\x10\t*2\n" +
+	"\vUNAVAILABLE\x10\t\x12\x13\n" +
+	"\x0fUNAUTHENTICATED\x10\x14\x12\x15\n" +
+	"\x11PERMISSION_DENIED\x10\x15*2\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\r\n" +

@@ -8,8 +8,8 @@ import (
 	"github.com/millrace-io/millrace/internal/api"
 )
 
-// Checked returns a backend that refuses bad requests itself, and hands the rest
-// to engine in normal form:
+// Checked returns a backend that refuses bad requests itself, and those beyond the
+// caller's role, and hands the rest to engine in normal form:
 //
 //   - names and ids are valid UTF-8 of at most api.MaxName bytes;
 //   - keys are positive and fit 63 bits;
@@ -56,6 +56,10 @@ const (
 type checked struct{ engine api.Backend }
 
 func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	if refusal := api.Forbids(ctx, req.Role()); refusal != nil {
+		done(refusal)
+		return
+	}
 	c := check{req: req, payloadLimit: api.MaxRequestVariables}
 	c.op()
 	c.optional("request id", req.RequestId)

@@ -14,17 +14,16 @@ import (
 )
 
 // routes adds what speaks of this node alone to the routes that any node answers.
-func routes(e *engine.Engine, backend api.Backend, meter *metrics) http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("/", rest.New(backend))
+func routes(e *engine.Engine, backend api.Backend, meter *metrics) *rest.Mux {
+	mux := rest.New(backend)
 	rest.HandleSelf(mux, self{e})
-	mux.Handle("GET /metrics", meter.handler())
-	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
+	mux.Handle("GET", "/metrics", api.RoleRead, meter.handler().ServeHTTP)
+	mux.Handle("GET", "/{$}", api.RoleRead, func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintln(w, "This is a Millrace node. See /api/v1/cluster, /openapi.json, /readyz and /metrics.")
 	})
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	mux.Handle("GET", "/debug/pprof/", api.RoleAdmin, pprof.Index)
+	mux.Handle("GET", "/debug/pprof/profile", api.RoleAdmin, pprof.Profile)
+	mux.Handle("GET", "/debug/pprof/trace", api.RoleAdmin, pprof.Trace)
 	return mux
 }
 

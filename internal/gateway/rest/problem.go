@@ -31,6 +31,8 @@ var statuses = map[api.Code]int{
 	api.Code_ALREADY_EXISTS:     http.StatusConflict,
 	api.Code_INVALID_STATE:      http.StatusConflict,
 	api.Code_REQUEST_ID_REUSED:  http.StatusUnprocessableEntity,
+	api.Code_UNAUTHENTICATED:    http.StatusUnauthorized,
+	api.Code_PERMISSION_DENIED:  http.StatusForbidden,
 	api.Code_TOO_LARGE:          http.StatusRequestEntityTooLarge,
 	api.Code_RESOURCE_EXHAUSTED: http.StatusServiceUnavailable,
 	api.Code_UNAVAILABLE:        http.StatusServiceUnavailable,
@@ -54,8 +56,11 @@ func problemOf(resp *api.Response) *Problem {
 
 func refuse(w http.ResponseWriter, r *http.Request, p *Problem) {
 	p.Instance = r.URL.EscapedPath()
-	if p.Status == http.StatusServiceUnavailable {
+	switch p.Status {
+	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")
+	case http.StatusUnauthorized: // Basic is for browsers, which then ask for the token themselves.
+		w.Header()["Www-Authenticate"] = []string{`Bearer realm="millrace"`, `Basic realm="Millrace: give a token as the password"`}
 	}
 	send(w, p.Status, problemType, p)
 }

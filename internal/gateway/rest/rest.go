@@ -5,11 +5,8 @@ package rest
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
 	"net/http"
-	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/gateway"
@@ -18,52 +15,22 @@ import (
 // RequestIDHeader carries the request id of a write.
 const RequestIDHeader = "Idempotency-Key"
 
-// New returns the handler of /v2, /api/v1 and /openapi.json. Any other path gets
-// a problem document. Requests are checked before backend sees them.
-func New(backend api.Backend) http.Handler {
+// New returns the routes of /v2, /api/v1 and /openapi.json. Requests are checked
+// before backend sees them.
+func New(backend api.Backend) *Mux {
 	backend = gateway.Checked(backend)
-	document := openAPI()
-	paths := map[string]methods{
-		"/openapi.json": {http.MethodGet: func(w http.ResponseWriter, _ *http.Request) {
-			send(w, http.StatusOK, jsonType, document)
-		}},
-		searchPath: {http.MethodPost: func(w http.ResponseWriter, r *http.Request) {
-			refuse(w, r, problem(http.StatusNotImplemented, "NOT_IMPLEMENTED",
-				"search (POST %s) is not implemented: list keys with GET /api/v1/shards/{id}/instances", searchPath))
-		}},
-	}
-	for _, route := range routes {
-		if paths[route.path] == nil {
-			paths[route.path] = methods{}
-		}
-		paths[route.path][route.method] = func(w http.ResponseWriter, r *http.Request) { route.serve(backend, w, r) }
-	}
-
-	mux := http.NewServeMux()
-	for path, handler := range paths {
-		mux.Handle(path, handler)
-	}
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		refuse(w, r, problem(http.StatusNotFound, "NOT_FOUND", "there is no such route: /openapi.json lists them"))
+	mux, document := newMux(), openAPI()
+	mux.Handle("GET", "/openapi.json", api.RoleRead, func(w http.ResponseWriter, _ *http.Request) {
+		send(w, http.StatusOK, jsonType, document)
 	})
+	mux.Handle("POST", searchPath, api.RoleRead, func(w http.ResponseWriter, r *http.Request) {
+		refuse(w, r, problem(http.StatusNotImplemented, "NOT_IMPLEMENTED",
+			"search (POST %s) is not implemented: list keys with GET /api/v1/shards/{id}/instances", searchPath))
+	})
+	for _, route := range routes {
+		mux.Handle(route.method, route.path, route.role, func(w http.ResponseWriter, r *http.Request) { route.serve(backend, w, r) })
+	}
 	return mux
-}
-
-// methods serves one path. ServeMux could pick the method, but answers a wrong one in plain text.
-type methods map[string]http.HandlerFunc
-
-func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	method := r.Method
-	if method == http.MethodHead {
-		method = http.MethodGet
-	}
-	if serve, ok := m[method]; ok {
-		serve(w, r)
-		return
-	}
-	allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")
-	w.Header().Set("Allow", allowed)
-	refuse(w, r, problem(http.StatusMethodNotAllowed, "METHOD_NOT_ALLOWED", "this route takes %s, not %s", allowed, r.Method))
 }
 
 func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Request) {

@@ -10,38 +10,40 @@ const searchPath = "/v2/process-instances/search"
 
 // routes drives both the handler and the OpenAPI document, so that they cannot part.
 var routes = []route{
-	{"POST", "/v2/deployments", "Deploy resources",
+	{"POST", "/v2/deployments", api.RoleAdmin, "Deploy resources",
 		request{parse: deploy, body: reflect.TypeFor[deploymentForm]()}, replyOf(deploymentOf)},
-	{"POST", "/v2/process-instances", "Start an instance", withBody(start), replyOf(startedOf)},
-	{"GET", "/v2/process-instances/{key}", "Read the view of an instance", withQuery(getView, "minVersion"), replyOf(viewReply)},
-	{"POST", "/v2/process-instances/{key}/cancellation", "Cancel an instance", withBody(cancel), noContent},
-	{"POST", "/v2/messages/publication", "Publish a message", withBody(publish), replyOf(publishedOf)},
-	{"POST", "/v2/signals/broadcast", "Broadcast a signal", withBody(broadcast), replyOf(broadcastOf)},
-	{"POST", activationPath, "Activate jobs", withBody(activateJobs), replyOf(jobsOf)},
-	{"POST", "/v2/jobs/{key}/completion", "Complete a job", withBody(completeJob), noContent},
-	{"POST", "/v2/jobs/{key}/failure", "Fail a job", withBody(failJob), noContent},
-	{"POST", "/v2/jobs/{key}/error", "Throw an error from a job", withBody(throwError), noContent},
-	{"PATCH", "/v2/jobs/{key}", "Set the retries of a job", withBody(updateJob), noContent},
-	{"POST", "/v2/incidents/{key}/resolution", "Resolve an incident", withBody(resolveIncident), noContent},
-	{"PUT", "/v2/element-instances/{key}/variables", "Set variables", withBody(setVariables), noContent},
-	{"GET", "/v2/topology", "Read the topology", withQuery(getCluster), replyOf(topologyOf)},
+	{"POST", "/v2/process-instances", api.RoleWrite, "Start an instance", withBody(start), replyOf(startedOf)},
+	{"GET", "/v2/process-instances/{key}", api.RoleRead, "Read the view of an instance", withQuery(getView, "minVersion"), replyOf(viewReply)},
+	{"POST", "/v2/process-instances/{key}/cancellation", api.RoleWrite, "Cancel an instance", withBody(cancel), noContent},
+	{"POST", "/v2/messages/publication", api.RoleWrite, "Publish a message", withBody(publish), replyOf(publishedOf)},
+	{"POST", "/v2/signals/broadcast", api.RoleWrite, "Broadcast a signal", withBody(broadcast), replyOf(broadcastOf)},
+	{"POST", activationPath, api.RoleWrite, "Activate jobs", withBody(activateJobs), replyOf(jobsOf)},
+	{"POST", "/v2/jobs/{key}/completion", api.RoleWrite, "Complete a job", withBody(completeJob), noContent},
+	{"POST", "/v2/jobs/{key}/failure", api.RoleWrite, "Fail a job", withBody(failJob), noContent},
+	{"POST", "/v2/jobs/{key}/error", api.RoleWrite, "Throw an error from a job", withBody(throwError), noContent},
+	{"PATCH", "/v2/jobs/{key}", api.RoleWrite, "Set the retries of a job", withBody(updateJob), noContent},
+	{"POST", "/v2/incidents/{key}/resolution", api.RoleWrite, "Resolve an incident", withBody(resolveIncident), noContent},
+	{"PUT", "/v2/element-instances/{key}/variables", api.RoleWrite, "Set variables", withBody(setVariables), noContent},
+	{"GET", "/v2/topology", api.RoleRead, "Read the topology", withQuery(getCluster), replyOf(topologyOf)},
 
-	{"GET", "/api/v1/instances/{key}", "Read an instance from its shard", withQuery(getInstance), replyOf(instanceOf)},
-	{"GET", "/api/v1/instances/{key}/journal", "Read a journal", withQuery(getJournal, "from", "limit"), replyOf(journalOf)},
-	{"POST", "/api/v1/instances/{key}/messages", "Send a message to an instance", withBody(sendMessage), noContent},
-	{"GET", "/api/v1/messages/{key}", "Read the status of a message", withQuery(getMessage), replyOf(messageStatusOf)},
-	{"GET", "/api/v1/signals/{key}", "Read the status of a signal", withQuery(getSignal), replyOf(signalStatusOf)},
-	{"GET", "/api/v1/shards/{id}/instances", "List the instances of a shard", withQuery(listInstances, "after"), replyOf(keysOf)},
-	{"GET", "/api/v1/cluster", "Read the nodes and shards", withQuery(getCluster), replyOf(clusterOf)},
+	{"GET", "/api/v1/instances/{key}", api.RoleRead, "Read an instance from its shard", withQuery(getInstance), replyOf(instanceOf)},
+	{"GET", "/api/v1/instances/{key}/journal", api.RoleRead, "Read a journal", withQuery(getJournal, "from", "limit"), replyOf(journalOf)},
+	{"POST", "/api/v1/instances/{key}/messages", api.RoleWrite, "Send a message to an instance", withBody(sendMessage), noContent},
+	{"GET", "/api/v1/messages/{key}", api.RoleRead, "Read the status of a message", withQuery(getMessage), replyOf(messageStatusOf)},
+	{"GET", "/api/v1/signals/{key}", api.RoleRead, "Read the status of a signal", withQuery(getSignal), replyOf(signalStatusOf)},
+	{"GET", "/api/v1/shards/{id}/instances", api.RoleRead, "List the instances of a shard", withQuery(listInstances, "after"), replyOf(keysOf)},
+	{"GET", "/api/v1/cluster", api.RoleRead, "Read the nodes and shards", withQuery(getCluster), replyOf(clusterOf)},
 }
 
 // activationPath is the one POST that takes no request id.
 const activationPath = "/v2/jobs/activation"
 
 type route struct {
-	method, path, summary string
-	request               request
-	reply                 reply
+	method, path string
+	role         api.Role
+	summary      string
+	request      request
+	reply        reply
 }
 
 type request struct {

@@ -40,27 +40,28 @@ type AcceptedLoss struct {
 }
 
 var selfRoutes = []selfRoute{
-	onReplica("GET", "/api/v1/shards/{id}/replica", "Read the local replica of a shard", Self.Replica),
-	onReplica("GET", "/api/v1/shards/{id}/digest", "Hash the local replica of a shard", Self.Digest),
-	onReplica("POST", "/api/v1/shards/{id}/accept-data-loss", "Accept the loss of unproven writes", Self.AcceptLoss),
+	onReplica("GET", "/api/v1/shards/{id}/replica", api.RoleRead, "Read the local replica of a shard", Self.Replica),
+	onReplica("GET", "/api/v1/shards/{id}/digest", api.RoleAdmin, "Hash the local replica of a shard", Self.Digest),
+	onReplica("POST", "/api/v1/shards/{id}/accept-data-loss", api.RoleAdmin, "Accept the loss of unproven writes", Self.AcceptLoss),
 }
 
 type selfRoute struct {
 	method, path, summary string
+	role                  api.Role
 	reply                 reflect.Type
 	operate               func(Self, context.Context, uint64) (any, error)
 }
 
-func onReplica[Body any](method, path, summary string, operate func(Self, context.Context, uint64) (Body, error)) selfRoute {
-	return selfRoute{method, path, summary, reflect.TypeFor[Body](), func(self Self, ctx context.Context, shard uint64) (any, error) {
+func onReplica[Body any](method, path string, role api.Role, summary string, operate func(Self, context.Context, uint64) (Body, error)) selfRoute {
+	return selfRoute{method, path, summary, role, reflect.TypeFor[Body](), func(self Self, ctx context.Context, shard uint64) (any, error) {
 		return operate(self, ctx, shard)
 	}}
 }
 
 // HandleSelf adds /healthz, /readyz and the routes of a node's own replicas to mux.
-func HandleSelf(mux *http.ServeMux, self Self) {
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+func HandleSelf(mux *Mux, self Self) {
+	mux.Handle("GET", "/healthz", api.RoleAnyone, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.Handle("GET", "/readyz", api.RoleAnyone, func(w http.ResponseWriter, r *http.Request) {
 		if trouble := self.Trouble(r.Context()); trouble != "" {
 			refuse(w, r, problemOf(api.Failure(api.Code_UNAVAILABLE, "this node is not ready: %s", trouble)))
 		} else {
@@ -68,7 +69,7 @@ func HandleSelf(mux *http.ServeMux, self Self) {
 		}
 	})
 	for _, route := range selfRoutes {
-		mux.Handle(route.path, methods{route.method: func(w http.ResponseWriter, r *http.Request) { route.serve(self, w, r) }})
+		mux.Handle(route.method, route.path, route.role, func(w http.ResponseWriter, r *http.Request) { route.serve(self, w, r) })
 	}
 }
 

@@ -1,0 +1,75 @@
+package api
+
+import "context"
+
+// A Role is what a caller holds, and what a route, a call or a request needs.
+// Each allows all that the ones before it do.
+type Role int8
+
+// The zero Role is that of whatever has not declared one. Nobody may use that.
+const (
+	// RoleAnyone needs no credential.
+	RoleAnyone Role = iota + 1
+	// RoleRead sees everything, variables included, and changes nothing.
+	RoleRead
+	// RoleWrite starts and steers instances, and works on jobs.
+	RoleWrite
+	// RoleAdmin changes the models and the cluster.
+	RoleAdmin
+)
+
+func (r Role) String() string {
+	return [...]string{"undeclared", "anyone", "read", "write", "admin"}[r]
+}
+
+// Role returns the role that a request needs.
+func (r *Request) Role() Role {
+	switch r.Op.(type) {
+	case *Request_GetView, *Request_GetInstance, *Request_GetJournal, *Request_ListInstances:
+		return RoleRead
+	case *Request_GetMessage, *Request_GetSignal, *Request_GetCluster, *Request_EvaluateDecision, *Request_GetUserTask:
+		return RoleRead
+	case *Request_Start, *Request_Publish, *Request_Broadcast, *Request_SendMessage:
+		return RoleWrite
+	case *Request_ActivateJobs, *Request_CompleteJob, *Request_FailJob, *Request_ThrowError, *Request_UpdateJob:
+		return RoleWrite
+	case *Request_Cancel, *Request_ResolveIncident, *Request_SetVariables:
+		return RoleWrite
+	case *Request_Modify, *Request_Migrate, *Request_CompleteUserTask, *Request_AssignUserTask, *Request_UpdateUserTask:
+		return RoleWrite
+	case *Request_Deploy, *Request_DeleteResource:
+		return RoleAdmin
+	}
+	return 0
+}
+
+// A Caller is what a node has made of a call's credential.
+type Caller struct {
+	Role Role
+	// Doubt, if not nil, says why the credential counts for nothing.
+	Doubt *Response
+}
+
+type callerKey struct{}
+
+// WithCaller puts a call under the rule of roles. A node that has no credentials
+// configured leaves it out.
+func WithCaller(ctx context.Context, caller Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, &caller)
+}
+
+// Forbids returns the refusal of a call that lacks the needed role, or nil.
+func Forbids(ctx context.Context, needed Role) *Response {
+	caller, guarded := ctx.Value(callerKey{}).(*Caller)
+	switch {
+	case !guarded || needed == RoleAnyone:
+		return nil
+	case caller.Doubt != nil:
+		return caller.Doubt
+	case needed == 0:
+		return Failure(Code_PERMISSION_DENIED, "this node knows of no role that allows this: check the call, or upgrade the node")
+	case caller.Role < needed:
+		return Failure(Code_PERMISSION_DENIED, "this needs the role %s, and the token has %s: use a token with that role", needed, caller.Role)
+	}
+	return nil
+}

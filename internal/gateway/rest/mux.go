@@ -1,0 +1,70 @@
+package rest
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// A Mux serves routes, none of which can be added without a role. An unknown path
+// or method gets a problem document.
+type Mux struct {
+	paths     *http.ServeMux
+	methods   map[string]methods
+	endpoints []Endpoint
+}
+
+// An Endpoint is a route as a Mux lists it.
+type Endpoint struct {
+	Method, Path string
+	Role         api.Role
+}
+
+func newMux() *Mux {
+	m := &Mux{paths: http.NewServeMux(), methods: map[string]methods{}}
+	m.paths.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		refuse(w, r, problem(http.StatusNotFound, "NOT_FOUND", "there is no such route: /openapi.json lists them"))
+	})
+	return m
+}
+
+// Handle serves path, a pattern of http.ServeMux, to the callers that have role.
+func (m *Mux) Handle(method, path string, role api.Role, serve http.HandlerFunc) {
+	if m.methods[path] == nil {
+		m.methods[path] = methods{}
+		m.paths.Handle(path, m.methods[path])
+	}
+	m.endpoints = append(m.endpoints, Endpoint{method, path, role})
+	m.methods[path][method] = func(w http.ResponseWriter, r *http.Request) {
+		if refusal := api.Forbids(r.Context(), role); refusal != nil {
+			refuse(w, r, problemOf(refusal))
+			return
+		}
+		serve(w, r)
+	}
+}
+
+// Endpoints lists all that is served.
+func (m *Mux) Endpoints() []Endpoint { return m.endpoints }
+
+func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.paths.ServeHTTP(w, r) }
+
+// methods serves one path. ServeMux could pick the method, but answers a wrong one in plain text.
+type methods map[string]http.HandlerFunc
+
+func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	method := r.Method
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	if serve, ok := m[method]; ok {
+		serve(w, r)
+		return
+	}
+	allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")
+	w.Header().Set("Allow", allowed)
+	refuse(w, r, problem(http.StatusMethodNotAllowed, "METHOD_NOT_ALLOWED", "this route takes %s, not %s", allowed, r.Method))
+}
