@@ -9,9 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/store"
 )
 
-// The tables, and what their keys are made of. Every row names a slot or a key
-// that holds one, so that a split can part them; meta, models, interests,
-// receipts of signals and passes go to both halves.
+// The tables, and what their keys are made of. parting.go says how a split parts each.
 //
 // The large rows (instances, messages) are keyed by age and the small ones that
 // find them by hash, because only the latter then pay for being written at random.

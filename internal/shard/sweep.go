@@ -82,6 +82,9 @@ func (s *Shard) runSweeps(limit int) {
 
 // sweep handles one item, and returns how many rows it deleted if that can be many.
 func (s *Shard) sweep(kind byte, argument []byte) (deleted int) {
+	if !s.owns(sweepOwners[kind](&s.Config, nil, argument)) {
+		return 0
+	}
 	again := false
 	switch kind {
 	case sweepJournal:

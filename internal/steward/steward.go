@@ -64,6 +64,7 @@ type Steward struct {
 
 // Open returns the steward of the shard in a seat's store.
 func Open(seat replica.Seat, config Config) (*Steward, error) {
+	seat.Store().Confine(0, config.Shard.Keeps)
 	state, err := shard.Open(seat.Store(), config.Shard)
 	if err != nil {
 		return nil, err

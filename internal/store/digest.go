@@ -13,6 +13,7 @@ import (
 // checkpoints fell.
 func (s *Store) Digest() func() (uint64, error) {
 	layers := []*layer{s.active.snapshot(Local), s.frozen}
+	confined := s.confined
 	v, err := s.disk.view()
 	return sync.OnceValues(func() (uint64, error) {
 		if err != nil {
@@ -20,7 +21,7 @@ func (s *Store) Digest() func() (uint64, error) {
 		}
 		defer v.close()
 		var sum rowSum
-		if err := v.disk.use(func() error { return sum.addDisk(v, layers) }); err != nil {
+		if err := v.disk.use(func() error { return sum.addDisk(v, layers, &confined) }); err != nil {
 			return 0, err
 		}
 		for i, l := range layers {
@@ -46,13 +47,13 @@ func (s *rowSum) add(key, value []byte) {
 	s.total += s.hash.Sum64()
 }
 
-func (s *rowSum) addDisk(v *view, above []*layer) error {
+func (s *rowSum) addDisk(v *view, above []*layer, confined *confinement) error {
 	for v.it.First(); ; v.it.Next() {
 		key, value, err := v.row(Local - 1)
 		if key == nil || err != nil {
 			return err
 		}
-		if !hides(above, key) {
+		if !hides(above, key) && !confined.hides(key, value) {
 			s.add(key, value)
 		}
 	}

@@ -123,6 +123,9 @@ func (c *diskCursor) seek(key []byte) []byte {
 func (c *diskCursor) next() []byte { return c.arrive(c.it.Next()) }
 
 func (c *diskCursor) arrive(valid bool) []byte {
+	for valid && c.store.confined.purgeFrom != nil && c.store.confined.hides(c.it.Key(), c.value()) {
+		valid = c.it.Next()
+	}
 	if !valid {
 		c.store.check(c.it.Error())
 		return nil

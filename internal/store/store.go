@@ -7,7 +7,7 @@
 // always holds the exact state at some position. A row that is inserted and
 // deleted between two checkpoints never reaches the disk.
 //
-// A key's first byte, from 1 to 0xFE, is its table.
+// A key's first byte, from 1 to 0xFE, is its table. The last is the store's own.
 package store
 
 import (
@@ -99,6 +99,8 @@ type Store struct {
 	recent    *layer
 	recentFor int
 
+	confined confinement
+
 	strict bool
 	scans  int
 	seek   []byte
@@ -165,7 +167,9 @@ func (s *Store) read(key []byte) []byte {
 		return nil
 	}
 	stored, err := it.ValueAndErr()
-	s.check(err)
+	if s.check(err); s.confined.hides(it.Key(), stored) {
+		return nil
+	}
 	value := make([]byte, len(stored))
 	copy(value, stored)
 	return value
@@ -226,6 +230,9 @@ func (s *Store) Delete(key []byte) { s.write(key, nil, 0) }
 func (s *Store) write(key, value []byte, flags byte) {
 	if s.scans > 0 {
 		panic("store: writing during a scan")
+	}
+	if s.strict {
+		s.confined.mustKeep(bytes.Clone(key), bytes.Clone(value))
 	}
 	t := s.active.tables[key[0]]
 	if t == nil {

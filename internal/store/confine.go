@@ -1,0 +1,74 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+)
+
+// purgeKey's row has the owner that was last confined, and then the key at which its
+// purge goes on, if that is not over.
+var purgeKey = []byte{lastTable}
+
+// A confinement hides the rows that a fork brought along and its owner has no use for.
+// They are all on the disk, since a fork begins with nothing in memory.
+type confinement struct {
+	keeps func(key, value []byte) bool
+	owner uint64
+	// purgeFrom is nil once no such row is left, and reads then ask nothing.
+	purgeFrom []byte
+}
+
+func (c *confinement) hides(key, value []byte) bool {
+	return c.purgeFrom != nil && key[0] < Local && !c.keeps(key, value)
+}
+
+// Confine makes the store act as if it had only the rows that keeps accepts, and the
+// Local ones. keeps must be safe on any goroutine. Call Confine after Open and before all
+// else, with a number that differs whenever keeps does, or zero if the store never had
+// other rows. Only exports still carry them, until Purge has done its work.
+func (s *Store) Confine(owner uint64, keeps func(key, value []byte) bool) {
+	row := s.Get(purgeKey)
+	s.confined = confinement{keeps: keeps, owner: owner}
+	switch {
+	case owner == 0:
+	case row == nil || binary.BigEndian.Uint64(row) != owner:
+		s.confined.purgeFrom = []byte{firstTable}
+	case len(row) > 8:
+		s.confined.purgeFrom = bytes.Clone(row[8:])
+	}
+}
+
+// Purge looks at the next rows on the disk, deletes those that are hidden, and reports
+// whether more remain.
+func (s *Store) Purge(rows int) (more bool) {
+	c := &s.confined
+	if c.purgeFrom == nil {
+		return false
+	}
+	it, err := s.disk.db.NewIter(nil)
+	s.check(err)
+	defer it.Close()
+	var next []byte
+	for it.SeekGE(c.purgeFrom); it.Valid() && it.Key()[0] < Local; it.Next() {
+		if rows--; rows < 0 {
+			next = bytes.Clone(it.Key())
+			break
+		}
+		value, err := it.ValueAndErr()
+		if s.check(err); c.hides(it.Key(), value) {
+			s.Delete(it.Key())
+		}
+	}
+	s.check(it.Error())
+	c.purgeFrom = next
+	s.Put(purgeKey, append(binary.BigEndian.AppendUint64(nil, c.owner), next...))
+	return next != nil
+}
+
+// mustKeep catches a row that would vanish at the next split.
+func (c *confinement) mustKeep(key, value []byte) {
+	if c.keeps != nil && value != nil && key[0] < Local && !c.keeps(key, value) {
+		panic(fmt.Sprintf("store: writing %q, which belongs to another", string(key)))
+	}
+}
