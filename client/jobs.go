@@ -110,16 +110,21 @@ func (c *Client) ThrowError(ctx context.Context, r ThrowErrorRequest) error {
 	return err
 }
 
-// UpdateJobRequest sets the retries that a job has left.
+// UpdateJobRequest changes a job. A field that is zero changes nothing.
 type UpdateJobRequest struct {
-	JobKey    int64
-	Retries   int32
+	JobKey  int64
+	Retries int32
+	// Timeout is how long from now the job's lease is to last.
+	Timeout   time.Duration
 	RequestID string
 }
 
-// UpdateJob gives a job new retries, as is needed before its incident is resolved.
+// UpdateJob gives a job new retries, as is needed before its incident is resolved, or its worker more time.
 func (c *Client) UpdateJob(ctx context.Context, r UpdateJobRequest) error {
 	op := &api.UpdateJob{JobKey: uint64(r.JobKey), Retries: r.Retries}
+	if timeout := r.Timeout.Milliseconds(); r.Timeout != 0 {
+		op.Timeout = &timeout
+	}
 	_, err := c.write(ctx, r.RequestID, &api.Request{Op: &api.Request_UpdateJob{UpdateJob: op}})
 	return err
 }

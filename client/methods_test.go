@@ -58,6 +58,37 @@ func TestWritesCarryEveryField(t *testing.T) {
 	})
 }
 
+func TestRepairsAndUserTasksCarryEveryField(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := new(gatewaytest.Script)
+		c, ctx, v := oneNode(t, engine), t.Context(), map[string]int{"a": 1}
+		noDate, priority := "", int32(0)
+		must(c.Start(ctx, client.StartRequest{ProcessID: "p", StartBefore: []string{"pack"}, RequestID: "r"}))
+		must(c.DeleteResource(ctx, client.DeleteResourceRequest{ResourceKey: 5, RequestID: "r"}))
+		require.NoError(t, c.UpdateJob(ctx, client.UpdateJobRequest{JobKey: 5, Timeout: time.Second, RequestID: "r"}))
+		require.NoError(t, c.Modify(ctx, client.ModifyRequest{
+			InstanceKey: 5, TerminateKeys: []int64{6}, TerminateElements: []string{"ship"}, RequestID: "r",
+			Activate: []client.Activation{{ElementID: "pack", AncestorKey: 7, Variables: map[string]any{"pack": v}}},
+		}))
+		require.NoError(t, c.Migrate(ctx, client.MigrateRequest{InstanceKey: 5, DefinitionKey: 2, Mappings: map[string]string{"a": "b"}, RequestID: "r"}))
+		require.NoError(t, c.CompleteUserTask(ctx, client.CompleteUserTaskRequest{UserTaskKey: 5, Variables: v, RequestID: "r"}))
+		require.NoError(t, c.AssignUserTask(ctx, client.AssignUserTaskRequest{UserTaskKey: 5, Assignee: "ada", OnlyIfUnassigned: true, RequestID: "r"}))
+		require.NoError(t, c.UpdateUserTask(ctx, client.UpdateUserTaskRequest{
+			UserTaskKey: 5, CandidateGroups: []string{}, DueDate: &noDate, Priority: &priority, RequestID: "r",
+		}))
+		requireRequests(t, engine.Seen(),
+			`request_id: "r" start {process_id: "p" start_before: "pack"}`,
+			`request_id: "r" delete_resource {resource_key: 5}`,
+			`request_id: "r" update_job {job_key: 5 timeout: 1000}`,
+			`request_id: "r" modify {instance_key: 5 terminate {element_instance_key: 6} terminate {element_id: "ship"}
+				activate {element_id: "pack" ancestor_key: 7 variables {scope_id: "pack" variables: '{"a":1}'}}}`,
+			`request_id: "r" migrate {instance_key: 5 definition_key: 2 mappings {source_id: "a" target_id: "b"}}`,
+			`request_id: "r" complete_user_task {user_task_key: 5 variables: '{"a":1}'}`,
+			`request_id: "r" assign_user_task {user_task_key: 5 assignee: "ada" only_if_unassigned: true}`,
+			`request_id: "r" update_user_task {user_task_key: 5 candidate_groups {} due_date: "" priority: 0}`)
+	})
+}
+
 func TestReadsComeBackInGoTerms(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const key = gatewaytest.Key

@@ -29,6 +29,8 @@ type View struct {
 	// EndedAt is zero while the instance is active.
 	EndedAt     time.Time
 	HasIncident bool
+	// These name the instance and the call activity that started this one, if one did.
+	ParentInstanceKey, ParentElementInstanceKey int64
 }
 
 // View reads an instance from the view, which may lag its journal. If minVersion
@@ -47,6 +49,7 @@ func viewOf(v *api.View) View {
 		InstanceKey: int64(v.InstanceKey), JournalVersion: int64(v.JournalVersion), State: State(v.State.String()),
 		Definition: definitionOf(v.Definition), BusinessID: v.BusinessId,
 		StartedAt: timeOf(v.StartedAt), EndedAt: timeOf(v.EndedAt), HasIncident: v.HasIncident,
+		ParentInstanceKey: int64(v.ParentInstanceKey), ParentElementInstanceKey: int64(v.ParentElementInstanceKey),
 	}
 }
 
@@ -76,8 +79,23 @@ type Wait struct {
 
 // Instance reads an instance from its shard. It reflects every acknowledged write.
 func (c *Client) Instance(ctx context.Context, instanceKey int64) (Instance, error) {
-	op := &api.GetInstance{InstanceKey: uint64(instanceKey)}
-	resp, err := c.call(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: op}}, 0)
+	return c.instance(ctx, &api.GetInstance{InstanceKey: uint64(instanceKey)})
+}
+
+// Await returns an instance once it has ended, with the variables named or else with all.
+func (c *Client) Await(ctx context.Context, instanceKey int64, fetchVariables ...string) (Instance, error) {
+	const eachRead = 10 * time.Second
+	op := &api.GetInstance{InstanceKey: uint64(instanceKey), Await: &api.Await{Timeout: eachRead.Milliseconds(), FetchVariables: fetchVariables}}
+	for {
+		if i, err := c.instance(ctx, op); err != nil || i.State != Active {
+			return i, err
+		}
+	}
+}
+
+func (c *Client) instance(ctx context.Context, op *api.GetInstance) (Instance, error) {
+	wait := time.Duration(op.Await.GetTimeout()) * time.Millisecond
+	resp, err := c.call(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: op}}, wait)
 	i := resp.GetInstance()
 	return Instance{View: viewOf(i.GetSummary()), Variables: object(i.GetVariables()), Waits: convert(i.GetWaits(), waitOf)}, err
 }

@@ -50,6 +50,20 @@ func (c *Client) Deploy(ctx context.Context, r DeployRequest) (Deployment, error
 	}, err
 }
 
+// DeleteResourceRequest names one version of something that was deployed.
+type DeleteResourceRequest struct {
+	ResourceKey int64
+	RequestID   string
+}
+
+// DeleteResource stops new instances of a definition, and lets those that run go on.
+// It returns the nodes that have not heard of it yet.
+func (c *Client) DeleteResource(ctx context.Context, r DeleteResourceRequest) (unreachedNodes []int64, err error) {
+	op := &api.DeleteResource{ResourceKey: uint64(r.ResourceKey)}
+	resp, err := c.write(ctx, r.RequestID, &api.Request{Op: &api.Request_DeleteResource{DeleteResource: op}})
+	return signed(resp.GetDeployment().GetUnreachedNodes()), err
+}
+
 // StartRequest names a process either by ProcessID or by DefinitionKey.
 type StartRequest struct {
 	ProcessID string
@@ -59,7 +73,9 @@ type StartRequest struct {
 	// BusinessID, if set, must be unique among the process's active instances.
 	BusinessID string
 	Variables  any
-	RequestID  string
+	// StartBefore has the ids of the elements to begin at, in place of the start event.
+	StartBefore []string
+	RequestID   string
 }
 
 // Started is the result of Start.
@@ -70,7 +86,7 @@ type Started struct {
 
 // Start starts an instance.
 func (c *Client) Start(ctx context.Context, r StartRequest) (Started, error) {
-	op := &api.Start{ProcessId: r.ProcessID, Version: r.Version, DefinitionKey: uint64(r.DefinitionKey), BusinessId: r.BusinessID}
+	op := &api.Start{ProcessId: r.ProcessID, Version: r.Version, DefinitionKey: uint64(r.DefinitionKey), BusinessId: r.BusinessID, StartBefore: r.StartBefore}
 	resp, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_Start{Start: op}}, &op.Variables, r.Variables)
 	return Started{InstanceKey: int64(resp.GetKey()), Definition: definitionOf(resp.GetDefinition())}, err
 }
@@ -167,19 +183,23 @@ func (c *Client) SetVariables(ctx context.Context, r SetVariablesRequest) error 
 
 // writeWith encodes variables into field, a part of req, and writes req.
 func (c *Client) writeWith(ctx context.Context, id string, req *api.Request, field *[]byte, variables any) (*api.Response, error) {
-	switch v := variables.(type) {
-	case nil:
-	case json.RawMessage:
-		*field = v
-	case []byte:
-		*field = v
-	default:
-		var err error
-		if *field, err = json.Marshal(v); err != nil {
-			return nil, invalid(err)
-		}
+	var err error
+	if *field, err = encode(variables); err != nil {
+		return nil, invalid(err)
 	}
 	return c.write(ctx, id, req)
+}
+
+func encode(variables any) ([]byte, error) {
+	switch v := variables.(type) {
+	case nil:
+		return nil, nil
+	case json.RawMessage:
+		return v, nil
+	case []byte:
+		return v, nil
+	}
+	return json.Marshal(variables)
 }
 
 func definitionOf(d *api.Definition) Definition {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -59,7 +60,7 @@ func (m *Machine) Apply(_ replica.Stamp, commands [][]byte, replies []replica.Re
 		case cmd.Join != nil:
 			response = m.join(cmd.Join)
 		default:
-			response = m.deploy(&cmd)
+			response = m.changeResources(&cmd)
 		}
 		if len(replies) > 0 {
 			replies[i](&wire.Reply{Response: response})
@@ -96,45 +97,63 @@ func (m *Machine) join(member *record.Member) *api.Response {
 	return &api.Response{Key: m.current.Version()}
 }
 
-// deploy gives a new version to each process whose file differs from its latest.
-func (m *Machine) deploy(cmd *record.CatalogCommand) *api.Response {
+// changeResources deploys or deletes, once for each request id.
+func (m *Machine) changeResources(cmd *record.CatalogCommand) *api.Response {
 	answerKey := append([]byte{tableAnswer}, cmd.RequestId...)
 	answer := new(record.DeployAnswer)
 	if row := m.rows.Get(answerKey); row != nil {
 		if decode(row, answer); answer.Fingerprint != cmd.Fingerprint {
-			return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment: give this one a new id", cmd.RequestId)
+			return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment or deletion: give this one a new id", cmd.RequestId)
 		}
 	} else {
-		answer.Fingerprint, answer.Deployment = cmd.Fingerprint, m.addVersions(cmd.Deploy)
+		if cmd.Delete == 0 {
+			answer.Deployment = m.addVersions(cmd.Deploy)
+		} else if answer.Deployment = m.delete(cmd.Delete); answer.Deployment == nil {
+			return api.Failure(api.Code_NOT_FOUND, "there is no resource with key %d: it was never deployed, or is already deleted", cmd.Delete)
+		}
+		answer.Fingerprint = cmd.Fingerprint
 		row, _ = answer.MarshalVT()
 		m.rows.Insert(answerKey, row)
 	}
 	return &api.Response{Key: answer.Deployment.Key, Result: &api.Response_Deployment{Deployment: answer.Deployment}}
 }
 
+// delete returns nil if there is no such resource.
+func (m *Machine) delete(key uint64) *api.Deployment {
+	if m.current.Definition(key) == nil || m.current.Deleted(key) {
+		return nil
+	}
+	m.commit(&record.Change{Deleted: key})
+	return &api.Deployment{Key: m.current.Version()}
+}
+
+// addVersions gives everything in a deployment a new version, unless none of it
+// differs from its latest. So what is deployed together can be bound together.
 func (m *Machine) addVersions(sources []*record.Source) *api.Deployment {
-	deployment, change := new(api.Deployment), new(record.Change)
+	deployment, changed := new(api.Deployment), slices.ContainsFunc(sources, m.current.differsFrom)
 	lastKey := uint64(len(m.current.definitions))
 	for _, source := range sources {
-		added := &record.Source{Xml: source.Xml}
 		for _, p := range source.Processes {
 			d := p.Definition
-			if latest := m.current.Process(d.ProcessId, 0); latest != nil && bytes.Equal(latest.XML, source.Xml) {
-				d = latest.Definition
-			} else {
+			if changed {
 				lastKey++
 				d.Key, d.Version = lastKey, int32(len(m.current.versions[d.ProcessId])+1)
-				added.Processes = append(added.Processes, p)
+			} else {
+				d = m.current.latest(d.ProcessId).Definition
 			}
 			deployment.Definitions = append(deployment.Definitions, d)
 		}
-		if len(added.Processes) > 0 {
-			change.Sources = append(change.Sources, added)
-		}
 	}
-	if len(change.Sources) > 0 {
-		m.commit(change)
+	if changed {
+		m.commit(&record.Change{Sources: sources})
 	}
 	deployment.Key = m.current.Version()
 	return deployment
+}
+
+func (m *Map) differsFrom(source *record.Source) bool {
+	return slices.ContainsFunc(source.Processes, func(p *record.Deployed) bool {
+		latest := m.latest(p.Definition.ProcessId)
+		return latest == nil || !bytes.Equal(latest.XML, source.Xml)
+	})
 }

@@ -55,21 +55,70 @@ func (c *catalog) deploy(id string, sources ...*record.Source) (got [][2]int) {
 	return got
 }
 
-func TestOnlyAChangedFileGetsANewVersion(t *testing.T) {
+func TestOnlyAChangedDeploymentGetsNewVersions(t *testing.T) {
 	c := newCatalog(t)
 	require.Equal(t, [][2]int{{1, 1}, {2, 1}}, c.deploy("r1", source("a1", "a", "go"), source("b1", "b", "go")))
 	first := c.Map
 	require.Equal(t, [][2]int{{1, 1}}, c.deploy("r2", source("a1", "a", "go")))
 	require.Same(t, first, c.Map)
-	require.Equal(t, [][2]int{{2, 1}, {3, 2}}, c.deploy("r3", source("b1", "b", "go"), source("a2", "a")))
-	require.Equal(t, []uint64{2}, c.StartedBy("go"), "an old version still starts")
-	require.Equal(t, [][2]int{{4, 3}}, c.deploy("r4", source("a1", "a", "go")), "going back is a new version")
+	require.Equal(t, [][2]int{{3, 2}, {4, 2}}, c.deploy("r3", source("b1", "b", "go"), source("a2", "a")))
+	require.Equal(t, []uint64{3}, c.StartedBy("go"), "an old version still starts")
+	require.Equal(t, [][2]int{{5, 3}}, c.deploy("r4", source("a1", "a", "go")), "going back is a new version")
 
 	c.reopen()
 	require.Equal(t, "a2", string(c.Process("a", 2).XML))
-	require.Same(t, c.Definition(4), c.Process("a", 0))
-	require.Equal(t, []*Definition{nil, nil, nil, nil, nil}, []*Definition{c.Process("a", 4), c.Process("a", -1), c.Process("c", 0), c.Definition(0), c.Definition(5)})
+	require.Same(t, c.Definition(5), c.Process("a", 0))
+	require.Equal(t, []*Definition{nil, nil, nil, nil, nil}, []*Definition{c.Process("a", 4), c.Process("a", -1), c.Process("c", 0), c.Definition(0), c.Definition(6)})
 	require.Same(t, first.Definition(1), first.Process("a", 0), "an earlier map has changed")
+}
+
+func (c *catalog) delete(id string, key uint64) api.Code {
+	return c.apply(&record.CatalogCommand{RequestId: id, Fingerprint: key, Delete: key}).Code
+}
+
+func TestDeletingTheLatestVersionBringsBackTheOneBefore(t *testing.T) {
+	c := newCatalog(t)
+	c.deploy("r1", source("a1", "a", "go"))
+	c.deploy("r2", source("a2", "a"))
+	before := c.Map
+	require.Equal(t, api.Code_OK, c.delete("d1", 2))
+	require.Equal(t, api.Code_OK, c.delete("d1", 2), "a repeat gets the first answer")
+	require.Equal(t, api.Code_REQUEST_ID_REUSED, c.delete("d1", 1))
+	require.Equal(t, api.Code_NOT_FOUND, c.delete("d2", 2))
+	require.Equal(t, api.Code_NOT_FOUND, c.delete("d2", 3))
+
+	c.reopen()
+	require.Same(t, c.Definition(1), c.Process("a", 0))
+	require.Equal(t, []uint64{1}, c.StartedBy("go"))
+	require.False(t, before.Deleted(2), "an earlier map has changed")
+
+	require.Equal(t, api.Code_OK, c.delete("d2", 1))
+	require.Empty(t, c.StartedBy("go"))
+	require.Equal(t, [][2]int{{3, 3}}, c.deploy("r3", source("a2", "a")), "a version's number is never used again")
+}
+
+func TestABindingPicksItsVersion(t *testing.T) {
+	tagged := func(xml, tag string) *record.Source {
+		s := source(xml, "child")
+		s.Processes[0].VersionTag = tag
+		return s
+	}
+	c := newCatalog(t)
+	c.deploy("r1", source("p", "parent"), tagged("c1", "stable"))
+	c.deploy("r2", tagged("c2", "stable"))
+	c.deploy("r3", tagged("c3", ""))
+	bound := func(from uint64) (keys []uint64) {
+		for _, kind := range []record.Binding_Type{record.Binding_DEPLOYMENT, record.Binding_VERSION_TAG, record.Binding_LATEST} {
+			keys = append(keys, c.Bound(&record.Binding{Id: "child", Type: kind, Tag: "stable", From: from}))
+		}
+		return keys
+	}
+	require.Equal(t, []uint64{2, 3, 4}, bound(1))
+	require.Equal(t, []uint64{0, 0, 0}, bound(5), "a copy that lacks the caller cannot tell")
+	c.delete("d1", 3)
+	require.Equal(t, []uint64{2, 2, 4}, bound(1))
+	c.delete("d2", 2)
+	require.Equal(t, []uint64{0, 0, 4}, bound(1))
 }
 
 func TestADeploymentsIDIsRemembered(t *testing.T) {

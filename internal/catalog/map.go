@@ -7,7 +7,6 @@
 package catalog
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -34,14 +33,17 @@ type Map struct {
 	// definitions are in order of key, from 1, and each process's in order of version.
 	definitions []*Definition
 	versions    map[string][]*Definition
-	// starts has the latest definitions that each message name starts.
-	starts map[string][]uint64
+	// deleted has the keys of deleted resources. They are kept for their instances.
+	deleted map[uint64]bool
+	starts
 }
 
 // A Definition is one version of a process.
 type Definition struct {
 	*record.Deployed
 	XML []byte
+	// deployment is the change that added it.
+	deployment *record.Change
 }
 
 // Version returns the number of changes in m.
@@ -76,21 +78,15 @@ func (m *Map) apply(c *record.Change) {
 			m.Members = append(m.Members, member)
 		}
 	}
+	if c.Deleted != 0 {
+		deleted := map[uint64]bool{c.Deleted: true}
+		maps.Copy(deleted, m.deleted)
+		m.deleted = deleted
+	}
 	for _, source := range c.Sources {
 		for _, p := range source.Processes {
-			d, id := &Definition{p, source.Xml}, p.Definition.GetProcessId()
+			d, id := &Definition{p, source.Xml, c}, p.Definition.GetProcessId()
 			m.definitions, m.versions[id] = append(m.definitions, d), append(slices.Clip(m.versions[id]), d)
-		}
-	}
-}
-
-func (m *Map) indexStarts() {
-	m.starts = map[string][]uint64{}
-	for _, d := range m.definitions {
-		if m.Process(d.Definition.GetProcessId(), 0) == d {
-			for _, name := range d.MessageStarts {
-				m.starts[name] = append(m.starts[name], d.Definition.GetKey())
-			}
 		}
 	}
 }
@@ -125,26 +121,6 @@ func (m *Map) Owner(slot uint32) *record.Placement {
 func Slots(shard *record.Placement) keys.Range {
 	return keys.Range{First: shard.FirstSlot, Last: shard.LastSlot}
 }
-
-// Definition returns the definition with a key, or nil.
-func (m *Map) Definition(key uint64) *Definition {
-	if key == 0 || key > uint64(len(m.definitions)) {
-		return nil
-	}
-	return m.definitions[key-1]
-}
-
-// Process returns a version of a process, the latest for version zero, or nil.
-func (m *Map) Process(id string, version int32) *Definition {
-	versions := m.versions[id]
-	if at := cmp.Or(int(version), len(versions)); at > 0 && at <= len(versions) {
-		return versions[at-1]
-	}
-	return nil
-}
-
-// StartedBy returns the keys of the definitions that a message name starts.
-func (m *Map) StartedBy(name string) []uint64 { return m.starts[name] }
 
 // Neighbours returns the few nodes that a node passes news to: those 1, 2, 4, 16,
 // 64, … places before it on the ring of ids. News gets anywhere in a few hops.

@@ -25,8 +25,13 @@ func (e *Engine) deploy(cmd *record.Command, op *api.Deploy, deadline time.Durat
 		done(api.Failure(api.Code_INVALID_ARGUMENT, "%v", err))
 		return
 	}
-	body := marshal(&record.CatalogCommand{RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint, Deploy: sources})
-	e.send(catalog.Group, wire.Call_WRITE, body, deadline-catalog.AnnounceFor, func(response *api.Response) {
+	e.changeResources(cmd, &record.CatalogCommand{Deploy: sources}, deadline, done)
+}
+
+// changeResources has the catalog make a change, and then tells every node.
+func (e *Engine) changeResources(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, done func(*api.Response)) {
+	change.RequestId, change.Fingerprint = cmd.Request.RequestId, cmd.Fingerprint
+	e.send(catalog.Group, wire.Call_WRITE, marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response) {
 		deployment := response.GetDeployment()
 		if deployment == nil {
 			done(response)
@@ -64,6 +69,15 @@ func parseResources(resources []*api.Resource) ([]*record.Source, error) {
 	return sources, errors.Join(problems...)
 }
 
+// wanted names the definition that a request needs as a start does, or is nil.
+func wanted(req *api.Request) *api.Start {
+	if migrate := req.GetMigrate(); migrate != nil {
+		return &api.Start{DefinitionKey: migrate.DefinitionKey}
+	}
+	return req.GetStart()
+}
+
+// definitionFor may return a deleted definition.
 func definitionFor(m *catalog.Map, op *api.Start) *catalog.Definition {
 	if op.DefinitionKey != 0 {
 		return m.Definition(op.DefinitionKey)

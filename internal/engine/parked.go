@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/record"
 )
 
 // A parked write waits on the control loop for news of the catalog. It counts
@@ -17,7 +19,7 @@ type parked struct {
 	done     func(*api.Response)
 }
 
-// park has a write wait for the catalog's copy to be trusted, and, if it starts a
+// park has a write wait for the catalog's copy to be trusted, and, if it needs a
 // process that the copy lacks, for the catalog's word. Only that can say that a
 // process does not exist.
 func (e *Engine) park(req *api.Request, deadline time.Duration, done func(*api.Response)) {
@@ -35,26 +37,41 @@ func (p *parked) proceed() {
 	case p.req == nil:
 	case !e.settled.Load():
 		e.unsettled = append(e.unsettled, p)
-	case p.placeable():
-		req, done := p.end()
-		e.write(req, p.deadline, done)
+	case p.placeable(false):
+		p.write(false)
 	default:
 		e.newsroom.Refresh(p.refreshed)
 	}
 }
 
-func (p *parked) placeable() bool {
-	start := p.req.GetStart()
-	return start == nil || definitionFor(p.engine.copy.Map(), start) != nil
+func (p *parked) write(fresh bool) {
+	req, done := p.end()
+	p.engine.write(req, fresh, p.deadline, done)
+}
+
+func (p *parked) placeable(fresh bool) bool {
+	want := wanted(p.req)
+	return want == nil || bind(new(record.Command), p.engine.copy.Map(), want, fresh)
+}
+
+// bind gives a command its definition, if it can. A deleted one will do once the
+// copy is known to be fresh, since the shard still owes a repeat its first answer.
+func bind(cmd *record.Command, m *catalog.Map, want *api.Start, fresh bool) bool {
+	d := definitionFor(m, want)
+	if d == nil {
+		return false
+	}
+	cmd.Definitions, cmd.Deleted = []uint64{d.Definition.Key}, m.Deleted(d.Definition.Key)
+	return fresh || !cmd.Deleted
 }
 
 func (p *parked) refreshed(ok bool) {
 	switch {
 	case p.req == nil:
-	case p.placeable():
-		p.proceed()
+	case p.placeable(ok):
+		p.write(ok)
 	case ok:
-		p.refuse(api.Failure(api.Code_NOT_FOUND, "%s is not deployed: deploy it first, or check the spelling", describeProcess(p.req.GetStart())))
+		p.refuse(api.Failure(api.Code_NOT_FOUND, "%s is not deployed: deploy it first, or check the spelling", describeProcess(wanted(p.req))))
 	default:
 		p.giveUp()
 	}
@@ -65,7 +82,7 @@ func (p *parked) giveUp() {
 	case p.req == nil:
 	case e.settled.Load():
 		p.refuse(api.Failure(api.Code_UNAVAILABLE,
-			"this node does not have %s and cannot reach the catalog; nothing was stored, try again", describeProcess(p.req.GetStart())))
+			"this node does not have %s and cannot reach the catalog; nothing was stored, try again", describeProcess(wanted(p.req))))
 	default:
 		p.refuse(api.Failure(api.Code_UNAVAILABLE, "this node has just started and has not heard what is deployed; nothing was stored, try again"))
 		// Requests end in about the order they came.

@@ -64,32 +64,49 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 		} else {
 			e.send(id, wire.Call_READ, marshal(req), deadline, done)
 		}
-	case *api.Request_GetView, *api.Request_GetInstance, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
-		key, _ := req.Target()
-		e.send(m.Owner(keys.Slot(key)).Id, wire.Call_READ, marshal(req), deadline, done)
+	case *api.Request_GetInstance:
+		e.getInstance(ctx, op.GetInstance, done)
+	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
+		e.read(req, done)
 	default:
 		if req.RequestId == "" || forgetRequestIDs {
 			req.RequestId = e.idPrefix + strconv.FormatUint(e.lastID.Add(1), 36)
 		}
-		e.write(req, deadline, done)
+		if req.GetStart().GetAwait() != nil {
+			done = e.thenAwait(ctx, req.GetStart().Await, done)
+		}
+		e.write(req, false, deadline, done)
 	}
 }
 
-func (e *Engine) write(req *api.Request, deadline time.Duration, done func(*api.Response)) {
+func (e *Engine) read(req *api.Request, done func(*api.Response)) {
+	key, _ := req.Target()
+	e.send(e.copy.Map().Owner(keys.Slot(key)).Id, wire.Call_READ, marshal(req), e.Runtime.Now()+router.Patience, done)
+}
+
+// write takes a request to its group. fresh says that the catalog was asked after the request came.
+func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response)) {
 	m, kind := e.copy.Map(), wire.Call_WRITE
 	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req)}
 	switch op := req.Op.(type) {
 	case *api.Request_Deploy:
 		e.deploy(cmd, op.Deploy, deadline, done)
 		return
+	case *api.Request_DeleteResource:
+		e.changeResources(cmd, &record.CatalogCommand{Delete: op.DeleteResource.ResourceKey}, deadline, done)
+		return
 	case *api.Request_Start:
-		d := definitionFor(m, op.Start)
-		if d == nil || !e.settled.Load() {
+		if !bind(cmd, m, op.Start, fresh) || !e.settled.Load() {
 			e.park(req, deadline, done)
 			return
 		}
-		kind, cmd.Definitions = wire.Call_START, []uint64{d.Definition.Key}
-		cmd.Slot = keys.SlotOf(m.Cluster, cmp.Or(op.Start.BusinessId, req.RequestId))
+		kind, cmd.Slot = wire.Call_START, keys.SlotOf(m.Cluster, cmp.Or(op.Start.BusinessId, req.RequestId))
+	case *api.Request_Migrate:
+		if !bind(cmd, m, wanted(req), fresh) {
+			e.park(req, deadline, done)
+			return
+		}
+		cmd.Slot = keys.Slot(op.Migrate.InstanceKey)
 	case *api.Request_Publish:
 		if !e.settled.Load() {
 			e.park(req, deadline, done)

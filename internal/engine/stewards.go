@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/catalog"
 	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/router"
 	"github.com/millrace-io/millrace/internal/wire"
 )
@@ -12,12 +14,42 @@ type stewardsNode Engine
 
 func (e *stewardsNode) Owner(slot uint32) keys.Range { return catalog.Slots(e.copy.Map().Owner(slot)) }
 
-func (e *stewardsNode) Deliver(slot uint32, command []byte, done func(ok bool)) {
+func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []byte, done func(ok bool)) {
+	if binding != nil {
+		e.loop.Post(func() { (*Engine)(e).deliverBound(slot, binding, command, done) })
+		return
+	}
 	req := &router.Request{
 		Group: e.copy.Map().Owner(slot).Id, Body: command,
 		Done: func(reply *wire.Reply) { done(reply != nil && reply.Status == wire.Reply_DONE) },
 	}
 	e.loop.Post(func() { e.router.Send(req) })
+}
+
+// deliverBound looks up what a mail names. As for a start, only the catalog can say
+// that there is no such thing, and the mail waits in its outbox until it has.
+func (e *Engine) deliverBound(slot uint32, binding *record.Binding, command []byte, done func(ok bool)) {
+	deliver := func(definitions ...uint64) {
+		// Two encoded messages, one after the other, decode as one.
+		body := append(command, marshal(&record.Command{Definitions: definitions})...)
+		e.send(e.copy.Map().Owner(slot).Id, wire.Call_WRITE, body, e.Runtime.Now()+router.Patience,
+			func(response *api.Response) { done(response.Code == api.Code_OK) })
+	}
+	if !e.settled.Load() {
+		done(false)
+	} else if key := e.copy.Map().Bound(binding); key != 0 {
+		deliver(key)
+	} else {
+		e.newsroom.Refresh(func(fresh bool) {
+			if key := e.copy.Map().Bound(binding); key != 0 {
+				deliver(key)
+			} else if fresh {
+				deliver()
+			} else {
+				done(false)
+			}
+		})
+	}
 }
 
 func (e *stewardsNode) Supply(shard uint64, jobType string, available bool) {

@@ -14,20 +14,26 @@ func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 	if refusal != nil {
 		return nil
 	}
-	job := &api.Job{
+	return &api.Job{
 		Key: jobKey, Type: t.job.kind, Retries: t.job.retries, CustomHeaders: t.element.Job.Headers,
 		InstanceKey: inst.Key, BusinessId: inst.BusinessID, ElementId: t.element.ID, ElementInstanceKey: t.key,
+		Variables: t.fetch(fetch),
 	}
+}
+
+// Variables returns those of the instance's variables that are named, or all if none is.
+func (inst *Instance) Variables(fetch []string) []byte { return inst.root.fetch(fetch) }
+
+func (t *token) fetch(fetch []string) (doc []byte) {
 	if len(fetch) == 0 {
-		job.Variables = t.visible()
-		return job
+		return t.visible()
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(fetch))) {
 		if value := t.lookup(name); value != nil {
-			job.Variables = variables.Append(job.Variables, []byte(name), value)
+			doc = variables.Append(doc, []byte(name), value)
 		}
 	}
-	return job
+	return doc
 }
 
 // visible returns all the variables that t sees.

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"strconv"
 
 	"github.com/millrace-io/millrace/internal/api"
@@ -122,16 +123,23 @@ func (r *Runner) ThrowError(inst *Instance, c Cause, req *api.ThrowError) ([]byt
 	return r.finish(), nil
 }
 
-// UpdateJob sets a job's retries.
+// UpdateJob sets a job's retries, and notes a new end of its lease.
 func (r *Runner) UpdateJob(inst *Instance, c Cause, req *api.UpdateJob) ([]byte, *Refusal) {
 	t, refusal := inst.jobToken(req.JobKey)
 	if refusal != nil {
 		return nil, refusal
 	}
-	if req.Retries < 1 {
+	if req.Retries < 0 || req.Retries == 0 && req.Timeout == nil {
 		return nil, refuse(api.Code_INVALID_ARGUMENT, "retries must be at least 1, not %d", req.Retries)
 	}
+	e := event{kind: jobUpdated, key: req.JobKey, retries: cmp.Or(req.Retries, t.job.retries)}
+	if req.Timeout != nil {
+		if inst.JobWait(req.JobKey) == nil {
+			return nil, refuse(api.Code_INVALID_STATE, "job %d has failed, so it has no lease to change: activate it again first", req.JobKey)
+		}
+		e.dueAt = c.Time + *req.Timeout
+	}
 	r.begin(inst, &c)
-	r.emitAbout(t, &event{kind: jobUpdated, key: req.JobKey, retries: req.Retries})
+	r.emitAbout(t, &e)
 	return r.finish(), nil
 }

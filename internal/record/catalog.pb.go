@@ -30,10 +30,12 @@ type Change struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Added, or replacing the one with the same id.
-	Members       []*Member    `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	Shards        []*Placement `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	Catalog       *Placement   `protobuf:"bytes,4,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	Sources       []*Source    `protobuf:"bytes,5,rep,name=sources,proto3" json:"sources,omitempty"`
+	Members []*Member    `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Shards  []*Placement `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	Catalog *Placement   `protobuf:"bytes,4,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	Sources []*Source    `protobuf:"bytes,5,rep,name=sources,proto3" json:"sources,omitempty"`
+	// The key of a resource that is deleted.
+	Deleted       uint64 `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *Change) GetSources() []*Source {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *Change) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
 }
 
 type Member struct {
@@ -319,11 +328,14 @@ func (x *Source) GetProcesses() []*Deployed {
 }
 
 type Deployed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Definition    *api.Definition        `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
-	MessageStarts []string               `protobuf:"bytes,2,rep,name=message_starts,json=messageStarts,proto3" json:"message_starts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Definition     *api.Definition        `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	MessageStarts  []string               `protobuf:"bytes,2,rep,name=message_starts,json=messageStarts,proto3" json:"message_starts,omitempty"`
+	SignalStarts   []string               `protobuf:"bytes,30,rep,name=signal_starts,json=signalStarts,proto3" json:"signal_starts,omitempty"`
+	HasTimerStarts bool                   `protobuf:"varint,31,opt,name=has_timer_starts,json=hasTimerStarts,proto3" json:"has_timer_starts,omitempty"`
+	VersionTag     string                 `protobuf:"bytes,32,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Deployed) Reset() {
@@ -370,6 +382,27 @@ func (x *Deployed) GetMessageStarts() []string {
 	return nil
 }
 
+func (x *Deployed) GetSignalStarts() []string {
+	if x != nil {
+		return x.SignalStarts
+	}
+	return nil
+}
+
+func (x *Deployed) GetHasTimerStarts() bool {
+	if x != nil {
+		return x.HasTimerStarts
+	}
+	return false
+}
+
+func (x *Deployed) GetVersionTag() string {
+	if x != nil {
+		return x.VersionTag
+	}
+	return ""
+}
+
 // CatalogCommand asks for a change. Ids, keys and versions are left for the
 // catalog to fill in.
 type CatalogCommand struct {
@@ -378,6 +411,7 @@ type CatalogCommand struct {
 	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Fingerprint   uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Deploy        []*Source              `protobuf:"bytes,4,rep,name=deploy,proto3" json:"deploy,omitempty"`
+	Delete        uint64                 `protobuf:"varint,30,opt,name=delete,proto3" json:"delete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +474,13 @@ func (x *CatalogCommand) GetDeploy() []*Source {
 	return nil
 }
 
+func (x *CatalogCommand) GetDelete() uint64 {
+	if x != nil {
+		return x.Delete
+	}
+	return 0
+}
+
 // DeployAnswer is what a deployment's request id was first answered with.
 type DeployAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -497,13 +538,14 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xfe\x01\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\x98\x02\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
 	"\x06shards\x18\x03 \x03(\v2\x1d.millrace.record.v1.PlacementR\x06shards\x127\n" +
 	"\acatalog\x18\x04 \x01(\v2\x1d.millrace.record.v1.PlacementR\acatalog\x124\n" +
-	"\asources\x18\x05 \x03(\v2\x1a.millrace.record.v1.SourceR\asources\"\xc5\x01\n" +
+	"\asources\x18\x05 \x03(\v2\x1a.millrace.record.v1.SourceR\asources\x12\x18\n" +
+	"\adeleted\x18\x1e \x01(\x04R\adeleted\"\xc5\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -520,18 +562,23 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\x04R\breplicas\"V\n" +
 	"\x06Source\x12\x10\n" +
 	"\x03xml\x18\x01 \x01(\fR\x03xml\x12:\n" +
-	"\tprocesses\x18\x02 \x03(\v2\x1c.millrace.record.v1.DeployedR\tprocesses\"j\n" +
+	"\tprocesses\x18\x02 \x03(\v2\x1c.millrace.record.v1.DeployedR\tprocesses\"\xda\x01\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
 	"definition\x12%\n" +
-	"\x0emessage_starts\x18\x02 \x03(\tR\rmessageStarts\"\xb5\x01\n" +
+	"\x0emessage_starts\x18\x02 \x03(\tR\rmessageStarts\x12#\n" +
+	"\rsignal_starts\x18\x1e \x03(\tR\fsignalStarts\x12(\n" +
+	"\x10has_timer_starts\x18\x1f \x01(\bR\x0ehasTimerStarts\x12\x1f\n" +
+	"\vversion_tag\x18  \x01(\tR\n" +
+	"versionTag\"\xcd\x01\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x122\n" +
-	"\x06deploy\x18\x04 \x03(\v2\x1a.millrace.record.v1.SourceR\x06deploy\"i\n" +
+	"\x06deploy\x18\x04 \x03(\v2\x1a.millrace.record.v1.SourceR\x06deploy\x12\x16\n" +
+	"\x06delete\x18\x1e \x01(\x04R\x06delete\"i\n" +
 	"\fDeployAnswer\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x127\n" +
 	"\n" +

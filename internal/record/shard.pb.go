@@ -25,6 +25,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Binding_Type int32
+
+const (
+	Binding_LATEST Binding_Type = 0
+	// The version that was deployed together with the model.
+	Binding_DEPLOYMENT Binding_Type = 1
+	// The latest that has the tag.
+	Binding_VERSION_TAG Binding_Type = 2
+)
+
+// Enum value maps for Binding_Type.
+var (
+	Binding_Type_name = map[int32]string{
+		0: "LATEST",
+		1: "DEPLOYMENT",
+		2: "VERSION_TAG",
+	}
+	Binding_Type_value = map[string]int32{
+		"LATEST":      0,
+		"DEPLOYMENT":  1,
+		"VERSION_TAG": 2,
+	}
+)
+
+func (x Binding_Type) Enum() *Binding_Type {
+	p := new(Binding_Type)
+	*p = x
+	return p
+}
+
+func (x Binding_Type) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Binding_Type) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_record_v1_shard_proto_enumTypes[0].Descriptor()
+}
+
+func (Binding_Type) Type() protoreflect.EnumType {
+	return &file_millrace_record_v1_shard_proto_enumTypes[0]
+}
+
+func (x Binding_Type) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Binding_Type.Descriptor instead.
+func (Binding_Type) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5, 0}
+}
+
 // Command is one change to a shard. Exactly one of its parts is set.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -34,7 +85,9 @@ type Command struct {
 	// A hash of the request's content, to tell a repeat from a reused id.
 	Fingerprint uint64 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The definition that a start uses, or those that a message can start.
-	Definitions   []uint64        `protobuf:"varint,4,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
+	Definitions []uint64 `protobuf:"varint,4,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
+	// The definition is deleted, so only a repeat of an earlier request can succeed.
+	Deleted       bool            `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Mail          *Mail           `protobuf:"bytes,5,opt,name=mail,proto3" json:"mail,omitempty"`
 	Confirmations []*Confirmation `protobuf:"bytes,6,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	Work          *Work           `protobuf:"bytes,7,opt,name=work,proto3" json:"work,omitempty"`
@@ -100,6 +153,13 @@ func (x *Command) GetDefinitions() []uint64 {
 		return x.Definitions
 	}
 	return nil
+}
+
+func (x *Command) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
 }
 
 func (x *Command) GetMail() *Mail {
@@ -312,13 +372,16 @@ type Mail struct {
 	// Tells this mail from an earlier one that it replaced in the outbox.
 	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Left out of the outbox row, since the message or signal has them.
-	Variables     []byte        `protobuf:"bytes,3,opt,name=variables,proto3" json:"variables,omitempty"`
-	Wait          *WaitNews     `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
-	Offer         *Offer        `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
-	Interest      *InterestNews `protobuf:"bytes,6,opt,name=interest,proto3" json:"interest,omitempty"`
-	Signal        *Signal       `protobuf:"bytes,7,opt,name=signal,proto3" json:"signal,omitempty"`
-	Reached       *Reached      `protobuf:"bytes,8,opt,name=reached,proto3" json:"reached,omitempty"`
-	Vacancy       *Vacancy      `protobuf:"bytes,9,opt,name=vacancy,proto3" json:"vacancy,omitempty"`
+	Variables []byte        `protobuf:"bytes,3,opt,name=variables,proto3" json:"variables,omitempty"`
+	Wait      *WaitNews     `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	Offer     *Offer        `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
+	Interest  *InterestNews `protobuf:"bytes,6,opt,name=interest,proto3" json:"interest,omitempty"`
+	Signal    *Signal       `protobuf:"bytes,7,opt,name=signal,proto3" json:"signal,omitempty"`
+	Reached   *Reached      `protobuf:"bytes,8,opt,name=reached,proto3" json:"reached,omitempty"`
+	Vacancy   *Vacancy      `protobuf:"bytes,9,opt,name=vacancy,proto3" json:"vacancy,omitempty"`
+	// Asks the node that sends the mail to look a resource up in the catalog, and to
+	// put its key, if there is one, in Command.definitions.
+	Binding       *Binding `protobuf:"bytes,30,opt,name=binding,proto3" json:"binding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +479,83 @@ func (x *Mail) GetVacancy() *Vacancy {
 	return nil
 }
 
+func (x *Mail) GetBinding() *Binding {
+	if x != nil {
+		return x.Binding
+	}
+	return nil
+}
+
+// Binding is how a model names another resource.
+type Binding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Type  Binding_Type           `protobuf:"varint,2,opt,name=type,proto3,enum=millrace.record.v1.Binding_Type" json:"type,omitempty"`
+	Tag   string                 `protobuf:"bytes,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The key of the definition that names it.
+	From          uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Binding) Reset() {
+	*x = Binding{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Binding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Binding) ProtoMessage() {}
+
+func (x *Binding) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Binding.ProtoReflect.Descriptor instead.
+func (*Binding) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Binding) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Binding) GetType() Binding_Type {
+	if x != nil {
+		return x.Type
+	}
+	return Binding_LATEST
+}
+
+func (x *Binding) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *Binding) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
 // Confirmation says that the receiver has committed a mail.
 type Confirmation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -427,7 +567,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +579,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +592,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Confirmation) GetOutboxKey() []byte {
@@ -484,7 +624,7 @@ type Taker struct {
 
 func (x *Taker) Reset() {
 	*x = Taker{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +636,7 @@ func (x *Taker) String() string {
 func (*Taker) ProtoMessage() {}
 
 func (x *Taker) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +649,7 @@ func (x *Taker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taker.ProtoReflect.Descriptor instead.
 func (*Taker) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Taker) GetInstance() uint64 {
@@ -556,7 +696,7 @@ type WaitNews struct {
 
 func (x *WaitNews) Reset() {
 	*x = WaitNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +708,7 @@ func (x *WaitNews) String() string {
 func (*WaitNews) ProtoMessage() {}
 
 func (x *WaitNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +721,7 @@ func (x *WaitNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitNews.ProtoReflect.Descriptor instead.
 func (*WaitNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WaitNews) GetName() string {
@@ -642,7 +782,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +794,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +807,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Offer) GetName() string {
@@ -726,7 +866,7 @@ type Vacancy struct {
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +878,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +891,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Vacancy) GetName() string {
@@ -805,7 +945,7 @@ type InterestNews struct {
 
 func (x *InterestNews) Reset() {
 	*x = InterestNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +957,7 @@ func (x *InterestNews) String() string {
 func (*InterestNews) ProtoMessage() {}
 
 func (x *InterestNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +970,7 @@ func (x *InterestNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestNews.ProtoReflect.Descriptor instead.
 func (*InterestNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InterestNews) GetName() string {
@@ -879,7 +1019,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1031,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1044,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -940,7 +1080,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1092,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1105,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reached) GetSignal() uint64 {
@@ -1019,7 +1159,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1171,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1184,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Meta) GetFormat() uint32 {
@@ -1152,7 +1292,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1304,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1317,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -1227,7 +1367,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1379,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1392,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Mailbox) GetLast() uint64 {
@@ -1306,7 +1446,7 @@ type Letter struct {
 
 func (x *Letter) Reset() {
 	*x = Letter{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1458,7 @@ func (x *Letter) String() string {
 func (*Letter) ProtoMessage() {}
 
 func (x *Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1471,7 @@ func (x *Letter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Letter.ProtoReflect.Descriptor instead.
 func (*Letter) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Letter) GetPosition() uint64 {
@@ -1404,7 +1544,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1556,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1569,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lane) GetProcessId() string {
@@ -1527,7 +1667,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1679,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1692,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -1586,7 +1726,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1738,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1751,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Message) GetName() string {
@@ -1693,7 +1833,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1845,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1858,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -1767,7 +1907,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1919,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1932,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Broadcast) GetName() string {
@@ -1871,7 +2011,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2023,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2036,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Pass) GetSerial() uint64 {
@@ -1952,12 +2092,13 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xa0\x03\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xba\x03\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12 \n" +
-	"\vdefinitions\x18\x04 \x03(\x04R\vdefinitions\x12,\n" +
+	"\vdefinitions\x18\x04 \x03(\x04R\vdefinitions\x12\x18\n" +
+	"\adeleted\x18\x1e \x01(\bR\adeleted\x12,\n" +
 	"\x04mail\x18\x05 \x01(\v2\x18.millrace.record.v1.MailR\x04mail\x12F\n" +
 	"\rconfirmations\x18\x06 \x03(\v2 .millrace.record.v1.ConfirmationR\rconfirmations\x12,\n" +
 	"\x04work\x18\a \x01(\v2\x18.millrace.record.v1.WorkR\x04work\x12/\n" +
@@ -1976,7 +2117,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x03xml\x18\x02 \x01(\fR\x03xml\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\x93\x03\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\xca\x03\n" +
 	"\x04Mail\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1c\n" +
@@ -1986,7 +2127,19 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\binterest\x18\x06 \x01(\v2 .millrace.record.v1.InterestNewsR\binterest\x122\n" +
 	"\x06signal\x18\a \x01(\v2\x1a.millrace.record.v1.SignalR\x06signal\x125\n" +
 	"\areached\x18\b \x01(\v2\x1b.millrace.record.v1.ReachedR\areached\x125\n" +
-	"\avacancy\x18\t \x01(\v2\x1b.millrace.record.v1.VacancyR\avacancy\"E\n" +
+	"\avacancy\x18\t \x01(\v2\x1b.millrace.record.v1.VacancyR\avacancy\x125\n" +
+	"\abinding\x18\x1e \x01(\v2\x1b.millrace.record.v1.BindingR\abinding\"\xaa\x01\n" +
+	"\aBinding\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x124\n" +
+	"\x04type\x18\x02 \x01(\x0e2 .millrace.record.v1.Binding.TypeR\x04type\x12\x10\n" +
+	"\x03tag\x18\x03 \x01(\tR\x03tag\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\x04R\x04from\"3\n" +
+	"\x04Type\x12\n" +
+	"\n" +
+	"\x06LATEST\x10\x00\x12\x0e\n" +
+	"\n" +
+	"DEPLOYMENT\x10\x01\x12\x0f\n" +
+	"\vVERSION_TAG\x10\x02\"E\n" +
 	"\fConfirmation\x12\x1d\n" +
 	"\n" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
@@ -2150,64 +2303,69 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_shard_proto_rawDescData
 }
 
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
-	(*Command)(nil),        // 0: millrace.record.v1.Command
-	(*Work)(nil),           // 1: millrace.record.v1.Work
-	(*Model)(nil),          // 2: millrace.record.v1.Model
-	(*Settings)(nil),       // 3: millrace.record.v1.Settings
-	(*Mail)(nil),           // 4: millrace.record.v1.Mail
-	(*Confirmation)(nil),   // 5: millrace.record.v1.Confirmation
-	(*Taker)(nil),          // 6: millrace.record.v1.Taker
-	(*WaitNews)(nil),       // 7: millrace.record.v1.WaitNews
-	(*Offer)(nil),          // 8: millrace.record.v1.Offer
-	(*Vacancy)(nil),        // 9: millrace.record.v1.Vacancy
-	(*InterestNews)(nil),   // 10: millrace.record.v1.InterestNews
-	(*Signal)(nil),         // 11: millrace.record.v1.Signal
-	(*Reached)(nil),        // 12: millrace.record.v1.Reached
-	(*Meta)(nil),           // 13: millrace.record.v1.Meta
-	(*Answer)(nil),         // 14: millrace.record.v1.Answer
-	(*Mailbox)(nil),        // 15: millrace.record.v1.Mailbox
-	(*Letter)(nil),         // 16: millrace.record.v1.Letter
-	(*Lane)(nil),           // 17: millrace.record.v1.Lane
-	(*Skip)(nil),           // 18: millrace.record.v1.Skip
-	(*Message)(nil),        // 19: millrace.record.v1.Message
-	(*Interest)(nil),       // 20: millrace.record.v1.Interest
-	(*Broadcast)(nil),      // 21: millrace.record.v1.Broadcast
-	(*Pass)(nil),           // 22: millrace.record.v1.Pass
-	(*api.Request)(nil),    // 23: millrace.v1.Request
-	(*api.Definition)(nil), // 24: millrace.v1.Definition
-	(*api.Delivery)(nil),   // 25: millrace.v1.Delivery
+	(Binding_Type)(0),      // 0: millrace.record.v1.Binding.Type
+	(*Command)(nil),        // 1: millrace.record.v1.Command
+	(*Work)(nil),           // 2: millrace.record.v1.Work
+	(*Model)(nil),          // 3: millrace.record.v1.Model
+	(*Settings)(nil),       // 4: millrace.record.v1.Settings
+	(*Mail)(nil),           // 5: millrace.record.v1.Mail
+	(*Binding)(nil),        // 6: millrace.record.v1.Binding
+	(*Confirmation)(nil),   // 7: millrace.record.v1.Confirmation
+	(*Taker)(nil),          // 8: millrace.record.v1.Taker
+	(*WaitNews)(nil),       // 9: millrace.record.v1.WaitNews
+	(*Offer)(nil),          // 10: millrace.record.v1.Offer
+	(*Vacancy)(nil),        // 11: millrace.record.v1.Vacancy
+	(*InterestNews)(nil),   // 12: millrace.record.v1.InterestNews
+	(*Signal)(nil),         // 13: millrace.record.v1.Signal
+	(*Reached)(nil),        // 14: millrace.record.v1.Reached
+	(*Meta)(nil),           // 15: millrace.record.v1.Meta
+	(*Answer)(nil),         // 16: millrace.record.v1.Answer
+	(*Mailbox)(nil),        // 17: millrace.record.v1.Mailbox
+	(*Letter)(nil),         // 18: millrace.record.v1.Letter
+	(*Lane)(nil),           // 19: millrace.record.v1.Lane
+	(*Skip)(nil),           // 20: millrace.record.v1.Skip
+	(*Message)(nil),        // 21: millrace.record.v1.Message
+	(*Interest)(nil),       // 22: millrace.record.v1.Interest
+	(*Broadcast)(nil),      // 23: millrace.record.v1.Broadcast
+	(*Pass)(nil),           // 24: millrace.record.v1.Pass
+	(*api.Request)(nil),    // 25: millrace.v1.Request
+	(*api.Definition)(nil), // 26: millrace.v1.Definition
+	(*api.Delivery)(nil),   // 27: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	23, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
-	4,  // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
-	5,  // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
-	1,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
-	2,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
-	3,  // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	24, // 6: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	7,  // 7: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
-	8,  // 8: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
-	10, // 9: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
-	11, // 10: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
-	12, // 11: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
-	9,  // 12: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
-	6,  // 13: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
-	6,  // 14: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
-	3,  // 15: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	16, // 16: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
-	17, // 17: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
-	6,  // 18: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
-	18, // 19: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
-	6,  // 20: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
-	25, // 21: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	11, // 22: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	25, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	5,  // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
+	7,  // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
+	2,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
+	3,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
+	4,  // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
+	26, // 6: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	9,  // 7: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
+	10, // 8: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
+	12, // 9: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
+	13, // 10: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
+	14, // 11: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
+	11, // 12: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
+	6,  // 13: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
+	0,  // 14: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	8,  // 15: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
+	8,  // 16: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
+	4,  // 17: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	18, // 18: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
+	19, // 19: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
+	8,  // 20: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
+	20, // 21: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
+	8,  // 22: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
+	27, // 23: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	13, // 24: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -2220,13 +2378,14 @@ func file_millrace_record_v1_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   23,
+			NumEnums:      1,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_millrace_record_v1_shard_proto_goTypes,
 		DependencyIndexes: file_millrace_record_v1_shard_proto_depIdxs,
+		EnumInfos:         file_millrace_record_v1_shard_proto_enumTypes,
 		MessageInfos:      file_millrace_record_v1_shard_proto_msgTypes,
 	}.Build()
 	File_millrace_record_v1_shard_proto = out.File

@@ -24,6 +24,8 @@ type JobChange struct {
 	Type   string
 	Place  JobPlace
 	Queued bool
+	// Lease, if set, says instead that the job's lease is to end in so many milliseconds.
+	Lease *int64
 }
 
 func jobKey(jobType string, p JobPlace) rowKey {
@@ -40,6 +42,14 @@ func (s *Shard) unqueueJob(w *process.Wait) {
 	place := JobPlace{w.OpenedAt, w.JobKey}
 	s.rows.Delete(jobKey(w.Name, place))
 	s.effects.Jobs = append(s.effects.Jobs, JobChange{Type: w.Name, Place: place})
+}
+
+func (s *Shard) updateJob(inst *process.Instance, cause process.Cause, op *api.UpdateJob) ([]byte, *process.Refusal) {
+	step, refusal := s.runner.UpdateJob(inst, cause, op)
+	if w := inst.JobWait(op.JobKey); refusal == nil && op.Timeout != nil && w != nil {
+		s.effects.Jobs = append(s.effects.Jobs, JobChange{Type: w.Name, Place: JobPlace{w.OpenedAt, w.JobKey}, Lease: op.Timeout})
+	}
+	return step, refusal
 }
 
 // Jobs visits the queue of a type from a place on. Leases are not the shard's

@@ -27,7 +27,7 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 	case *api.Request_GetInstance:
 		if i := s.instance(op.GetInstance.InstanceKey); i != nil {
 			described := i.Describe()
-			described.Variables = bytes.Clone(described.Variables)
+			described.Variables = bytes.Clone(i.Variables(op.GetInstance.Await.GetFetchVariables()))
 			described.Summary.Definition = s.Definition(i.DefinitionKey)
 			res.Result = &api.Response_Instance{Instance: described}
 		}
@@ -59,6 +59,13 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 		return api.Failure(api.Code_NOT_FOUND, "%s", notFound(noun, key).Detail)
 	}
 	return &res
+}
+
+// Active reports whether an instance is kept and has not ended.
+func (s *Shard) Active(key uint64) bool {
+	defer s.instances.release()
+	i := s.instance(key)
+	return i != nil && i.State == api.State_ACTIVE
 }
 
 // Definition returns a definition that the shard has logged.

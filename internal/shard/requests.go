@@ -23,6 +23,9 @@ func (s *Shard) instanceRequest(cmd *record.Command) Result {
 	if i == nil {
 		return notFound(noun, target)
 	}
+	if cmd.Deleted {
+		return deleted(cmd)
+	}
 
 	s.deliverOwed(i)
 	step, refusal := s.run(i.Instance, req, process.Cause{
@@ -46,7 +49,7 @@ func (s *Shard) run(inst *process.Instance, req *api.Request, cause process.Caus
 	case *api.Request_ThrowError:
 		return s.runner.ThrowError(inst, cause, op.ThrowError)
 	case *api.Request_UpdateJob:
-		return s.runner.UpdateJob(inst, cause, op.UpdateJob)
+		return s.updateJob(inst, cause, op.UpdateJob)
 	case *api.Request_ResolveIncident:
 		return s.runner.ResolveIncident(inst, cause, op.ResolveIncident)
 	case *api.Request_SetVariables:

@@ -121,6 +121,11 @@ func (s *Shard) Begin(earliest, latest int64) {
 
 // Apply runs one command of the commit.
 func (s *Shard) Apply(cmd *record.Command) Result {
+	for _, key := range cmd.Definitions {
+		if s.model(key) == nil {
+			return Result{NeedsModel: key}
+		}
+	}
 	var result Result
 	switch {
 	case cmd.Request != nil:
@@ -162,11 +167,6 @@ func (s *Shard) Commit() *Effects {
 }
 
 func (s *Shard) request(cmd *record.Command) Result {
-	for _, key := range cmd.Definitions {
-		if s.model(key) == nil {
-			return Result{NeedsModel: key}
-		}
-	}
 	switch op := cmd.Request.Op.(type) {
 	case *api.Request_Start:
 		return s.start(cmd, op.Start)

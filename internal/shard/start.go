@@ -37,6 +37,11 @@ func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
 		if first != nil {
 			return s.repeatStart(cmd, first)
 		}
+	}
+	if cmd.Deleted {
+		return deleted(cmd)
+	}
+	if latest != nil {
 		if i := s.instance(latest.Key); i != nil && i.State == api.State_ACTIVE {
 			result := refuse(api.Code_ALREADY_EXISTS,
 				"business id %q belongs to the active instance %d of %q: wait for it to end, or cancel it", op.BusinessId, i.Key, m.ID)
@@ -56,6 +61,10 @@ func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
 	}
 	s.rows.Put(key, s.encode(&record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key}))
 	return Result{Key: inst.Key, Definition: m.definition, Hold: s.create(inst, step).hold()}
+}
+
+func deleted(cmd *record.Command) Result {
+	return refuse(api.Code_NOT_FOUND, "process definition %d has been deleted: deploy it again, or name another version", cmd.Definitions[0])
 }
 
 func (s *Shard) repeatStart(cmd *record.Command, first *record.Answer) Result {

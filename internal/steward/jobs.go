@@ -64,11 +64,22 @@ func (j *jobs) offer(jobType string, place shard.JobPlace) {
 
 func (j *jobs) changed(changes []shard.JobChange) {
 	for _, c := range changes {
-		if c.Queued {
+		switch {
+		case c.Lease != nil:
+			j.renew(c)
+		case c.Queued:
 			j.offer(c.Type, c.Place)
-		} else {
+		default:
 			delete(j.leases, c.Place.Key)
 		}
+	}
+}
+
+// renew also serves a worker whose lease was lost with an earlier leader.
+func (j *jobs) renew(c shard.JobChange) {
+	if _, leased := j.leases[c.Place.Key]; leased || len(j.leases) < maxLeases {
+		until := j.Runtime.Now() + time.Duration(*c.Lease)*time.Millisecond
+		j.leases[c.Place.Key], j.nextExpiry = lease{c.Type, c.Place, until}, min(j.nextExpiry, until)
 	}
 }
 

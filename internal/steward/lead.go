@@ -39,6 +39,7 @@ type lead struct {
 	postman *postman
 	jobs    *jobs
 	readers *readers
+	endings *endings
 }
 
 type heldReply struct {
@@ -50,6 +51,7 @@ type heldReply struct {
 func newLead(s *Steward) *lead {
 	l := &lead{Steward: s, held: map[uint64][]heldReply{}, alarm: shard.Never}
 	l.postman, l.jobs, l.readers = newPostman(l), newJobs(l), &readers{lead: l, from: s.shard.LastChange()}
+	l.endings = &endings{lead: l, waiting: map[uint64][]awaiter{}}
 	l.tick()
 	return l
 }
@@ -59,6 +61,7 @@ func (l *lead) end() {
 	l.dropHeld(func(heldReply) bool { return true })
 	l.jobs.end()
 	l.readers.end()
+	l.endings.end()
 }
 
 // after runs f on the loop, unless the term has ended by then.
@@ -87,6 +90,7 @@ func (l *lead) tick() {
 	l.postman.tick()
 	l.jobs.expire(now)
 	l.readers.retry()
+	l.endings.expire(now)
 	l.after(tick, l.tick)
 }
 
@@ -109,6 +113,7 @@ func (l *lead) committed(at replica.Stamp, results []shard.Result, replies []rep
 	}
 	l.postman.send(effects.Mail)
 	l.jobs.changed(effects.Jobs)
+	l.endings.committed()
 	l.seat.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.Backlog().NextTimer)) * time.Millisecond)
 	l.work()
 }

@@ -80,7 +80,7 @@ func (p *postman) dispatch(r *round, m *record.Mail) {
 	sent := parcel{r, m.Serial, 1 + len(command)/1024}
 	r.load += sent.weight
 	p.underWay[m.Serial] = struct{}{}
-	p.Node.Deliver(m.Slot, command, func(ok bool) {
+	p.Node.Deliver(m.Slot, m.Binding, command, func(ok bool) {
 		p.after(0, func() {
 			if ok {
 				p.confirm(sent, m)

@@ -31,8 +31,9 @@ const (
 type Node interface {
 	// Owner returns the slots of the shard that owns a slot.
 	Owner(slot uint32) keys.Range
-	// Deliver has the owner of a slot log a command, and says on some loop whether it surely did.
-	Deliver(slot uint32, command []byte, done func(ok bool))
+	// Deliver has the owner of a slot log a command, with what the binding names if
+	// there is one, and says on some loop whether it surely did.
+	Deliver(slot uint32, binding *record.Binding, command []byte, done func(ok bool))
 	// Supply says whether a shard that this node leads has jobs of a type to hand out.
 	Supply(shard uint64, jobType string, available bool)
 }
@@ -128,6 +129,8 @@ func (s *Steward) Query(call *wire.Call, reply replica.Reply) {
 		reply(s.lead.jobs.lease(&lease))
 	case req.UnmarshalVT(call.Body) != nil:
 		reply(&wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")})
+	case req.GetGetInstance().GetAwait() != nil:
+		s.lead.endings.await(&req, reply)
 	case req.GetGetView() != nil:
 		s.lead.readers.read(req.GetGetView(), reply)
 	default:

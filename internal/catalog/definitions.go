@@ -1,0 +1,94 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// Definition returns the definition with a key, deleted or not, or nil.
+func (m *Map) Definition(key uint64) *Definition {
+	if key == 0 || key > uint64(len(m.definitions)) {
+		return nil
+	}
+	return m.definitions[key-1]
+}
+
+// Deleted reports whether the resource with a key has been deleted.
+func (m *Map) Deleted(key uint64) bool { return m.deleted[key] }
+
+// Process returns a version of a process, or nil. For version zero that is the
+// latest, which is a deleted one only if all are.
+func (m *Map) Process(id string, version int32) *Definition {
+	versions := m.versions[id]
+	if version == 0 {
+		if d := m.latest(id); d != nil {
+			return d
+		}
+		version = int32(len(versions))
+	}
+	if version > 0 && int(version) <= len(versions) {
+		return versions[version-1]
+	}
+	return nil
+}
+
+func (m *Map) latest(id string) *Definition {
+	return m.latestWhere(id, func(*Definition) bool { return true })
+}
+
+func (m *Map) latestWhere(id string, fits func(*Definition) bool) *Definition {
+	for _, d := range slices.Backward(m.versions[id]) {
+		if !m.deleted[d.Definition.GetKey()] && fits(d) {
+			return d
+		}
+	}
+	return nil
+}
+
+// Bound returns the key of the resource that a binding names, or zero.
+func (m *Map) Bound(b *record.Binding) uint64 {
+	from := m.Definition(b.From)
+	if from == nil {
+		return 0 // This copy is older than the model, so it may lack what came with that.
+	}
+	d := m.latestWhere(b.Id, func(d *Definition) bool {
+		switch b.Type {
+		case record.Binding_DEPLOYMENT:
+			return d.deployment == from.deployment
+		case record.Binding_VERSION_TAG:
+			return d.VersionTag == b.Tag
+		}
+		return true
+	})
+	if d == nil {
+		return 0
+	}
+	return d.Definition.GetKey()
+}
+
+// starts indexes the start events of each process's latest version.
+type starts struct {
+	byMessage, bySignal map[string][]uint64
+}
+
+func (m *Map) indexStarts() {
+	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}}
+	for _, d := range m.definitions {
+		if m.latest(d.Definition.GetProcessId()) != d {
+			continue
+		}
+		for _, name := range d.MessageStarts {
+			m.byMessage[name] = append(m.byMessage[name], d.Definition.GetKey())
+		}
+		for _, name := range d.SignalStarts {
+			m.bySignal[name] = append(m.bySignal[name], d.Definition.GetKey())
+		}
+	}
+}
+
+// StartedBy returns the keys of the definitions that a message name starts.
+func (m *Map) StartedBy(name string) []uint64 { return m.byMessage[name] }
+
+// StartedBySignal returns the keys of the definitions that a signal name starts.
+func (m *Map) StartedBySignal(name string) []uint64 { return m.bySignal[name] }
