@@ -14,3 +14,8 @@ var Shipment []byte
 //
 //go:embed midnight-release.bpmn
 var MidnightRelease []byte
+
+// CustomsCheck is a DMN file: a decision table, and a literal expression that it requires.
+//
+//go:embed customs-check.dmn
+var CustomsCheck []byte

@@ -98,9 +98,12 @@ func (m *machine) contains(list List, v Value) bool {
 	return slices.ContainsFunc(list, func(item Value) bool { return m.equal(item, v) })
 }
 
-// isIn applies a unary test that has no operator.
+// isIn applies a unary test that has no operator and is not a literal.
 func (m *machine) isIn(v, test Value) Value {
 	switch test := test.(type) {
+	case bool:
+		// A condition that holds passes any input, as in Camunda.
+		return test || v == false
 	case Range:
 		return m.within(v, test)
 	case List:

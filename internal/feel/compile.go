@@ -152,8 +152,10 @@ func (c *compiler) unaryTest(t unaryTest) testCode {
 		}
 	}
 	test := (*machine).isIn
-	if t.operator != "" {
+	if _, isLiteral := t.operand.(literalNode); t.operator != "" {
 		test = operators[t.operator]
+	} else if isLiteral {
+		test = operators["="]
 	}
 	return func(m *machine, f *frame, input Value) Value { return test(m, input, operand(m, f)) }
 }

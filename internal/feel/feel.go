@@ -28,10 +28,18 @@ type Expression struct {
 	source    string
 	run       code
 	variables int
+	// nodes is the size of the syntax tree.
+	nodes int
 }
 
 // Compile checks source, which has no leading "=". Its error names the column and a remedy.
-func Compile(source string) (e *Expression, err error) {
+func Compile(source string) (*Expression, error) { return compile(source, (*parser).expression) }
+
+// CompileTests checks unary tests, such as `< 5, [10..20]`: what a cell of a decision table
+// demands of an input. They are evaluated by Series.Test.
+func CompileTests(source string) (*Expression, error) { return compile(source, (*parser).cell) }
+
+func compile(source string, grammar func(*parser) node) (e *Expression, err error) {
 	if len(source) > maxSourceBytes {
 		return nil, fmt.Errorf("the expression has %d bytes and the limit is %d: move data into variables", len(source), maxSourceBytes)
 	}
@@ -45,8 +53,8 @@ func Compile(source string) (e *Expression, err error) {
 		}
 	}()
 	c := compiler{slots: map[string]int{}}
-	run := c.compile(parse(source))
-	return &Expression{source: source, run: run, variables: len(c.slots)}, nil
+	run := c.compile(parse(source, grammar))
+	return &Expression{source: source, run: run, variables: len(c.slots), nodes: c.nodes}, nil
 }
 
 // Eval computes the expression; a nil scope has no variables. As in Camunda, a missing variable

@@ -53,6 +53,8 @@ type machine struct {
 	// arguments is a stack, so that calling a built-in function allocates nothing.
 	arguments []Value
 	patterns  map[string]*pattern
+	// decoded has the variables that the earlier expressions of a Series have read.
+	decoded map[string]Value
 }
 
 type variable struct {
@@ -66,11 +68,16 @@ func acquireMachine(scope Scope, now time.Time, variables int) *machine {
 	m := machines.Get().(*machine)
 	m.scope, m.now = scope, now
 	m.steps, m.text, m.depth = maxSteps, maxTextBytes, 0
+	m.prepare(variables)
+	return m
+}
+
+// prepare makes room for the variables of an expression.
+func (m *machine) prepare(variables int) {
 	if cap(m.variables) < variables {
 		m.variables = make([]variable, variables)
 	}
 	m.variables = m.variables[:variables]
-	return m
 }
 
 func (m *machine) release() {
@@ -183,10 +190,21 @@ func (m *machine) lookup(f *frame, name string, slot int) Value {
 	}
 	v := &m.variables[slot]
 	if !v.loaded && m.scope != nil {
-		v.loaded = true
-		if raw, ok := m.scope.Variable(name); ok {
-			v.value, _ = m.decodeJSON(raw)
-		}
+		v.value, v.loaded = m.load(name), true
 	}
 	return v.value
+}
+
+func (m *machine) load(name string) Value {
+	value, known := m.decoded[name]
+	if known {
+		return value
+	}
+	if raw, ok := m.scope.Variable(name); ok {
+		value, _ = m.decodeJSON(raw)
+	}
+	if m.decoded != nil {
+		m.decoded[name] = value
+	}
+	return value
 }

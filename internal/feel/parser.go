@@ -15,9 +15,9 @@ type parser struct {
 	inputs int
 }
 
-func parse(source string) node {
+func parse(source string, grammar func(*parser) node) node {
 	p := parser{tokens: tokenize(source)}
-	n := p.expression()
+	n := grammar(&p)
 	if t := p.peek(0); t.kind != endToken {
 		panic(p.unexpected("an operator or the end (a name with spaces needs backticks)"))
 	}
@@ -154,6 +154,26 @@ func startsValue(t token) bool {
 		return strings.Contains("([{-@", t.text)
 	}
 	return t.kind != endToken && !isKeyword(t)
+}
+
+// cell reads unary tests that stand alone, as a condition on the name `?`.
+func (p *parser) cell() node {
+	if p.peek(0).kind == endToken || p.peek(1).kind == endToken && p.accept("-") {
+		return literalNode{true}
+	}
+	negated := p.peek(0).is("not") && p.peek(1).is("(")
+	if negated {
+		p.next += 2
+	}
+	tests := inNode{nameNode{inputName}, []unaryTest{p.unaryTest(orLevel)}}
+	for p.accept(",") {
+		tests.tests = append(tests.tests, p.unaryTest(orLevel))
+	}
+	if !negated {
+		return tests
+	}
+	p.expect(")")
+	return callNode{callee: nameNode{"not"}, arguments: []namedNode{{value: tests}}}
 }
 
 func (p *parser) unaryTests() []unaryTest {

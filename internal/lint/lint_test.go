@@ -23,8 +23,8 @@ const module = "github.com/millrace-io/millrace/"
 // may import those on earlier lines only.
 var layers = [][]string{
 	{"folder"},
-	{"api", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest"},
-	{"record", "bpmn", "mesh", "loop/looptest", "gateway", "gateway/exchange", "gateway/gatewaytest"},
+	{"api", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest", "dmn/dmntest"},
+	{"record", "bpmn", "dmn", "mesh", "loop/looptest", "gateway", "gateway/exchange", "gateway/gatewaytest"},
 	{"wire", "process", "gateway/rest", "gateway/stream", "client"},
 	{"shard", "replica"},
 	{"view", "router"},
@@ -41,7 +41,7 @@ var layers = [][]string{
 
 var (
 	// Every replica must get the same result from these, so they have no way out.
-	pure        = []string{"variables", "feel", "bpmn", "process", "shard", "view"}
+	pure        = []string{"variables", "feel", "bpmn", "dmn", "process", "shard", "view"}
 	impureRoots = []string{"os", "net", "syscall", "math/rand", "crypto/rand", "sync"}
 	// FEEL reuses machines and loads zones lazily, neither of which can change a result.
 	harmless = map[string][]string{"feel": {"sync.Pool", "sync.OnceValue", "sync.OnceValues"}}

@@ -144,3 +144,21 @@ func valueEnd(doc []byte, at int) int {
 	}
 	return len(doc)
 }
+
+// An Index is a document's raw values by name, as the scope of an expression.
+type Index map[string][]byte
+
+// IndexOf indexes doc, which the values alias.
+func IndexOf(doc []byte) Index {
+	index := Index{}
+	for name, value := range All(doc) {
+		index[string(name)] = value
+	}
+	return index
+}
+
+// Variable returns the raw value of a variable, if there is one.
+func (x Index) Variable(name string) ([]byte, bool) {
+	value, ok := x[name]
+	return value, ok
+}

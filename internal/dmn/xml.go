@@ -1,0 +1,106 @@
+package dmn
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+)
+
+const maxXMLDepth = 100
+
+// Elements are matched by their local names, which DMN's versions share.
+type (
+	element struct {
+		Tag   string `xml:"urn:millrace tag,attr"`
+		Line  int    `xml:"urn:millrace line,attr"`
+		ID    string `xml:"id,attr"`
+		Name  string `xml:"name,attr"`
+		Label string `xml:"label,attr"`
+	}
+	definitionsElement struct {
+		XMLName xml.Name
+		element
+		Language  string            `xml:"expressionLanguage,attr"`
+		Decisions []decisionElement `xml:"decision"`
+		Others    []element         `xml:",any"`
+	}
+	decisionElement struct {
+		element
+		Variable   element `xml:"variable"`
+		VersionTag struct {
+			Value string `xml:"value,attr"`
+		} `xml:"extensionElements>versionTag"`
+		Requires []struct {
+			element
+			Href string `xml:"href,attr"`
+		} `xml:"informationRequirement>requiredDecision"`
+		Tables   []tableElement `xml:"decisionTable"`
+		Literals []cellElement  `xml:"literalExpression"`
+		Others   []element      `xml:",any"`
+	}
+	tableElement struct {
+		element
+		HitPolicy   string          `xml:"hitPolicy,attr"`
+		Aggregation string          `xml:"aggregation,attr"`
+		Inputs      []inputElement  `xml:"input"`
+		Outputs     []outputElement `xml:"output"`
+		Rules       []ruleElement   `xml:"rule"`
+	}
+	inputElement struct {
+		element
+		Expression cellElement `xml:"inputExpression"`
+	}
+	outputElement struct {
+		element
+		Values  cellElement `xml:"outputValues"`
+		Default cellElement `xml:"defaultOutputEntry"`
+	}
+	ruleElement struct {
+		element
+		Tests   []cellElement `xml:"inputEntry"`
+		Entries []cellElement `xml:"outputEntry"`
+	}
+	cellElement struct {
+		element
+		Language string `xml:"expressionLanguage,attr"`
+		Text     string `xml:"text"`
+	}
+)
+
+// readXML returns the root element, or an error and its line.
+func readXML(document []byte) (root *definitionsElement, line int, err error) {
+	decoder := xml.NewDecoder(bytes.NewReader(document))
+	decoder.CharsetReader = func(string, io.Reader) (io.Reader, error) {
+		return nil, errors.New("save the file as UTF-8")
+	}
+	err = xml.NewTokenDecoder(&numbering{decoder: decoder}).Decode(&root)
+	line, _ = decoder.InputPos()
+	return root, line, err
+}
+
+// numbering gives each element attributes with its tag and its line, and bounds their nesting.
+type numbering struct {
+	decoder *xml.Decoder
+	depth   int
+}
+
+func (n *numbering) Token() (xml.Token, error) {
+	line, _ := n.decoder.InputPos()
+	token, err := n.decoder.Token()
+	switch t := token.(type) {
+	case xml.StartElement:
+		if n.depth++; n.depth > maxXMLDepth {
+			return nil, fmt.Errorf("elements nest more than %d levels deep", maxXMLDepth)
+		}
+		t.Attr = append(t.Attr,
+			xml.Attr{Name: xml.Name{Space: "urn:millrace", Local: "tag"}, Value: t.Name.Local},
+			xml.Attr{Name: xml.Name{Space: "urn:millrace", Local: "line"}, Value: strconv.Itoa(line)})
+		return t, err
+	case xml.EndElement:
+		n.depth--
+	}
+	return token, err
+}
