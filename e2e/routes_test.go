@@ -58,6 +58,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	require.Equal(t, []rest.Key{key}, d.census())
 	require.Equal(t, 501, d.send(post(nil, "/v2/process-instances/search")).status)
 	useNodeRoutes(d)
+	refuseBadKeys(d)
 }
 
 func useJobRoutes(d door, key rest.Key) {
@@ -86,6 +87,17 @@ func useEventRoutes(d door, key rest.Key, o order) {
 	message := answer[rest.Published](d, o.payment(object{"price": 2})).MessageKey
 	await(d.t, "the message is delivered", func() bool { return read[object](d, "/api/v1/messages/%d", message)["state"] == "DELIVERED" })
 	require.Contains(d.t, d.must(get("/api/v1/messages/%d", message)).body, fmt.Sprint(key))
+}
+
+func refuseBadKeys(d door) {
+	for _, route := range []string{
+		"POST resources/0/deletion", "POST decision-definitions/evaluation", "POST process-instances/0/modification",
+		"POST process-instances/0/migration", "GET user-tasks/0", "PATCH user-tasks/0", "POST user-tasks/0/assignment",
+		"DELETE user-tasks/0/assignee", "POST user-tasks/0/completion",
+	} {
+		method, path, _ := strings.Cut(route, " ")
+		require.Equal(d.t, 400, d.send(write(method, nil, "/v2/%s", path)).status, route)
+	}
 }
 
 func useNodeRoutes(d door) {

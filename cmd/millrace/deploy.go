@@ -20,7 +20,7 @@ func init() { root.AddCommand(deployCommand()) }
 func deployCommand() *cobra.Command {
 	return remoteWriteCommand(&cobra.Command{
 		Use:     "deploy FILE...",
-		Short:   "Deploy BPMN models",
+		Short:   "Deploy BPMN models, DMN decisions and forms",
 		Example: "  millrace deploy examples/models/shipment.bpmn",
 		Args:    cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, r *remote, files []string) error {
@@ -34,14 +34,24 @@ func deployCommand() *cobra.Command {
 		}
 		return r.report(reply, func(w io.Writer) {
 			for _, deployed := range reply.Deployments {
-				p := deployed.ProcessDefinition
-				fmt.Fprintf(w, "Deployed %s version %d from %s\n", p.ProcessDefinitionID, p.ProcessDefinitionVersion, p.ResourceName)
+				printDeployed(w, deployed)
 			}
 			if len(reply.UnreachedNodes) > 0 {
 				fmt.Fprintf(w, "Nodes %v were not reached, and may start an earlier version until they are\n", reply.UnreachedNodes)
 			}
 		})
 	})
+}
+
+func printDeployed(w io.Writer, d rest.Deployed) {
+	switch p, decision, form := d.ProcessDefinition, d.DecisionDefinition, d.Form; {
+	case p.ProcessDefinitionID != "":
+		fmt.Fprintf(w, "Deployed %s version %d from %s\n", p.ProcessDefinitionID, p.ProcessDefinitionVersion, p.ResourceName)
+	case decision.DecisionDefinitionID != "":
+		fmt.Fprintf(w, "Deployed decision %s version %d\n", decision.DecisionDefinitionID, decision.Version)
+	case form.FormID != "":
+		fmt.Fprintf(w, "Deployed form %s version %d from %s\n", form.FormID, form.Version, form.ResourceName)
+	}
 }
 
 func deploymentCall(files []string) (remoteCall, error) {

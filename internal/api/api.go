@@ -31,3 +31,12 @@ type Backend interface {
 func Failure(code Code, format string, args ...any) *Response {
 	return &Response{Code: code, Detail: fmt.Sprintf(format, args...)}
 }
+
+// InstanceOfFailure returns the instance that has a business id, or whose end was
+// awaited in vain. It is zero for other failures.
+func (r *Response) InstanceOfFailure() uint64 {
+	if r.Code == Code_ALREADY_EXISTS || r.Code == Code_UNKNOWN {
+		return r.Key
+	}
+	return 0
+}

@@ -27,6 +27,10 @@ func Checked(engine api.Backend) api.Backend {
 // RequestIDVariable carries the request id of a client that can set no header.
 const RequestIDVariable = "millraceRequestId"
 
+// DefaultWait is how long a request waits for jobs, or for an instance's end, if it
+// does not say. It is in milliseconds.
+const DefaultWait = 10 * 1000
+
 // A value above these bounds is lowered, not refused, because clients say "for
 // ever" and "all you have" with the largest number that they know.
 const (
@@ -47,8 +51,6 @@ const (
 const (
 	// maxList bounds every list in a request.
 	maxList = 1000
-	// defaultAwait is how long to wait for an instance's end, in milliseconds.
-	defaultAwait = 10 * 1000
 	// maxEnvelope is room for all of a request but its variables or files.
 	maxEnvelope = 2 * maxList * api.MaxName
 )
@@ -127,6 +129,8 @@ func (c *check) op() {
 		c.key("user task key", op.GetUserTask.UserTaskKey)
 	case *api.Request_DeleteResource:
 		c.key("resource key", op.DeleteResource.ResourceKey)
+	case *api.Request_EvaluateDecision:
+		c.evaluate(op.EvaluateDecision)
 	case *api.Request_Deploy:
 		c.deploy(op.Deploy)
 	case *api.Request_GetView:
@@ -176,7 +180,7 @@ func (c *check) await(a *api.Await) {
 		return
 	}
 	if a.Timeout <= 0 {
-		a.Timeout = defaultAwait
+		a.Timeout = DefaultWait
 	}
 	a.Timeout = min(a.Timeout, MaxAwait)
 	c.names("name of a variable to fetch", a.FetchVariables)
@@ -214,6 +218,15 @@ func (c *check) failJob(f *api.FailJob) {
 	c.variables(&f.Variables)
 	f.Retries = max(f.Retries, 0) // Stock workers send retries-1 without looking.
 	f.ErrorMessage = truncate(f.ErrorMessage)
+}
+
+func (c *check) evaluate(e *api.EvaluateDecision) {
+	if (e.DecisionId == "") == (e.DecisionKey == 0) {
+		c.invalid("give either a decision id or a decision key")
+	}
+	c.optional("decision id", e.DecisionId)
+	c.position("decision key", e.DecisionKey)
+	c.variables(&e.Variables)
 }
 
 func (c *check) deploy(d *api.Deploy) {

@@ -24,8 +24,8 @@ const module = "github.com/millrace-io/millrace/"
 var layers = [][]string{
 	{"folder"},
 	{"api", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest", "dmn/dmntest"},
-	{"record", "bpmn", "dmn", "mesh", "loop/looptest", "gateway", "gateway/exchange", "gateway/gatewaytest"},
-	{"wire", "process", "gateway/rest", "gateway/stream", "client"},
+	{"record", "bpmn", "dmn", "mesh", "loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
+	{"wire", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
 	{"shard", "replica"},
 	{"view", "router"},
 	{"steward", "catalog"},

@@ -22,6 +22,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/gateway/stream"
+	"github.com/millrace-io/millrace/internal/gateway/zeebe"
 	"github.com/millrace-io/millrace/internal/link"
 	"github.com/millrace-io/millrace/internal/loop"
 	"github.com/millrace-io/millrace/internal/record"
@@ -89,8 +90,9 @@ func Run(ctx context.Context, c Config) error {
 
 	meter := newMetrics(e, network)
 	backend := meter.measure(e)
-	grpcServer := grpc.NewServer(stream.ServerOptions()...)
+	grpcServer := grpc.NewServer(append(stream.ServerOptions(), zeebe.ServerOption())...)
 	stream.Register(grpcServer, backend)
+	zeebe.Register(grpcServer, backend)
 	httpServer := &http.Server{Handler: routes(e, backend, meter), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
 	go func() { stop(grpcServer.Serve(grpcListener)) }()
 	go func() { stop(httpServer.Serve(httpListener)) }()

@@ -62,8 +62,20 @@ func Sample(req *api.Request) *api.Response {
 	switch op := req.Op.(type) {
 	case *api.Request_Start:
 		resp.Result = &api.Response_Definition{Definition: definition}
+		if op.Start.Await != nil {
+			resp.Result = &api.Response_Instance{Instance: &api.Instance{Summary: view, Variables: variables}}
+		}
 	case *api.Request_Deploy:
-		resp.Result = &api.Response_Deployment{Deployment: &api.Deployment{Key: 8, Definitions: []*api.Definition{definition}}}
+		resp.Result = &api.Response_Deployment{Deployment: deployment(op.Deploy, definition)}
+	case *api.Request_DeleteResource:
+		resp.Key = op.DeleteResource.ResourceKey
+	case *api.Request_EvaluateDecision:
+		resp.Result = &api.Response_Evaluation{Evaluation: evaluation()}
+	case *api.Request_GetUserTask:
+		resp.Result = &api.Response_UserTask{UserTask: &api.UserTask{
+			Key: 7, InstanceKey: Key, Definition: definition, ElementId: "inspect", ElementInstanceKey: 6, Name: "Inspect",
+			Assignee: "ada", CandidateGroups: []string{"customs"}, DueDate: "2026-03-02T12:00:00Z", Priority: 50, CreatedAt: Time,
+		}}
 	case *api.Request_ActivateJobs:
 		resp.Result = &api.Response_Jobs{Jobs: &api.Jobs{Jobs: []*api.Job{{
 			Key: 7, Type: op.ActivateJobs.Type, InstanceKey: Key, Definition: definition, ElementId: "book",
@@ -98,6 +110,29 @@ func Sample(req *api.Request) *api.Response {
 		}}
 	}
 	return resp
+}
+
+func decision() *api.Decision {
+	return &api.Decision{Key: 11, Id: "duty", Version: 3, Name: "Duty", RequirementsKey: 10, RequirementsId: "customs"}
+}
+
+// deployment answers several files with one thing of each kind.
+func deployment(op *api.Deploy, definition *api.Definition) *api.Deployment {
+	d := &api.Deployment{Key: 8, Definitions: []*api.Definition{definition}}
+	if len(op.Resources) > 1 {
+		d.Decisions = []*api.Decision{decision()}
+		d.Requirements = []*api.Requirements{{Key: 10, Id: "customs", Version: 4, Name: "Customs", ResourceName: "customs.dmn"}}
+		d.Forms = []*api.Form{{Key: 12, Id: "claim", Version: 5, ResourceName: "claim.form"}}
+	}
+	return d
+}
+
+func evaluation() *api.Evaluation {
+	return &api.Evaluation{Decision: decision(), Output: []byte("7"), Decisions: []*api.EvaluatedDecision{{
+		Decision: decision(), Type: "DECISION_TABLE", Output: []byte("7"),
+		Inputs: []*api.EvaluatedValue{{Id: "in", Name: "Port", Value: []byte(`"Oslo"`)}},
+		Rules:  []*api.MatchedRule{{Id: "north", Index: 2, Outputs: []*api.EvaluatedValue{{Id: "out", Name: "Rate", Value: []byte("7")}}}},
+	}}}
 }
 
 // journalPage holds one event at most, so that readers must turn pages.

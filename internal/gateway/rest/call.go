@@ -88,7 +88,7 @@ func (c *call) explain(err error) {
 	case !isWrong || wrong.Field == "":
 		c.invalid("the body must be a JSON object")
 	case wrong.Type == reflect.TypeFor[unsupported]():
-		c.invalid("%s is not supported: leave it out", wrong.Field)
+		c.invalid("%s is not implemented: leave it out", wrong.Field)
 	default:
 		c.invalid("%s must be %s", wrong.Field, expected(wrong.Type))
 	}

@@ -22,9 +22,12 @@ type Deployment struct {
 	UnreachedNodes []uint64   `json:"unreachedNodes" doc:"The nodes that may still start an earlier version."`
 }
 
-// Deployed is one thing in a deployment.
+// Deployed is one thing in a deployment, and has one of its members.
 type Deployed struct {
-	ProcessDefinition DeployedProcess `json:"processDefinition"`
+	ProcessDefinition    DeployedProcess      `json:"processDefinition,omitzero"`
+	DecisionDefinition   DeployedDecision     `json:"decisionDefinition,omitzero"`
+	DecisionRequirements DeployedRequirements `json:"decisionRequirements,omitzero"`
+	Form                 DeployedForm         `json:"form,omitzero"`
 }
 
 // A DeployedProcess is a definition and the file that it came from.
@@ -33,12 +36,63 @@ type DeployedProcess struct {
 	ResourceName string `json:"resourceName"`
 }
 
+// A DeployedDecision is one version of a decision.
+type DeployedDecision struct {
+	DecisionDefinitionID    string `json:"decisionDefinitionId"`
+	Name                    string `json:"name"`
+	Version                 int32  `json:"version"`
+	DecisionDefinitionKey   Key    `json:"decisionDefinitionKey"`
+	DecisionRequirementsID  string `json:"decisionRequirementsId"`
+	DecisionRequirementsKey Key    `json:"decisionRequirementsKey"`
+	TenantID                string `json:"tenantId"`
+}
+
+// DeployedRequirements is one version of a DMN file.
+type DeployedRequirements struct {
+	DecisionRequirementsID   string `json:"decisionRequirementsId"`
+	DecisionRequirementsName string `json:"decisionRequirementsName"`
+	Version                  int32  `json:"version"`
+	DecisionRequirementsKey  Key    `json:"decisionRequirementsKey"`
+	ResourceName             string `json:"resourceName"`
+	TenantID                 string `json:"tenantId"`
+}
+
+// A DeployedForm is one version of a form.
+type DeployedForm struct {
+	FormID       string `json:"formId"`
+	Version      int32  `json:"version"`
+	FormKey      Key    `json:"formKey"`
+	ResourceName string `json:"resourceName"`
+	TenantID     string `json:"tenantId"`
+}
+
 func deploymentOf(resp *api.Response) Deployment {
 	d := resp.GetDeployment()
-	return Deployment{
-		DeploymentKey: Key(d.GetKey()), TenantID: defaultTenant, UnreachedNodes: ids(d.GetUnreachedNodes()),
-		Deployments: list(d.GetDefinitions(), func(d *api.Definition) Deployed {
-			return Deployed{DeployedProcess{definitionOf(d), d.ResourceName}}
-		}),
+	all := list(d.GetDefinitions(), func(d *api.Definition) Deployed {
+		return Deployed{ProcessDefinition: DeployedProcess{definitionOf(d), d.ResourceName}}
+	})
+	for _, d := range d.GetDecisions() {
+		all = append(all, Deployed{DecisionDefinition: DeployedDecision{d.Id, d.Name, d.Version, Key(d.Key), d.RequirementsId, Key(d.RequirementsKey), defaultTenant}})
 	}
+	for _, r := range d.GetRequirements() {
+		all = append(all, Deployed{DecisionRequirements: DeployedRequirements{r.Id, r.Name, r.Version, Key(r.Key), r.ResourceName, defaultTenant}})
+	}
+	for _, f := range d.GetForms() {
+		all = append(all, Deployed{Form: DeployedForm{f.Id, f.Version, Key(f.Key), f.ResourceName, defaultTenant}})
+	}
+	return Deployment{DeploymentKey: Key(d.GetKey()), TenantID: defaultTenant, Deployments: all, UnreachedNodes: ids(d.GetUnreachedNodes())}
 }
+
+type deletionRequest struct {
+	DeleteHistory unsupported `json:"deleteHistory"`
+}
+
+func deleteResource(c *call, _ *deletionRequest) *api.Request {
+	return &api.Request{Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: c.path("key")}}}
+}
+
+type deletion struct {
+	ResourceKey Key `json:"resourceKey"`
+}
+
+func deletionOf(resp *api.Response) deletion { return deletion{Key(resp.Key)} }

@@ -20,34 +20,48 @@ func definitionOf(d *api.Definition) Definition {
 }
 
 type startRequest struct {
-	ProcessDefinitionID      string          `json:"processDefinitionId,omitempty" doc:"Give either this or processDefinitionKey."`
-	ProcessDefinitionVersion int32           `json:"processDefinitionVersion,omitempty" doc:"The default is the latest."`
-	ProcessDefinitionKey     Key             `json:"processDefinitionKey,omitempty"`
-	BusinessID               string          `json:"businessId,omitempty" doc:"Unique among the process's active instances."`
-	Variables                json.RawMessage `json:"variables,omitempty"`
-	TenantID                 tenant          `json:"tenantId,omitempty"`
-	AwaitCompletion          unsupported     `json:"awaitCompletion"`
-	StartInstructions        unsupported     `json:"startInstructions"`
-	RuntimeInstructions      unsupported     `json:"runtimeInstructions"`
-	Tags                     unsupported     `json:"tags"`
+	ProcessDefinitionID      string             `json:"processDefinitionId,omitempty" doc:"Give either this or processDefinitionKey."`
+	ProcessDefinitionVersion int32              `json:"processDefinitionVersion,omitempty" doc:"The default is the latest."`
+	ProcessDefinitionKey     Key                `json:"processDefinitionKey,omitempty"`
+	BusinessID               string             `json:"businessId,omitempty" doc:"Unique among the process's active instances."`
+	Variables                json.RawMessage    `json:"variables,omitempty"`
+	TenantID                 tenant             `json:"tenantId,omitempty"`
+	StartInstructions        []startInstruction `json:"startInstructions,omitempty" doc:"Where to begin, in place of the start event."`
+	AwaitCompletion          bool               `json:"awaitCompletion,omitempty" doc:"Answers once the instance has completed. If it has not in time, the status is 504."`
+	RequestTimeout           millis             `json:"requestTimeout,omitempty" doc:"Milliseconds to await the completion. Zero is 10 s."`
+	FetchVariables           []string           `json:"fetchVariables,omitempty" doc:"What to answer with after the completion. The default is all."`
+	RuntimeInstructions      unsupported        `json:"runtimeInstructions"`
+	Tags                     unsupported        `json:"tags"`
+}
+
+type startInstruction struct {
+	ElementID string `json:"elementId"`
 }
 
 func start(_ *call, b *startRequest) *api.Request {
-	return &api.Request{Op: &api.Request_Start{Start: &api.Start{
+	op := &api.Start{
 		ProcessId: b.ProcessDefinitionID, Version: b.ProcessDefinitionVersion, DefinitionKey: uint64(b.ProcessDefinitionKey),
 		BusinessId: b.BusinessID, Variables: b.Variables,
-	}}}
+		StartBefore: list(b.StartInstructions, func(i startInstruction) string { return i.ElementID }),
+	}
+	if b.AwaitCompletion {
+		op.Await = &api.Await{Timeout: int64(b.RequestTimeout), FetchVariables: b.FetchVariables}
+	}
+	return &api.Request{Op: &api.Request_Start{Start: op}}
 }
 
 // Started answers a start.
 type Started struct {
 	ProcessInstanceKey Key `json:"processInstanceKey"`
 	Definition
-	Variables json.RawMessage `json:"variables" doc:"Always empty."`
+	Variables json.RawMessage `json:"variables" doc:"Empty unless the completion was awaited."`
 	Tags      []string        `json:"tags" doc:"Always empty."`
 }
 
 func startedOf(resp *api.Response) Started {
+	if ended := resp.GetInstance(); ended != nil {
+		return Started{Key(ended.Summary.GetInstanceKey()), definitionOf(ended.Summary.GetDefinition()), object(ended.Variables), []string{}}
+	}
 	return Started{Key(resp.Key), definitionOf(resp.GetDefinition()), object(nil), []string{}}
 }
 

@@ -95,10 +95,12 @@ type jobUpdateRequest struct {
 }
 
 type changeset struct {
-	Retries int32       `json:"retries"`
-	Timeout unsupported `json:"timeout"`
+	Retries int32   `json:"retries,omitempty"`
+	Timeout *millis `json:"timeout,omitempty" doc:"The lease is to end this many milliseconds from now."`
 }
 
 func updateJob(c *call, b *jobUpdateRequest) *api.Request {
-	return &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: c.path("key"), Retries: b.Changeset.Retries}}}
+	return &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{
+		JobKey: c.path("key"), Retries: b.Changeset.Retries, Timeout: (*int64)(b.Changeset.Timeout),
+	}}}
 }

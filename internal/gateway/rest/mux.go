@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
@@ -26,7 +27,7 @@ type Endpoint struct {
 func newMux() *Mux {
 	m := &Mux{paths: http.NewServeMux(), methods: map[string]methods{}}
 	m.paths.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		refuse(w, r, problem(http.StatusNotFound, "NOT_FOUND", "there is no such route: /openapi.json lists them"))
+		refuse(w, r, cmp.Or(unserved(r), problem(http.StatusNotFound, "NOT_FOUND", "there is no such route: /openapi.json lists them")))
 	})
 	return m
 }
@@ -62,6 +63,11 @@ func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if serve, ok := m[method]; ok {
 		serve(w, r)
+		return
+	}
+	// A pattern's wildcard also matches words, as in /v2/jobs/search.
+	if p := unserved(r); p != nil && strings.Contains(r.Pattern, "{") {
+		refuse(w, r, p)
 		return
 	}
 	allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")

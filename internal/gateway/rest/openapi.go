@@ -3,9 +3,10 @@ package rest
 import (
 	"encoding/json"
 	"maps"
-	"net/http"
 	"reflect"
 	"strings"
+
+	"github.com/millrace-io/millrace/internal/api"
 )
 
 // A dict is a JSON object of the OpenAPI document.
@@ -109,7 +110,7 @@ func parameters(r route) []dict {
 	for _, name := range r.request.query {
 		all = append(all, dict{"name": name, "in": "query", "description": queryDocs[name], "schema": digits})
 	}
-	if r.method != http.MethodGet && r.path != activationPath {
+	if r.role > api.RoleRead && r.path != activationPath {
 		all = append(all, dict{
 			"name": RequestIDHeader, "in": "header", "schema": dict{"type": "string"},
 			"description": "The request id, up to 256 bytes. A repeat gets the first answer again.",

@@ -106,7 +106,7 @@ func (d document) requireMatch(t *testing.T, s schema, value any) {
 	require.Contains(t, fmt.Sprint(s.Type), kind, "%v", value)
 }
 
-var routeInProse = regexp.MustCompile("`(GET|POST|PUT|PATCH) (/[^`?]*)")
+var routeInProse = regexp.MustCompile("`(GET|POST|PUT|PATCH|DELETE) (/[^`?]*)")
 
 func TestTheDocumentsAgreeOnTheRoutes(t *testing.T) {
 	paths := servedDocument(t).Paths

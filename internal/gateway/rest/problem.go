@@ -17,7 +17,7 @@ type Problem struct {
 	Detail   string `json:"detail" doc:"What went wrong and what to change."`
 	Instance string `json:"instance,omitempty" doc:"The path of the request."`
 
-	ProcessInstanceKey Key `json:"processInstanceKey,omitzero" doc:"With ALREADY_EXISTS: the instance that has the business id."`
+	ProcessInstanceKey Key `json:"processInstanceKey,omitzero" doc:"The instance that has the business id, or whose end was awaited in vain."`
 }
 
 func (p *Problem) Error() string { return p.Title + ": " + p.Detail }
@@ -48,9 +48,7 @@ func problemOf(resp *api.Response) *Problem {
 		status = http.StatusGatewayTimeout
 	}
 	p := problem(status, resp.Code.String(), "%s", resp.Detail)
-	if resp.Code == api.Code_ALREADY_EXISTS {
-		p.ProcessInstanceKey = Key(resp.Key)
-	}
+	p.ProcessInstanceKey = Key(resp.InstanceOfFailure())
 	return p
 }
 

@@ -4,6 +4,7 @@ import (
 	"reflect"
 
 	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/camunda"
 )
 
 const searchPath = "/v2/process-instances/search"
@@ -12,19 +13,28 @@ const searchPath = "/v2/process-instances/search"
 var routes = []route{
 	{"POST", "/v2/deployments", api.RoleAdmin, "Deploy resources",
 		request{parse: deploy, body: reflect.TypeFor[deploymentForm]()}, replyOf(deploymentOf)},
+	{"POST", "/v2/resources/{key}/deletion", api.RoleAdmin, "Delete a resource", withBody(deleteResource), replyOf(deletionOf)},
+	{"POST", "/v2/decision-definitions/evaluation", api.RoleRead, "Evaluate a decision", withBody(evaluateDecision), replyOf(evaluationOf)},
 	{"POST", "/v2/process-instances", api.RoleWrite, "Start an instance", withBody(start), replyOf(startedOf)},
 	{"GET", "/v2/process-instances/{key}", api.RoleRead, "Read the view of an instance", withQuery(getView, "minVersion"), replyOf(viewReply)},
 	{"POST", "/v2/process-instances/{key}/cancellation", api.RoleWrite, "Cancel an instance", withBody(cancel), noContent},
+	{"POST", "/v2/process-instances/{key}/modification", api.RoleWrite, "Modify an instance", withBody(modify), noContent},
+	{"POST", "/v2/process-instances/{key}/migration", api.RoleWrite, "Migrate an instance", withBody(migrate), noContent},
 	{"POST", "/v2/messages/publication", api.RoleWrite, "Publish a message", withBody(publish), replyOf(publishedOf)},
 	{"POST", "/v2/signals/broadcast", api.RoleWrite, "Broadcast a signal", withBody(broadcast), replyOf(broadcastOf)},
 	{"POST", activationPath, api.RoleWrite, "Activate jobs", withBody(activateJobs), replyOf(jobsOf)},
 	{"POST", "/v2/jobs/{key}/completion", api.RoleWrite, "Complete a job", withBody(completeJob), noContent},
 	{"POST", "/v2/jobs/{key}/failure", api.RoleWrite, "Fail a job", withBody(failJob), noContent},
 	{"POST", "/v2/jobs/{key}/error", api.RoleWrite, "Throw an error from a job", withBody(throwError), noContent},
-	{"PATCH", "/v2/jobs/{key}", api.RoleWrite, "Set the retries of a job", withBody(updateJob), noContent},
+	{"PATCH", "/v2/jobs/{key}", api.RoleWrite, "Update a job", withBody(updateJob), noContent},
 	{"POST", "/v2/incidents/{key}/resolution", api.RoleWrite, "Resolve an incident", withBody(resolveIncident), noContent},
 	{"PUT", "/v2/element-instances/{key}/variables", api.RoleWrite, "Set variables", withBody(setVariables), noContent},
-	{"GET", "/v2/topology", api.RoleRead, "Read the topology", withQuery(getCluster), replyOf(topologyOf)},
+	{"GET", "/v2/user-tasks/{key}", api.RoleRead, "Read a user task", withQuery(getUserTask), replyOf(userTaskReply)},
+	{"PATCH", "/v2/user-tasks/{key}", api.RoleWrite, "Update a user task", withBody(updateUserTask), noContent},
+	{"POST", "/v2/user-tasks/{key}/assignment", api.RoleWrite, "Assign a user task", withBody(assignUserTask), noContent},
+	{"DELETE", "/v2/user-tasks/{key}/assignee", api.RoleWrite, "Unassign a user task", withBody(unassignUserTask), noContent},
+	{"POST", "/v2/user-tasks/{key}/completion", api.RoleWrite, "Complete a user task", withBody(completeUserTask), noContent},
+	{"GET", "/v2/topology", api.RoleRead, "Read the topology", withQuery(getCluster), replyOf(camunda.TopologyOf)},
 
 	{"GET", "/api/v1/instances/{key}", api.RoleRead, "Read an instance from its shard", withQuery(getInstance), replyOf(instanceOf)},
 	{"GET", "/api/v1/instances/{key}/journal", api.RoleRead, "Read a journal", withQuery(getJournal, "from", "limit"), replyOf(journalOf)},
@@ -35,7 +45,7 @@ var routes = []route{
 	{"GET", "/api/v1/cluster", api.RoleRead, "Read the nodes and shards", withQuery(getCluster), replyOf(clusterOf)},
 }
 
-// activationPath is the one POST that takes no request id.
+// activationPath is the one write that takes no request id.
 const activationPath = "/v2/jobs/activation"
 
 type route struct {

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"strconv"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/gateway/camunda"
 )
 
 // A Key is sent as a string, since JavaScript's numbers cannot hold one, and is
@@ -54,12 +56,12 @@ func optionalTime(unixMilli int64) Time {
 	return timeOf(unixMilli)
 }
 
-const defaultTenant = "<default>"
+const defaultTenant = camunda.DefaultTenant
 
-// A tenant accepts only the default one, lest tenants believe that they are kept apart.
+// A tenant accepts only the default one.
 type tenant string
 
-func (t tenant) valid() bool { return t == "" || t == defaultTenant }
+func (t tenant) valid() bool { return camunda.IsDefaultTenant(string(t)) }
 
 func (t *tenant) UnmarshalJSON(data []byte) error {
 	if json.Unmarshal(data, (*string)(t)) != nil || !t.valid() {
@@ -83,20 +85,10 @@ func (*unsupported) UnmarshalJSON(data []byte) error {
 // notA returns the one kind of error to which encoding/json adds the member's name.
 func notA[T any]() error { return &json.UnmarshalTypeError{Type: reflect.TypeFor[T]()} }
 
-func object(raw []byte) json.RawMessage {
-	if len(raw) == 0 {
-		return json.RawMessage("{}")
-	}
-	return raw
-}
+func object(raw []byte) json.RawMessage { return camunda.Object(raw) }
 
-// list converts items, and never returns nil, which would be sent as null.
 func list[From, To any](items []From, convert func(From) To) []To {
-	converted := make([]To, 0, len(items))
-	for _, item := range items {
-		converted = append(converted, convert(item))
-	}
-	return converted
+	return camunda.List(items, convert)
 }
 
 func ids(list []uint64) []uint64 { return append([]uint64{}, list...) }

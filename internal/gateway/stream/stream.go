@@ -11,8 +11,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/health"
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
@@ -42,13 +40,11 @@ func ServerOptions() []grpc.ServerOption {
 	}
 }
 
-// Register serves Exchange and gRPC's health service on s. Requests are checked
-// before backend sees them.
+// Register serves Exchange on s. Requests are checked before backend sees them.
 //
 // Clients keep their streams open, so s.GracefulStop would wait for ever: use s.Stop.
 func Register(s *grpc.Server, backend api.Backend) {
 	api.RegisterMillraceServer(s, &server{backend: gateway.Checked(backend)})
-	healthpb.RegisterHealthServer(s, health.NewServer())
 }
 
 type server struct {

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
@@ -118,10 +117,4 @@ func TestGarbageEndsTheStream(t *testing.T) {
 		_, err := rpc.Recv()
 		require.Equal(t, codes.InvalidArgument, status.Code(err))
 	}
-}
-
-func TestHealthIsServedThroughTheFallbackCodec(t *testing.T) {
-	resp, err := healthpb.NewHealthClient(connect(t, new(gatewaytest.Script))).Check(t.Context(), new(healthpb.HealthCheckRequest))
-	require.NoError(t, err)
-	require.Equal(t, healthpb.HealthCheckResponse_SERVING, resp.Status)
 }

@@ -1,0 +1,31 @@
+// Package camunda puts Millrace in Camunda 8's words, for the two doors that
+// speak its APIs.
+package camunda
+
+// Version is the version of the APIs that are followed. Clients choose their
+// features by the versions in the topology, so it is not Millrace's own.
+const Version = "8.8.0"
+
+// DefaultTenant is the only tenant. Others are refused, lest they believe that
+// they are kept apart.
+const DefaultTenant = "<default>"
+
+// IsDefaultTenant reports whether a request that names this tenant can be served.
+func IsDefaultTenant(id string) bool { return id == "" || id == DefaultTenant }
+
+// Object returns a JSON object as it is, and {} for none, which clients could not parse.
+func Object(raw []byte) []byte {
+	if len(raw) == 0 {
+		return []byte("{}")
+	}
+	return raw
+}
+
+// List converts items, and never returns nil, which JSON would show as null.
+func List[From, To any](items []From, convert func(From) To) []To {
+	converted := make([]To, 0, len(items))
+	for _, item := range items {
+		converted = append(converted, convert(item))
+	}
+	return converted
+}

@@ -1,0 +1,100 @@
+package rest
+
+import (
+	"encoding/json"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+func getUserTask(c *call) *api.Request {
+	return &api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: c.path("key")}}}
+}
+
+// A UserTask is work for a person.
+type UserTask struct {
+	UserTaskKey        Key    `json:"userTaskKey"`
+	State              string `json:"state" doc:"CREATED, COMPLETED or CANCELED."`
+	Name               string `json:"name"`
+	ProcessInstanceKey Key    `json:"processInstanceKey"`
+	Definition
+	ElementID             string          `json:"elementId"`
+	ElementInstanceKey    Key             `json:"elementInstanceKey"`
+	Assignee              string          `json:"assignee,omitempty"`
+	CandidateUsers        []string        `json:"candidateUsers"`
+	CandidateGroups       []string        `json:"candidateGroups"`
+	DueDate               string          `json:"dueDate,omitempty"`
+	FollowUpDate          string          `json:"followUpDate,omitempty"`
+	Priority              int32           `json:"priority" doc:"From 0 to 100."`
+	FormID                string          `json:"formId,omitempty"`
+	ExternalFormReference string          `json:"externalFormReference,omitempty"`
+	CustomHeaders         json.RawMessage `json:"customHeaders"`
+	CreationDate          Time            `json:"creationDate"`
+	CompletionDate        Time            `json:"completionDate,omitempty"`
+}
+
+func userTaskReply(resp *api.Response) UserTask { return userTaskOf(resp.GetUserTask()) }
+
+func userTaskOf(u *api.UserTask) UserTask {
+	return UserTask{
+		UserTaskKey: Key(u.GetKey()), State: u.GetState().String(), Name: u.GetName(), ProcessInstanceKey: Key(u.GetInstanceKey()),
+		Definition: definitionOf(u.GetDefinition()), ElementID: u.GetElementId(), ElementInstanceKey: Key(u.GetElementInstanceKey()),
+		Assignee: u.GetAssignee(), CandidateUsers: append([]string{}, u.GetCandidateUsers()...), CandidateGroups: append([]string{}, u.GetCandidateGroups()...),
+		DueDate: u.GetDueDate(), FollowUpDate: u.GetFollowUpDate(), Priority: u.GetPriority(),
+		FormID: u.GetFormId(), ExternalFormReference: u.GetExternalFormReference(), CustomHeaders: object(u.GetCustomHeaders()),
+		CreationDate: timeOf(u.GetCreatedAt()), CompletionDate: optionalTime(u.GetEndedAt()),
+	}
+}
+
+type userTaskCompletionRequest struct {
+	Variables json.RawMessage `json:"variables,omitempty"`
+}
+
+func completeUserTask(c *call, b *userTaskCompletionRequest) *api.Request {
+	return &api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: &api.CompleteUserTask{UserTaskKey: c.path("key"), Variables: b.Variables}}}
+}
+
+type assignmentRequest struct {
+	Assignee      string `json:"assignee"`
+	AllowOverride *bool  `json:"allowOverride,omitempty" doc:"If false, a task that has an assignee refuses the request."`
+}
+
+func assignUserTask(c *call, b *assignmentRequest) *api.Request {
+	if b.Assignee == "" {
+		c.invalid("assignee is missing: name one, or unassign the task with DELETE /v2/user-tasks/{key}/assignee")
+	}
+	return &api.Request{Op: &api.Request_AssignUserTask{AssignUserTask: &api.AssignUserTask{
+		UserTaskKey: c.path("key"), Assignee: b.Assignee, OnlyIfUnassigned: b.AllowOverride != nil && !*b.AllowOverride,
+	}}}
+}
+
+func unassignUserTask(c *call, _ *emptyRequest) *api.Request {
+	return &api.Request{Op: &api.Request_AssignUserTask{AssignUserTask: &api.AssignUserTask{UserTaskKey: c.path("key")}}}
+}
+
+type userTaskUpdateRequest struct {
+	Changeset userTaskChangeset `json:"changeset" doc:"What is left out or null stays as it is. An empty list or date removes what was there."`
+}
+
+type userTaskChangeset struct {
+	CandidateUsers  []string `json:"candidateUsers,omitempty"`
+	CandidateGroups []string `json:"candidateGroups,omitempty"`
+	DueDate         *string  `json:"dueDate,omitempty"`
+	FollowUpDate    *string  `json:"followUpDate,omitempty"`
+	Priority        *int32   `json:"priority,omitempty"`
+}
+
+func updateUserTask(c *call, b *userTaskUpdateRequest) *api.Request {
+	change := b.Changeset
+	return &api.Request{Op: &api.Request_UpdateUserTask{UpdateUserTask: &api.UpdateUserTask{
+		UserTaskKey: c.path("key"), CandidateUsers: namesOf(change.CandidateUsers), CandidateGroups: namesOf(change.CandidateGroups),
+		DueDate: change.DueDate, FollowUpDate: change.FollowUpDate, Priority: change.Priority,
+	}}}
+}
+
+// namesOf keeps a list that was not sent apart from an empty one.
+func namesOf(names []string) *api.Names {
+	if names == nil {
+		return nil
+	}
+	return &api.Names{Names: names}
+}

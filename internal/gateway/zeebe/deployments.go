@@ -1,0 +1,73 @@
+package zeebe
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/camunda"
+	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+)
+
+func (s *server) deploy(ctx context.Context, in *zeebepb.Resources) (*api.Deployment, error) {
+	if err := checkTenants(in.Tenant); err != nil {
+		return nil, err
+	}
+	resp, err := s.ask(ctx, &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{
+		Resources: camunda.List(in.Resources, func(r *zeebepb.Resource) *api.Resource { return &api.Resource{Name: r.Name, Content: r.Content} }),
+	}}})
+	return resp.GetDeployment(), err
+}
+
+func (s *server) DeployResource(ctx context.Context, in *zeebepb.Resources) (*zeebepb.Deployment, error) {
+	d, err := s.deploy(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	return &zeebepb.Deployment{Key: d.GetKey(), Tenant: camunda.DefaultTenant, Deployed: slices.Concat(
+		camunda.List(d.GetDefinitions(), func(d *api.Definition) *zeebepb.Deployed { return &zeebepb.Deployed{Process: processOf(d)} }),
+		camunda.List(d.GetDecisions(), deployedDecision),
+		camunda.List(d.GetRequirements(), deployedRequirements),
+		camunda.List(d.GetForms(), deployedForm),
+	)}, nil
+}
+
+func (s *server) DeployProcess(ctx context.Context, in *zeebepb.Resources) (*zeebepb.ProcessDeployment, error) {
+	d, err := s.deploy(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	return &zeebepb.ProcessDeployment{Key: d.GetKey(), Processes: camunda.List(d.GetDefinitions(), processOf)}, nil
+}
+
+func processOf(d *api.Definition) *zeebepb.Definition {
+	return &zeebepb.Definition{Id: d.ProcessId, Version: d.Version, Key: d.Key, ResourceName: d.ResourceName, Tenant: camunda.DefaultTenant}
+}
+
+func deployedDecision(d *api.Decision) *zeebepb.Deployed {
+	return &zeebepb.Deployed{Decision: &zeebepb.Decision{
+		Id: d.Id, Name: d.Name, Version: d.Version, Key: d.Key,
+		RequirementsId: d.RequirementsId, RequirementsKey: d.RequirementsKey, Tenant: camunda.DefaultTenant,
+	}}
+}
+
+func deployedRequirements(r *api.Requirements) *zeebepb.Deployed {
+	return &zeebepb.Deployed{Requirements: &zeebepb.Requirements{
+		Id: r.Id, Name: r.Name, Version: r.Version, Key: r.Key, ResourceName: r.ResourceName, Tenant: camunda.DefaultTenant,
+	}}
+}
+
+func deployedForm(f *api.Form) *zeebepb.Deployed {
+	return &zeebepb.Deployed{Form: &zeebepb.Definition{
+		Id: f.Id, Version: f.Version, Key: f.Key, ResourceName: f.ResourceName, Tenant: camunda.DefaultTenant,
+	}}
+}
+
+func (s *server) DeleteResource(ctx context.Context, in *zeebepb.Deletion) (*zeebepb.Deleted, error) {
+	if in.WithHistory {
+		return nil, notImplemented("deleteHistory")
+	}
+	_, err := s.ask(ctx, &api.Request{Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: in.Key}}})
+	return &zeebepb.Deleted{Key: strconv.FormatUint(in.Key, 10)}, err
+}

@@ -1,0 +1,97 @@
+package zeebe
+
+import (
+	"context"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/camunda"
+	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+)
+
+func (s *server) start(ctx context.Context, in *zeebepb.Start, await *api.Await) (*api.Response, error) {
+	switch err := checkTenants(in.GetTenant()); {
+	case err != nil:
+		return nil, err
+	case len(in.GetRuntimeInstructions()) > 0:
+		return nil, notImplemented("runtimeInstructions")
+	case len(in.GetTags()) > 0:
+		return nil, notImplemented("tags")
+	}
+	return s.ask(ctx, &api.Request{Op: &api.Request_Start{Start: &api.Start{
+		ProcessId: in.GetProcessId(), Version: in.GetVersion(), DefinitionKey: keyOrNone(in.GetDefinitionKey()),
+		BusinessId: in.GetBusinessId(), Variables: in.GetVariables(),
+		StartBefore: camunda.List(in.GetStartBefore(), (*zeebepb.Element).GetId), Await: await,
+	}}})
+}
+
+func (s *server) CreateProcessInstance(ctx context.Context, in *zeebepb.Start) (*zeebepb.Started, error) {
+	resp, err := s.start(ctx, in, nil)
+	if err != nil {
+		return nil, err
+	}
+	d := resp.GetDefinition()
+	return &zeebepb.Started{
+		DefinitionKey: d.GetKey(), ProcessId: d.GetProcessId(), Version: d.GetVersion(),
+		InstanceKey: resp.Key, BusinessId: in.BusinessId, Tenant: camunda.DefaultTenant,
+	}, nil
+}
+
+func (s *server) CreateProcessInstanceWithResult(ctx context.Context, in *zeebepb.AwaitedStart) (*zeebepb.Result, error) {
+	resp, err := s.start(ctx, in.Start, &api.Await{Timeout: fit(ctx, max(in.Timeout, 0)), FetchVariables: in.FetchVariables})
+	if err != nil {
+		return nil, err
+	}
+	ended := resp.GetInstance()
+	d := ended.GetSummary().GetDefinition()
+	return &zeebepb.Result{
+		DefinitionKey: d.GetKey(), ProcessId: d.GetProcessId(), Version: d.GetVersion(), InstanceKey: ended.GetSummary().GetInstanceKey(),
+		BusinessId: in.Start.GetBusinessId(), Variables: camunda.Object(ended.GetVariables()), Tenant: camunda.DefaultTenant,
+	}, nil
+}
+
+func (s *server) CancelProcessInstance(ctx context.Context, in *zeebepb.Key) (*zeebepb.Nothing, error) {
+	return s.tell(ctx, &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: in.Key}}})
+}
+
+func (s *server) ModifyProcessInstance(ctx context.Context, in *zeebepb.Modification) (*zeebepb.Nothing, error) {
+	if len(in.Moves) > 0 {
+		return nil, notImplemented("moveInstructions")
+	}
+	return s.tell(ctx, &api.Request{Op: &api.Request_Modify{Modify: &api.Modify{
+		InstanceKey: in.InstanceKey, Activate: camunda.List(in.Activate, activationOf), Terminate: camunda.List(in.Terminate, terminationOf),
+	}}})
+}
+
+func activationOf(a *zeebepb.Activation) *api.Activation {
+	return &api.Activation{
+		ElementId: a.ElementId, AncestorKey: keyOrNone(a.AncestorKey),
+		Variables: camunda.List(a.Variables, func(v *zeebepb.ScopedVariables) *api.ScopedVariables {
+			return &api.ScopedVariables{ScopeId: v.ScopeId, Variables: v.Variables}
+		}),
+	}
+}
+
+func terminationOf(t *zeebepb.Termination) *api.Termination {
+	return &api.Termination{ElementInstanceKey: keyOrNone(t.ElementInstanceKey), ElementId: t.ElementId}
+}
+
+func (s *server) MigrateProcessInstance(ctx context.Context, in *zeebepb.Migration) (*zeebepb.Nothing, error) {
+	return s.tell(ctx, &api.Request{Op: &api.Request_Migrate{Migrate: &api.Migrate{
+		InstanceKey: in.InstanceKey, DefinitionKey: in.Plan.GetDefinitionKey(),
+		Mappings: camunda.List(in.Plan.GetMappings(), func(m *zeebepb.Mapping) *api.ElementMapping {
+			return &api.ElementMapping{SourceId: m.SourceId, TargetId: m.TargetId}
+		}),
+	}}})
+}
+
+// SetVariables answers with the scope's key, since a change has none of its own.
+func (s *server) SetVariables(ctx context.Context, in *zeebepb.Assignment) (*zeebepb.Key, error) {
+	_, err := s.ask(ctx, &api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{
+		ScopeKey: in.ScopeKey, Variables: in.Variables, Local: in.Local,
+	}}})
+	return &zeebepb.Key{Key: in.ScopeKey}, err
+}
+
+func (s *server) ResolveIncident(ctx context.Context, in *zeebepb.Key) (*zeebepb.Nothing, error) {
+	return s.tell(ctx, &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: in.Key}}})
+}

@@ -1,0 +1,119 @@
+package zeebe
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/gateway/camunda"
+	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+)
+
+const (
+	// maxJobsMessage keeps a message with several jobs under the 4 MiB that clients accept by default.
+	maxJobsMessage = 3 << 20
+	// streamBatch is how many jobs a stream leases at a time. A worker that stops
+	// reading holds these, beyond what its own buffers took.
+	streamBatch = 32
+)
+
+// activate waits for the engine even past the caller's deadline. The engine ends
+// a poll whose caller has left, and gives back the jobs that it had leased for it.
+func (s *server) activate(ctx context.Context, poll *api.ActivateJobs) ([]*zeebepb.Job, error) {
+	answered := make(chan *api.Response, 1)
+	s.backend.Submit(ctx, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: poll}}, func(resp *api.Response) { answered <- resp })
+	resp := <-answered
+	return camunda.List(resp.GetJobs().GetJobs(), jobOf), statusOf(resp)
+}
+
+func (s *server) ActivateJobs(in *zeebepb.Poll, rpc grpc.ServerStreamingServer[zeebepb.Jobs]) error {
+	if err := checkTenants(in.Tenants...); err != nil {
+		return err
+	}
+	jobs, err := s.activate(rpc.Context(), &api.ActivateJobs{
+		Type: in.Type, Worker: in.Worker, Timeout: in.Timeout, MaxJobs: in.MaxJobs,
+		FetchVariables: in.FetchVariables, RequestTimeout: fit(rpc.Context(), in.RequestTimeout),
+	})
+	for err == nil && len(jobs) > 0 {
+		n := fitInMessage(jobs)
+		err, jobs = rpc.Send(&zeebepb.Jobs{Jobs: jobs[:n]}), jobs[n:]
+	}
+	return err
+}
+
+// fitInMessage returns how many of the first jobs to send together, at least one.
+func fitInMessage(jobs []*zeebepb.Job) int {
+	size := 0
+	over := slices.IndexFunc(jobs, func(job *zeebepb.Job) bool {
+		size += job.SizeVT()
+		return size > maxJobsMessage
+	})
+	if over < 0 {
+		return len(jobs)
+	}
+	return max(over, 1)
+}
+
+// StreamActivatedJobs polls on the worker's behalf. It asks for more only once
+// gRPC's flow control has taken the last batch, so a stalled worker gets no more.
+func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerStreamingServer[zeebepb.Job]) error {
+	if err := checkTenants(in.Tenants...); err != nil {
+		return err
+	}
+	ctx := rpc.Context()
+	for ctx.Err() == nil {
+		jobs, err := s.activate(ctx, &api.ActivateJobs{
+			Type: in.Type, Worker: in.Worker, Timeout: in.Timeout, MaxJobs: streamBatch,
+			FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait,
+		})
+		if err != nil {
+			return err
+		}
+		for _, job := range jobs {
+			if err := rpc.Send(job); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func jobOf(j *api.Job) *zeebepb.Job {
+	return &zeebepb.Job{
+		Key: j.Key, Type: j.Type, InstanceKey: j.InstanceKey,
+		ProcessId: j.Definition.GetProcessId(), Version: j.Definition.GetVersion(), DefinitionKey: j.Definition.GetKey(),
+		ElementId: j.ElementId, ElementInstanceKey: j.ElementInstanceKey, CustomHeaders: camunda.Object(j.CustomHeaders),
+		Worker: j.Worker, Retries: j.Retries, Deadline: j.Deadline, Variables: camunda.Object(j.Variables),
+		Tenant: camunda.DefaultTenant, ListenerEvent: zeebepb.Job_NONE,
+	}
+}
+
+func (s *server) CompleteJob(ctx context.Context, in *zeebepb.Completion) (*zeebepb.Nothing, error) {
+	if len(in.Result) > 0 {
+		return nil, notImplemented("a job's result")
+	}
+	return s.tell(ctx, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: in.JobKey, Variables: in.Variables}}})
+}
+
+func (s *server) FailJob(ctx context.Context, in *zeebepb.Failure) (*zeebepb.Nothing, error) {
+	return s.tell(ctx, &api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{
+		JobKey: in.JobKey, Retries: in.Retries, ErrorMessage: in.Message, RetryBackOff: in.BackOff, Variables: in.Variables,
+	}}})
+}
+
+func (s *server) ThrowError(ctx context.Context, in *zeebepb.Error) (*zeebepb.Nothing, error) {
+	return s.tell(ctx, &api.Request{Op: &api.Request_ThrowError{ThrowError: &api.ThrowError{
+		JobKey: in.JobKey, ErrorCode: in.Code, ErrorMessage: in.Message, Variables: in.Variables,
+	}}})
+}
+
+func (s *server) UpdateJobRetries(ctx context.Context, in *zeebepb.Retries) (*zeebepb.Nothing, error) {
+	return s.tell(ctx, &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: in.JobKey, Retries: in.Retries}}})
+}
+
+func (s *server) UpdateJobTimeout(ctx context.Context, in *zeebepb.Lease) (*zeebepb.Nothing, error) {
+	return s.tell(ctx, &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: in.JobKey, Timeout: &in.Timeout}}})
+}

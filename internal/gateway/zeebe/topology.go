@@ -1,0 +1,36 @@
+package zeebe
+
+import (
+	"context"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/camunda"
+	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+)
+
+func (s *server) Topology(ctx context.Context, _ *zeebepb.Nothing) (*zeebepb.Cluster, error) {
+	resp, err := s.ask(ctx, &api.Request{Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}})
+	if err != nil {
+		return nil, err
+	}
+	t := camunda.TopologyOf(resp)
+	return &zeebepb.Cluster{
+		Id: t.ClusterID, Size: int32(t.ClusterSize), Partitions: int32(t.PartitionsCount), ReplicationFactor: int32(t.ReplicationFactor),
+		Version: t.GatewayVersion, Brokers: camunda.List(t.Brokers, brokerOf),
+	}, nil
+}
+
+func brokerOf(b camunda.Broker) *zeebepb.Broker {
+	return &zeebepb.Broker{Id: int32(b.NodeID), Host: b.Host, Port: int32(b.Port), Version: b.Version, Partitions: camunda.List(b.Partitions, partitionOf)}
+}
+
+func partitionOf(p camunda.Partition) *zeebepb.Partition {
+	partition := &zeebepb.Partition{Id: int32(p.PartitionID)}
+	if p.Role != camunda.Leader {
+		partition.Role = zeebepb.Partition_FOLLOWER
+	}
+	if p.Health != camunda.Healthy {
+		partition.Health = zeebepb.Partition_UNHEALTHY
+	}
+	return partition
+}

@@ -1,0 +1,206 @@
+package zeebe
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+	"google.golang.org/grpc/test/bufconn"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/gateway/stream"
+	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+)
+
+// connect serves backend in memory, with a node's options, to a client that has none.
+func connect(t *testing.T, backend api.Backend, options ...grpc.ServerOption) *grpc.ClientConn {
+	listener := bufconn.Listen(1 << 20)
+	server := grpc.NewServer(append(append(options, stream.ServerOptions()...), ServerOption())...)
+	Register(server, backend)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	conn, err := grpc.NewClient("passthrough:node", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
+var methods = zeebepb.File_zeebe_gateway_proto.Services().Get(0).Methods()
+
+// TestScripts plays the calls in testdata, compressed as the JavaScript client's
+// are. Each shows what the engine got and what the client did, and together they
+// must use every method.
+//
+//	METHOD [id=IDEMPOTENCY-KEY] [engine=CODE] [role=read|write]
+//	MESSAGE
+func TestScripts(t *testing.T) {
+	reached := map[string]bool{}
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			ctx, engine, caller := t.Context(), new(gatewaytest.Script), api.Caller{Role: api.RoleAdmin}
+			var id, code, role string
+			if d.MaybeScanArgs(t, "id", &id) {
+				ctx = metadata.AppendToOutgoingContext(ctx, "Idempotency-Key", id)
+			}
+			if d.MaybeScanArgs(t, "engine", &code) {
+				engine.Failures = []api.Code{api.Code(api.Code_value[code])}
+			}
+			if d.MaybeScanArgs(t, "role", &role) {
+				caller.Role = map[string]api.Role{"read": api.RoleRead, "write": api.RoleWrite}[role]
+			}
+			answers := call(ctx, t, connect(t, engine, grpc.InTapHandle(callerIs(caller))), d.Cmd, d.Input)
+			var out strings.Builder
+			for _, req := range engine.Seen() {
+				reached[d.Cmd] = true
+				fmt.Fprintln(&out, "engine:", text(req))
+			}
+			return out.String() + answers
+		})
+	})
+	require.Len(t, reached, methods.Len())
+}
+
+func callerIs(caller api.Caller) tap.ServerInHandle {
+	return func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+		return api.WithCaller(ctx, caller), nil
+	}
+}
+
+// call makes any kind of call as a stream, which is all the same on the wire.
+func call(ctx context.Context, t *testing.T, conn *grpc.ClientConn, name, message string) (answers string) {
+	method := methods.ByName(protoreflect.Name(name))
+	in := dynamicpb.NewMessage(method.Input())
+	require.NoError(t, prototext.Unmarshal([]byte(message), in))
+	rpc, err := conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, "/gateway_protocol.Gateway/"+name, grpc.UseCompressor("gzip"))
+	require.NoError(t, err)
+	require.NoError(t, rpc.SendMsg(in))
+	for {
+		out := dynamicpb.NewMessage(method.Output())
+		if err := rpc.RecvMsg(out); err == io.EOF {
+			return answers + "OK"
+		} else if err != nil {
+			return answers + describe(status.Convert(err))
+		}
+		answers += "{" + text(out) + "}\n"
+	}
+}
+
+func describe(s *status.Status) string {
+	line := fmt.Sprintf("%s: %s", s.Code(), s.Message())
+	for _, detail := range s.Details() {
+		line += " [" + text(detail.(*errdetails.ErrorInfo)) + "]"
+	}
+	return line
+}
+
+// text undoes the spacing that prototext varies on purpose.
+func text(m proto.Message) string {
+	return strings.Join(strings.Fields(prototext.MarshalOptions{}.Format(m)), " ")
+}
+
+func TestEveryCodeHasAStatus(t *testing.T) {
+	for code, name := range api.Code_name {
+		_, ok := grpcCodes[api.Code(code)]
+		require.Equal(t, api.Code(code) != api.Code_OK, ok, name)
+	}
+}
+
+func TestAMethodThatIsNotServedIsNamed(t *testing.T) {
+	err := connect(t, new(gatewaytest.Script)).Invoke(t.Context(), "/gateway_protocol.Gateway/EvaluateConditional", new(zeebepb.Nothing), new(zeebepb.Nothing))
+	require.Equal(t, codes.Unimplemented, status.Code(err))
+	require.ErrorContains(t, err, "EvaluateConditional is not implemented")
+}
+
+func TestHealthIsServedForTheNodeAndTheGateway(t *testing.T) {
+	health := healthpb.NewHealthClient(connect(t, new(gatewaytest.Script)))
+	for _, service := range []string{"", "gateway_protocol.Gateway"} {
+		resp, err := health.Check(t.Context(), &healthpb.HealthCheckRequest{Service: service})
+		require.NoError(t, err)
+		require.Equal(t, healthpb.HealthCheckResponse_SERVING, resp.Status)
+	}
+}
+
+func TestAWriteIsUnknownBeforeTheCallersDeadlinePasses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		silent := gatewaytest.Func(func(context.Context, *api.Request, func(*api.Response)) {})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := zeebepb.NewGatewayClient(connect(t, silent)).CreateProcessInstance(ctx, &zeebepb.Start{ProcessId: "p"})
+		require.Equal(t, codes.Aborted, status.Code(err))
+		require.NoError(t, ctx.Err())
+	})
+}
+
+func TestWaitsEndBeforeTheCallersDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := new(gatewaytest.Script)
+		conn := connect(t, engine)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		call(ctx, t, conn, "ActivateJobs", `type: "book" timeout: 1 max_jobs: 1`)
+		call(ctx, t, conn, "CreateProcessInstanceWithResult", `start {process_id: "p"} timeout: 60000`)
+		require.EqualValues(t, 4250, engine.Seen()[0].GetActivateJobs().RequestTimeout)
+		require.EqualValues(t, 4250, engine.Seen()[1].GetStart().Await.Timeout)
+	})
+}
+
+// endlessJobs answers every poll in full, and counts the jobs.
+func endlessJobs(leased *atomic.Uint64, size int) api.Backend {
+	variables := make([]byte, size)
+	return gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+		jobs := new(api.Jobs)
+		for range req.GetActivateJobs().MaxJobs {
+			jobs.Jobs = append(jobs.Jobs, &api.Job{Key: leased.Add(1), Variables: variables})
+		}
+		done(&api.Response{Result: &api.Response_Jobs{Jobs: jobs}})
+	})
+}
+
+func TestLargeJobsComeInMessagesThatAClientAccepts(t *testing.T) {
+	gateway := zeebepb.NewGatewayClient(connect(t, endlessJobs(new(atomic.Uint64), 900_000)))
+	rpc, err := gateway.ActivateJobs(t.Context(), &zeebepb.Poll{Type: "book", Timeout: 1, MaxJobs: 7})
+	require.NoError(t, err)
+	for _, want := range []int{3, 3, 1} {
+		message, err := rpc.Recv()
+		require.NoError(t, err)
+		require.Len(t, message.Jobs, want)
+	}
+}
+
+func TestAStreamLeasesNoMoreWhileItsWorkerDoesNotRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var leased atomic.Uint64
+		gateway := zeebepb.NewGatewayClient(connect(t, endlessJobs(&leased, 10_000)))
+		rpc, err := gateway.StreamActivatedJobs(t.Context(), &zeebepb.Subscription{Type: "book", Timeout: 1})
+		require.NoError(t, err)
+		synctest.Wait()
+		require.EqualValues(t, streamBatch, leased.Load())
+		for key := range uint64(3 * streamBatch) {
+			job, err := rpc.Recv()
+			require.NoError(t, err)
+			require.Equal(t, key+1, job.Key)
+		}
+	})
+}
