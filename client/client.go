@@ -70,7 +70,7 @@ func WithAttemptTimeout(d time.Duration) Option { return func(o *options) { o.at
 // That includes the results that a worker sends.
 func WithoutRetries() Option { return func(o *options) { o.once = true } }
 
-// WithDialOptions passes options to gRPC, such as credentials. The default is plain text.
+// WithDialOptions passes options to gRPC.
 func WithDialOptions(dial ...grpc.DialOption) Option {
 	return func(o *options) { o.dial = append(o.dial, dial...) }
 }

@@ -58,7 +58,7 @@ func (s *stream) exchange(ctx context.Context, body exchange.Raw, timeout time.D
 	a := &attempt{body: body, reply: make(chan *api.Response, 1)}
 	tag, ok := s.register(a)
 	if !ok {
-		return s.lost(a, context.Cause(s.alive)), false
+		return s.broke(a)
 	}
 	s.outbox.Put(tag)
 	timer := time.NewTimer(timeout)
@@ -79,9 +79,16 @@ func (s *stream) exchange(ctx context.Context, body exchange.Raw, timeout time.D
 		resp = <-a.reply
 	}
 	if resp == nil {
-		return s.lost(a, context.Cause(s.alive)), false
+		return s.broke(a)
 	}
 	return resp, true
+}
+
+func (s *stream) broke(a *attempt) (resp *api.Response, answered bool) {
+	if refusal := turnedAway(context.Cause(s.alive)); refusal != nil {
+		return refusal, true
+	}
+	return s.lost(a, context.Cause(s.alive)), false
 }
 
 func (s *stream) lost(a *attempt, reason any) *api.Response {

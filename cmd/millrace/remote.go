@@ -4,18 +4,20 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/oauth2"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/login"
 )
 
 // remoteAttemptTimeout is how long one node may stay silent before the next is tried.
@@ -29,6 +31,8 @@ type remote struct {
 	asJSON    bool
 	requestID string
 	out       io.Writer
+	login     login.Login
+	web       *http.Client
 }
 
 // remoteCommand gives cmd the flags that all client commands share, and runs it with them.
@@ -37,10 +41,16 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 	cmd.Flags().StringSliceVar(&r.addresses, "address", []string{"127.0.0.1:8080"}, "a node's HTTP address, or several to try in turn")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", 30*time.Second, "how long to keep trying a request")
 	cmd.Flags().BoolVar(&r.asJSON, "json", false, "print JSON")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	var credentials login.Flags
+	credentials.Add(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if len(r.addresses) == 0 {
 			return errors.New("--address is empty: give a node's HOST:PORT")
 		}
+		if r.login, err = credentials.Login(); err != nil {
+			return err
+		}
+		r.web = &http.Client{Transport: r.login.Transport(&http.Transport{Proxy: http.ProxyFromEnvironment})}
 		r.out = cmd.OutOrStdout()
 		return run(cmd.Context(), r, args)
 	}
@@ -124,6 +134,20 @@ func judgeAttempt(err error) (again, unknown bool) {
 	return true, !neverConnected(err)
 }
 
+// explainLogin makes a final refusal of the failures that come before a request is sent.
+func explainLogin(err error) error {
+	if untrusted, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return &rest.Problem{Title: "--ca", Detail: untrusted.Error() + ": give the cluster's ca.crt, and an address that is in the node's certificate"}
+	}
+	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
+		return &rest.Problem{Title: "--oauth-url", Detail: refusal.Error()}
+	}
+	if errors.Is(err, http.ErrSchemeMismatch) {
+		return &rest.Problem{Title: "--address", Detail: "the node has no TLS: leave out --ca and --tls"}
+	}
+	return err
+}
+
 func neverConnected(err error) bool {
 	op, ok := errors.AsType[*net.OpError](err)
 	return ok && op.Op == "dial"
@@ -132,10 +156,7 @@ func neverConnected(err error) bool {
 func (r *remote) attempt(ctx context.Context, address string, call remoteCall, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, remoteAttemptTimeout)
 	defer cancel()
-	if !strings.Contains(address, "://") {
-		address = "http://" + address
-	}
-	req, err := http.NewRequestWithContext(ctx, call.method, strings.TrimSuffix(address, "/")+call.path, bytes.NewReader(call.body))
+	req, err := http.NewRequestWithContext(ctx, call.method, r.login.URL(address)+call.path, bytes.NewReader(call.body))
 	if err != nil {
 		return &rest.Problem{Title: "--address", Detail: err.Error()}
 	}
@@ -145,9 +166,9 @@ func (r *remote) attempt(ctx context.Context, address string, call remoteCall, r
 		// Otherwise net/http resends by itself, and an attempt that left could end in a dial error.
 		req.GetBody = nil
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := r.web.Do(req)
 	if err != nil {
-		return err
+		return explainLogin(err)
 	}
 	defer resp.Body.Close()
 	switch resp.StatusCode {
@@ -158,7 +179,7 @@ func (r *remote) attempt(ctx context.Context, address string, call remoteCall, r
 	}
 	problem := &rest.Problem{Status: resp.StatusCode, Title: resp.Status}
 	if json.NewDecoder(resp.Body).Decode(problem) != nil {
-		problem.Detail = address + " did not answer as a Millrace node does"
+		problem.Detail = address + " did not answer as a Millrace node does; if it has TLS, give --ca or --tls"
 	}
 	return problem
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/login"
 )
 
 // The protocols over which the measured requests can travel.
@@ -20,6 +22,9 @@ type Config struct {
 	Addresses []string
 	Nodes     int
 	Dir       string
+	// Login is for a running cluster. Secure gives its own nodes TLS and tokens.
+	Login  login.Flags
+	Secure bool
 	// CPUs are the cores that the generator and its own nodes may use; by
 	// default, all. Unpinned lets them share those cores.
 	CPUs     []int

@@ -11,6 +11,7 @@ import (
 	"net/http"
 
 	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/login"
 )
 
 // restConnections is how many requests can be under way to one node. Others
@@ -19,17 +20,18 @@ const restConnections = 2048
 
 // A restDoor speaks plain HTTP/1.1, one request at a time on each connection.
 type restDoor struct {
-	base string
-	http *http.Client
+	base        string
+	http        *http.Client
+	connections *http.Transport
 }
 
-func newRESTDoor(address string) *restDoor {
+func newRESTDoor(in login.Login, address string) *restDoor {
 	transport := &http.Transport{MaxConnsPerHost: restConnections, MaxIdleConnsPerHost: restConnections, DisableCompression: true}
-	return &restDoor{"http://" + address, &http.Client{Transport: transport, Timeout: attemptTimeout}}
+	return &restDoor{in.URL(address), &http.Client{Transport: in.Transport(transport), Timeout: attemptTimeout}, transport}
 }
 
 func (d *restDoor) Close() error {
-	d.http.CloseIdleConnections()
+	d.connections.CloseIdleConnections()
 	return nil
 }
 

@@ -118,13 +118,13 @@ func (r *run) connect() (err error) {
 	if r.servers, err = r.openServers(); err != nil {
 		return err
 	}
-	if r.reader, err = client.Dial(r.servers.grpc); err != nil {
+	if r.reader, err = r.servers.login.Dial(r.servers.grpc); err != nil {
 		return err
 	}
 	for i, address := range r.servers.grpc {
-		var d door = newRESTDoor(r.servers.http[i])
+		var d door = newRESTDoor(r.servers.login, r.servers.http[i])
 		if r.cfg.Protocol == Stream {
-			if d, err = client.Dial([]string{address}, client.WithoutRetries(), client.WithAttemptTimeout(attemptTimeout)); err != nil {
+			if d, err = r.servers.login.Dial([]string{address}, client.WithoutRetries(), client.WithAttemptTimeout(attemptTimeout)); err != nil {
 				return err
 			}
 		}

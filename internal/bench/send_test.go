@@ -5,13 +5,13 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/login"
 )
 
 func testRun(t *testing.T) *run {
@@ -35,7 +35,7 @@ func scriptedRun(t *testing.T, statuses ...int) *run {
 	}))
 	t.Cleanup(node.Close)
 	r := testRun(t)
-	r.doors = []door{newRESTDoor(strings.TrimPrefix(node.URL, "http://"))}
+	r.doors = []door{newRESTDoor(login.Login{}, node.URL)}
 	return r
 }
 

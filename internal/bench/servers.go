@@ -10,6 +10,7 @@ import (
 
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/localcluster"
+	"github.com/millrace-io/millrace/internal/login"
 )
 
 // servers is the cluster under test.
@@ -17,7 +18,8 @@ type servers struct {
 	// http and grpc are the nodes that this generator talks to.
 	http, grpc []string
 	// all has the HTTP address of every node.
-	all []string
+	all   []string
+	login login.Login
 	// cores is zero if it is not known.
 	cores int
 
@@ -41,10 +43,14 @@ func (r *run) openServers() (*servers, error) {
 
 // discover asks each of the given nodes where it serves gRPC.
 func (r *run) discover() (*servers, error) {
-	s := &servers{http: r.cfg.Addresses, cores: r.cfg.ServerCores}
+	in, err := r.cfg.Login.Login()
+	if err != nil {
+		return nil, err
+	}
+	s := &servers{http: r.cfg.Addresses, login: in, cores: r.cfg.ServerCores}
 	for _, address := range s.http {
 		var cluster client.Cluster
-		d := newRESTDoor(address)
+		d := newRESTDoor(in, address)
 		err := d.call(r.ctx, "/api/v1/cluster", "", nil, &struct {
 			Self  *int64
 			Nodes *[]client.Node
@@ -74,7 +80,7 @@ func (r *run) startServers() (*servers, error) {
 		return nil, fmt.Errorf("--data %s holds a cluster already: name an empty folder", r.cfg.Dir)
 	}
 	cpus, nodes := localcluster.AllowedCPUs(), r.cfg.Nodes
-	s, cfg := &servers{cores: cmp.Or(len(cpus), runtime.NumCPU())}, localcluster.Config{Nodes: nodes, Dir: r.cfg.Dir}
+	s, cfg := &servers{cores: cmp.Or(len(cpus), runtime.NumCPU())}, localcluster.Config{Nodes: nodes, Dir: r.cfg.Dir, Secure: r.cfg.Secure}
 	if !r.cfg.Unpinned && 0 < nodes && nodes < len(cpus) {
 		s.cores, cfg.CPUs = nodes, cpus[:nodes]
 		if err := localcluster.PinSelf(cpus[nodes:]); err != nil {
@@ -89,6 +95,7 @@ func (r *run) startServers() (*servers, error) {
 		return nil, err
 	}
 	s.http, s.grpc, s.all = s.own.HTTPAddresses(), s.own.GRPCAddresses(), s.own.HTTPAddresses()
+	s.login = s.own.Login
 	return s, r.guard(s)
 }
 

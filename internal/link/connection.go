@@ -2,12 +2,14 @@ package link
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 )
 
@@ -46,7 +48,12 @@ func newConnection(ctx context.Context, socket net.Conn) *connection {
 	return c
 }
 
-func (c *connection) open() (err error) {
+// open holds the far end to the host in address, unless mutual is nil.
+func (c *connection) open(address string, mutual func() *tls.Config) (err error) {
+	security := insecure.NewCredentials()
+	if mutual != nil {
+		security = credentials.NewTLS(mutual())
+	}
 	unused := make(chan net.Conn, 1)
 	unused <- c.socket
 	close(unused)
@@ -57,7 +64,8 @@ func (c *connection) open() (err error) {
 			}
 			return nil, errDisconnected
 		}),
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(security),
+		grpc.WithAuthority(address),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithIdleTimeout(0),

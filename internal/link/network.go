@@ -9,6 +9,7 @@ package link
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -30,6 +31,7 @@ type Network struct {
 	listener net.Listener
 	server   *grpc.Server
 	dialer   net.Dialer
+	mutual   func() *tls.Config
 	logger   *slog.Logger
 
 	ctx        context.Context
@@ -46,7 +48,9 @@ type Network struct {
 // Listen accepts links at address. It calls receive on one goroutine for each
 // sender, with a slice that receive may keep. Blocking there slows that sender, and
 // after a second or two makes it reconnect.
-func Listen(address string, receive func(frame []byte), logger *slog.Logger) (*Network, error) {
+//
+// Unless mutual is nil, it gives the TLS settings for both ends of each new link.
+func Listen(address string, mutual func() *tls.Config, receive func(frame []byte), logger *slog.Logger) (*Network, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers; choose a free address of this machine: %w", err)
@@ -56,7 +60,8 @@ func Listen(address string, receive func(frame []byte), logger *slog.Logger) (*N
 	}
 	n := &Network{
 		listener: listener,
-		server:   newServer(receive, logger),
+		server:   newServer(mutual, receive, logger),
+		mutual:   mutual,
 		dialer:   net.Dialer{Timeout: dialTimeout},
 		logger:   logger,
 		peers:    make(map[string]*peer),

@@ -24,7 +24,7 @@ type node struct {
 
 func listen(t *testing.T, address string) node {
 	inbox := make(chan []byte, 1<<16)
-	n, err := Listen(address, func(frame []byte) { inbox <- frame }, nil)
+	n, err := Listen(address, nil, func(frame []byte) { inbox <- frame }, nil)
 	require.NoError(t, err)
 	t.Cleanup(n.Close)
 	return node{n, inbox}

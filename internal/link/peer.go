@@ -56,7 +56,7 @@ func (p *peer) connectAndSend(ctx context.Context) (worked bool, err error) {
 		return false, err
 	}
 	c := newConnection(ctx, socket)
-	if err := c.open(); err != nil {
+	if err := c.open(p.address, n.mutual); err != nil {
 		c.fail(err)
 		return c.close()
 	}

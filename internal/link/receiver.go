@@ -2,19 +2,27 @@ package link
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 )
 
 // acknowledgeAfter is how long an acknowledgement waits to cover more pieces.
 const acknowledgeAfter = 500 * time.Millisecond
 
-func newServer(receive func(frame []byte), logger *slog.Logger) *grpc.Server {
+func newServer(mutual func() *tls.Config, receive func(frame []byte), logger *slog.Logger) *grpc.Server {
+	security := insecure.NewCredentials()
+	if mutual != nil {
+		security = credentials.NewTLS(&tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return mutual(), nil }})
+	}
 	server := grpc.NewServer(
+		grpc.Creds(security),
 		grpc.ForceServerCodecV2(rawCodec{}),
 		grpc.MaxRecvMsgSize(pieceHeaderBytes+pieceBytes),
 		grpc.StaticStreamWindowSize(windowBytes),

@@ -22,11 +22,11 @@ const module = "github.com/millrace-io/millrace/"
 // layers lists the packages from the bottom up, without "internal/". A package
 // may import those on earlier lines only.
 var layers = [][]string{
-	{"folder"},
-	{"api", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest", "dmn/dmntest"},
-	{"record", "bpmn", "dmn", "mesh", "loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
+	{"folder", "reload", "auth/authtest"},
+	{"api", "certs", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest", "dmn/dmntest"},
+	{"record", "auth", "gateway/serve", "bpmn", "dmn", "mesh", "loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
 	{"wire", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
-	{"shard", "replica"},
+	{"shard", "replica", "login"},
 	{"view", "router"},
 	{"steward", "catalog"},
 	{"dispatch"},

@@ -14,6 +14,9 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/millrace-io/millrace/internal/certs"
+	"github.com/millrace-io/millrace/internal/login"
 )
 
 // joinListLength is how many nodes every --join list names.
@@ -37,6 +40,8 @@ type Config struct {
 	Flags, Env []string
 	// CPUs pins node i to core CPUs[i%len(CPUs)]. Only Linux can do so.
 	CPUs []int
+	// Secure gives the nodes certificates, and makes them ask for tokens.
+	Secure bool
 	// Prepare is called for each node before any starts. It may change the
 	// node's Advertise, Flags and Env, for instance to put a proxy in front of it.
 	Prepare func(*Node) error
@@ -46,7 +51,11 @@ type Config struct {
 type Cluster struct {
 	Nodes []*Node
 	Dir   string
+	// Login is the way in, and Admin the flags that make it.
+	Login login.Login
+	Admin login.Flags
 
+	authority *certs.Authority
 	// scratch lists the folders that Close removes.
 	scratch     []string
 	reservation io.Closer
@@ -80,6 +89,11 @@ func (c *Cluster) layOut(cfg Config) (err error) {
 	if err != nil {
 		return err
 	}
+	if cfg.Secure {
+		if err := c.makeCredentials(); err != nil {
+			return err
+		}
+	}
 	var addresses []Addresses
 	if cfg.WellKnownPorts {
 		addresses, err = wellKnownAddresses(cfg.Nodes)
@@ -95,6 +109,9 @@ func (c *Cluster) layOut(cfg Config) (err error) {
 			if err := cfg.Prepare(n); err != nil {
 				return err
 			}
+		}
+		if err := c.secure(n); err != nil {
+			return err
 		}
 		c.Nodes = append(c.Nodes, n)
 	}

@@ -40,7 +40,7 @@ func start(t *testing.T, cfg Config) *Cluster {
 
 func ask(t *testing.T, n *Node) (r report) {
 	require.NoError(t, n.WaitReady(t.Context()))
-	resp, err := readiness.Get("http://" + n.HTTP)
+	resp, err := n.get("/")
 	require.NoError(t, err)
 	defer resp.Body.Close()
 	require.NoError(t, json.NewDecoder(resp.Body).Decode(&r))

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/login"
 )
 
 const (
@@ -21,9 +23,6 @@ const (
 	readyInterval = 50 * time.Millisecond
 	logTailBytes  = 2000
 )
-
-// readiness asks /readyz, bypassing any proxy that the environment names.
-var readiness = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // A Node is one member of a cluster, across all its restarts. Its methods may
 // be called concurrently; its fields may change only while it is not running.
@@ -41,6 +40,7 @@ type Node struct {
 	Flags, Env                []string
 
 	binary     string
+	login      login.Login
 	cpus       []int
 	membership []string
 
@@ -211,8 +211,14 @@ func (n *Node) WaitReady(ctx context.Context) error {
 	}
 }
 
+// get bypasses any proxy that the environment names.
+func (n *Node) get(path string) (*http.Response, error) {
+	web := &http.Client{Timeout: 2 * time.Second, Transport: n.login.Transport(&http.Transport{DisableKeepAlives: true})}
+	return web.Get(n.login.URL(n.HTTP) + path)
+}
+
 func (n *Node) ready() error {
-	resp, err := readiness.Get("http://" + n.HTTP + "/readyz")
+	resp, err := n.get("/readyz")
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -18,11 +17,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/grpc"
 
 	"github.com/millrace-io/millrace/internal/engine"
-	"github.com/millrace-io/millrace/internal/gateway/stream"
-	"github.com/millrace-io/millrace/internal/gateway/zeebe"
 	"github.com/millrace-io/millrace/internal/link"
 	"github.com/millrace-io/millrace/internal/loop"
 	"github.com/millrace-io/millrace/internal/record"
@@ -36,7 +32,8 @@ type Config struct {
 	Join                           []string
 	Expect                         int
 	DedupWindow, Retention         time.Duration
-	Insecure, TrustDisks           bool
+	TrustDisks                     bool
+	Security
 	// LogSpare is how much of the Raft log is kept for replicas that lag.
 	LogSpare int64
 	// TestClockFile holds a duration by which to falsify the wall clock.
@@ -46,6 +43,12 @@ type Config struct {
 
 // Run runs a node until ctx ends or the node cannot go on.
 func Run(ctx context.Context, c Config) error {
+	return run(ctx, c, func(d *doors) {
+		c.Logger.Info("listening", "http", d.httpListener.Addr(), "grpc", d.grpcListener.Addr(), "peers", c.PeerListen)
+	})
+}
+
+func run(ctx context.Context, c Config, opened func(*doors)) error {
 	if err := c.check(); err != nil {
 		return err
 	}
@@ -56,31 +59,34 @@ func Run(ctx context.Context, c Config) error {
 	}
 	defer unlock()
 
-	httpListener, err := net.Listen("tcp", c.Listen)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	rules, err := c.clientRules(ctx)
 	if err != nil {
-		return fmt.Errorf("--listen: %w", err)
+		return err
 	}
-	defer httpListener.Close()
-	grpcListener, err := net.Listen("tcp", c.GRPCListen)
+	mutual, err := c.peerTLS(ctx)
 	if err != nil {
-		return fmt.Errorf("--grpc-listen: %w", err)
+		return err
 	}
-	defer grpcListener.Close()
+	doors, err := c.listen()
+	if err != nil {
+		return err
+	}
+	defer doors.release()
 	inbox := newInbox()
-	network, err := link.Listen(c.PeerListen, inbox.receive, c.Logger)
+	network, err := link.Listen(c.PeerListen, mutual, inbox.receive, c.Logger)
 	if err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}
 	defer network.Close()
 	defer inbox.close()
 
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
 	system := loop.NewSystem()
 	if c.TestClockFile != "" {
 		followClockFile(ctx, c.TestClockFile, system)
 	}
-	self := c.member(network.Address(), httpListener.Addr().String(), grpcListener.Addr().String())
+	self := c.member(network.Address(), doors.httpListener.Addr().String(), doors.grpcListener.Addr().String())
 	e, err := engine.Start(c.engine(system, network, self, stop))
 	if err != nil {
 		system.Stop()
@@ -88,19 +94,11 @@ func Run(ctx context.Context, c Config) error {
 	}
 	inbox.open(e)
 
-	meter := newMetrics(e, network)
-	backend := meter.measure(e)
-	grpcServer := grpc.NewServer(append(stream.ServerOptions(), zeebe.ServerOption())...)
-	stream.Register(grpcServer, backend)
-	zeebe.Register(grpcServer, backend)
-	httpServer := &http.Server{Handler: routes(e, backend, meter), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
-	go func() { stop(grpcServer.Serve(grpcListener)) }()
-	go func() { stop(httpServer.Serve(httpListener)) }()
-	c.Logger.Info("listening", "http", self.HttpAddress, "grpc", self.GrpcAddress, "peers", self.PeerAddress)
+	doors.open(e, newMetrics(e, network), rules, stop)
+	opened(doors)
 
 	<-ctx.Done()
-	_ = httpServer.Close()
-	go grpcServer.Stop()
+	doors.close()
 	system.Stop()
 	return errors.Join(failure(ctx), e.Close())
 }
@@ -127,16 +125,7 @@ func (c *Config) check() error {
 	case c.DedupWindow < time.Second || c.Retention < 0:
 		return errors.New("--dedup-window must be at least 1s, and --retention cannot be negative")
 	}
-	for _, address := range []string{c.Listen, c.GRPCListen, c.PeerListen} {
-		host, _, err := net.SplitHostPort(address)
-		if err != nil {
-			return fmt.Errorf("%q is not HOST:PORT", address)
-		}
-		if !c.Insecure && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-			return fmt.Errorf("%s is reachable from other machines, and this node has no credentials: listen on 127.0.0.1, or pass --insecure on a network that you trust", address)
-		}
-	}
-	return nil
+	return c.checkExposure()
 }
 
 func (c *Config) engine(system *loop.System, network *link.Network, self *record.Member, stop func(error)) engine.Config {

@@ -16,6 +16,8 @@ type Mux struct {
 	paths     *http.ServeMux
 	methods   map[string]methods
 	endpoints []Endpoint
+	// origins keeps other sites from using a browser's token, or its way to a node on loopback.
+	origins http.CrossOriginProtection
 }
 
 // An Endpoint is a route as a Mux lists it.
@@ -42,9 +44,11 @@ func (m *Mux) Handle(method, path string, role api.Role, serve http.HandlerFunc)
 	m.methods[path][method] = func(w http.ResponseWriter, r *http.Request) {
 		if refusal := api.Forbids(r.Context(), role); refusal != nil {
 			refuse(w, r, problemOf(refusal))
-			return
+		} else if m.origins.Check(r) != nil {
+			refuse(w, r, problemOf(api.Failure(api.Code_PERMISSION_DENIED, "a page of another site may not send this")))
+		} else {
+			serve(w, r)
 		}
-		serve(w, r)
 	}
 }
 

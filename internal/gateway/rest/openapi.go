@@ -30,10 +30,10 @@ func openAPI() dict {
 		if paths[route.path] == nil {
 			paths[route.path] = dict{}
 		}
-		paths[route.path].(dict)[strings.ToLower(route.method)] = s.operation(route)
+		paths[route.path].(dict)[strings.ToLower(route.method)] = s.secured(route.role, s.operation(route))
 	}
 	for _, route := range selfRoutes {
-		paths[route.path] = dict{strings.ToLower(route.method): s.selfOperation(route)}
+		paths[route.path] = dict{strings.ToLower(route.method): s.secured(route.role, s.selfOperation(route))}
 	}
 	return dict{
 		"openapi": "3.1.0",
@@ -41,8 +41,10 @@ func openAPI() dict {
 			"title": "Millrace", "version": "1",
 			"description": "/v2 follows Camunda 8's Orchestration Cluster REST API; /api/v1 is what that API lacks. Any node answers any request.",
 		},
-		"paths":      paths,
-		"components": dict{"schemas": s},
+		"paths": paths,
+		"components": dict{"schemas": s, "securitySchemes": dict{"token": dict{
+			"type": "http", "scheme": "bearer", "description": "An API token or an OIDC token, unless the node asks for none. Each operation names the least role.",
+		}}},
 	}
 }
 
@@ -79,6 +81,14 @@ func (s schemas) operation(r route) dict {
 	responses["409"] = s.problem("Refused: the business id is in use, or what it addresses cannot take it as it is.")
 	responses["413"] = s.problem("Refused: it is over a size limit.")
 	responses["422"] = s.problem("Refused: the request id was used before with other content.")
+	return op
+}
+
+func (s schemas) secured(role api.Role, op dict) dict {
+	op["security"] = []dict{{"token": []string{role.String()}}}
+	responses := op["responses"].(dict)
+	responses["401"] = s.problem("Refused: the token is missing, unknown or expired.")
+	responses["403"] = s.problem("Refused: the token's role is too weak.")
 	return op
 }
 

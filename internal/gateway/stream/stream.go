@@ -36,7 +36,6 @@ func ServerOptions() []grpc.ServerOption {
 		grpc.StaticConnWindowSize(exchange.Window),
 		// gRPC's default hangs up on stock clients, which ping every 45 s.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 10 * time.Second, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
 	}
 }
 

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/millrace-io/millrace/internal/auth"
+	"github.com/millrace-io/millrace/internal/certs"
+)
+
+func init() { root.AddCommand(certsCommand(), tokenCommand()) }
+
+func certsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "certs HOST[,HOST…]...",
+		Short: "Make the certificates of a cluster's nodes",
+		Long: `Make the certificates of a cluster's nodes, and an authority if --dir has none.
+
+Each argument is one node: the names and IP addresses by which clients and other nodes
+reach it. Its folder is named after the first. Run this again to add or renew a node.`,
+		Example: "  millrace certs n1.example.com n2.example.com n3.example.com,10.0.0.3",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	dir := cmd.Flags().String("dir", "certs", "the authority's folder")
+	life := cmd.Flags().Duration("valid-for", 365*24*time.Hour, "how long the nodes' certificates last")
+	cmd.RunE = func(cmd *cobra.Command, nodes []string) error {
+		authority, err := certs.OpenAuthority(*dir)
+		if err != nil {
+			return err
+		}
+		for _, node := range nodes {
+			hosts := strings.Split(node, ",")
+			if at := slices.IndexFunc(hosts, func(host string) bool { return !certs.IsHost(host) }); at >= 0 {
+				return fmt.Errorf("%q is no host's name or IP address: give one without a scheme or a port", hosts[at])
+			}
+			folder := filepath.Join(*dir, strings.Replace(hosts[0], "*", "any", 1))
+			if err := authority.Issue(folder, hosts, *life); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s\tcopy to that node, for --certs\n", folder)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s\tgive to clients, for --ca\n%s\tkeep off the nodes: whoever has it can join the cluster\n",
+			filepath.Join(*dir, certs.AuthorityFile), filepath.Join(*dir, certs.AuthorityKeyFile))
+		return nil
+	}
+	return cmd
+}
+
+func tokenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "token NAME --role read|write|admin",
+		Short: "Make an API token",
+		Long: `Make an API token, print it, and add its hash to the file that nodes read with --tokens.
+
+The token is kept nowhere. Give every node the file; to revoke a token, delete its line.
+A node notices either within a second.`,
+		Args: cobra.ExactArgs(1),
+	}
+	file := cmd.Flags().String("tokens", "tokens", "the file to add it to")
+	roleName := cmd.Flags().String("role", "", "read, write or admin")
+	life := cmd.Flags().Duration("valid-for", 0, "how long it lasts (default: for ever)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		role, err := auth.ParseRole(*roleName)
+		if err != nil {
+			return fmt.Errorf("--role: %w", err)
+		}
+		var until time.Time
+		if *life != 0 {
+			until = time.Now().Add(*life)
+		}
+		token, err := auth.AddToken(*file, args[0], role, until)
+		if err == nil {
+			fmt.Fprintln(cmd.OutOrStdout(), token)
+		}
+		return err
+	}
+	return cmd
+}

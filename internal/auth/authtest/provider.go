@@ -1,0 +1,83 @@
+// Package authtest stands in for an OIDC provider in tests.
+package authtest
+
+import (
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	// Audience is what the tokens are for, unless a test says otherwise.
+	Audience = "millrace"
+	// Secret is that of every client. A client's id is the name of its role.
+	Secret = "open sesame"
+	// TokenPath is where clients trade their secret for a token.
+	TokenPath = "/token"
+)
+
+// A Provider publishes a key, and gives tokens by OAuth's client credentials flow.
+type Provider struct {
+	URL string
+	// Down makes it fail every request.
+	Down atomic.Bool
+	// Granted counts the tokens that clients have fetched.
+	Granted atomic.Int64
+
+	key *rsa.PrivateKey
+}
+
+// Start runs a provider until the test ends. The tokens that clients fetch last for life.
+func Start(t *testing.T, life time.Duration) *Provider {
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	require.NoError(t, err)
+	p := &Provider{key: key}
+	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "1", Algorithm: oidc.RS256}}}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case p.Down.Load():
+			w.WriteHeader(http.StatusBadGateway)
+		case r.URL.Path == TokenPath:
+			p.grant(w, r, life)
+		default:
+			discovery.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	p.URL = server.URL
+	discovery.SetIssuer(p.URL)
+	return p
+}
+
+func (p *Provider) grant(w http.ResponseWriter, r *http.Request, life time.Duration) {
+	if r.FormValue("grant_type") != "client_credentials" || r.FormValue("client_secret") != Secret {
+		http.Error(w, `{"error":"invalid_client"}`, http.StatusUnauthorized)
+		return
+	}
+	p.Granted.Add(1)
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(map[string]any{
+		"token_type": "Bearer", "expires_in": int(life.Seconds()),
+		"access_token": p.Sign(map[string]any{
+			"aud": r.FormValue("audience"), "exp": time.Now().Add(life).Unix(), "roles": []string{"millrace:" + r.FormValue("client_id")},
+		}),
+	})
+}
+
+// Sign returns a token for Audience and the next hour, except where claims differ.
+func (p *Provider) Sign(claims map[string]any) string {
+	all := map[string]any{"iss": p.URL, "aud": Audience, "sub": "test", "exp": time.Now().Add(time.Hour).Unix()}
+	maps.Copy(all, claims)
+	text, _ := json.Marshal(all)
+	return oidctest.SignIDToken(p.key, "1", oidc.RS256, string(text))
+}

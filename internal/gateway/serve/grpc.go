@@ -1,0 +1,100 @@
+package serve
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+const (
+	// maxCalls bounds the calls of one connection. A client queues the rest by itself.
+	maxCalls = 2048
+	// recheckInterval is how long a stream may outlive its credential.
+	recheckInterval = time.Second
+)
+
+var refusalCodes = map[api.Code]codes.Code{
+	api.Code_UNAUTHENTICATED: codes.Unauthenticated, api.Code_PERMISSION_DENIED: codes.PermissionDenied, api.Code_UNAVAILABLE: codes.Unavailable,
+}
+
+// GRPC returns the options of a server that keeps to the rules. roles has each
+// call by its full name, as in /grpc.health.v1.Health/Check.
+func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
+	options := []grpc.ServerOption{
+		// Unlike an interceptor, this refuses a stranger before the request is read.
+		grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+			return r.admit(ctx, strings.Join(call.Header["authorization"], ","), roles[call.FullMethodName])
+		}),
+		grpc.ChainStreamInterceptor(r.watch),
+		grpc.MaxConcurrentStreams(maxCalls), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.ConnectionTimeout(r.Patience / 3),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idlePatiences * r.Patience}),
+	}
+	if r.TLS != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(r.TLS)))
+	}
+	return options
+}
+
+// An admission is what a call was let in with, and the way to throw it out.
+type admission struct {
+	authorization string
+	caller        api.Caller
+	end           context.CancelFunc
+}
+
+type admissionKey struct{}
+
+func (r Rules) admit(ctx context.Context, authorization string, needed api.Role) (context.Context, error) {
+	a := &admission{authorization: authorization}
+	if r.Identify != nil {
+		a.caller = r.Identify(ctx, authorization)
+		ctx = api.WithCaller(ctx, a.caller)
+	}
+	if refusal := api.Forbids(ctx, needed); refusal != nil {
+		return ctx, status.Error(refusalCodes[refusal.Code], refusal.Detail)
+	}
+	ctx, a.end = context.WithCancel(ctx)
+	return context.WithValue(ctx, admissionKey{}, a), nil
+}
+
+// watch ends a stream whose credential has lapsed, or whose client does not read.
+func (r Rules) watch(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	ctx := stream.Context()
+	a := ctx.Value(admissionKey{}).(*admission)
+	if r.Identify != nil {
+		go func() {
+			defer a.end()
+			for ticks := time.Tick(recheckInterval); r.Identify(ctx, a.authorization).Role >= a.caller.Role; {
+				select {
+				case <-ticks:
+				case <-ctx.Done():
+					return
+				}
+			}
+		}()
+	}
+	stalled := time.AfterFunc(r.Patience, a.end)
+	stalled.Stop()
+	return handle(server, &impatientStream{stream, r.Patience, stalled})
+}
+
+type impatientStream struct {
+	grpc.ServerStream
+	patience time.Duration
+	stalled  *time.Timer
+}
+
+func (s *impatientStream) SendMsg(message any) error {
+	s.stalled.Reset(s.patience)
+	defer s.stalled.Stop()
+	return s.ServerStream.SendMsg(message)
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"fmt"
+	"net"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/gateway/serve"
+	"github.com/millrace-io/millrace/internal/gateway/stream"
+	"github.com/millrace-io/millrace/internal/gateway/zeebe"
+)
+
+// doors are the two sockets that clients use, and what is served on them.
+type doors struct {
+	httpListener, grpcListener net.Listener
+
+	routes *rest.Mux
+	http   serve.HTTP
+	grpc   *grpc.Server
+}
+
+func (c *Config) listen() (d *doors, err error) {
+	d = new(doors)
+	if d.httpListener, err = serve.Listen(c.Listen, c.MaxConnections); err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	if d.grpcListener, err = serve.Listen(c.GRPCListen, c.MaxConnections); err != nil {
+		_ = d.httpListener.Close()
+		return nil, fmt.Errorf("--grpc-listen: %w", err)
+	}
+	return d, nil
+}
+
+// open serves e until close, and calls stop if it cannot go on.
+func (d *doors) open(e *engine.Engine, meter *metrics, rules serve.Rules, stop func(error)) {
+	backend := meter.measure(e)
+	d.grpc = grpc.NewServer(slices.Concat(stream.ServerOptions(), rules.GRPC(callRoles), []grpc.ServerOption{zeebe.ServerOption()})...)
+	stream.Register(d.grpc, backend)
+	zeebe.Register(d.grpc, backend)
+	d.routes = routes(e, backend, meter)
+	d.http = rules.HTTP(d.routes)
+	go func() { stop(d.grpc.Serve(d.grpcListener)) }()
+	go func() { stop(d.http.Serve(d.httpListener)) }()
+}
+
+// close cuts off the clients.
+func (d *doors) close() {
+	_ = d.http.Close()
+	go d.grpc.Stop()
+}
+
+// release frees the sockets, whether or not they were served.
+func (d *doors) release() {
+	_ = d.httpListener.Close()
+	_ = d.grpcListener.Close()
+}

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/millrace-io/millrace/internal/auth"
+	"github.com/millrace-io/millrace/internal/certs"
+	"github.com/millrace-io/millrace/internal/gateway/serve"
+)
+
+// Security holds the flags that say who may reach a node.
+type Security struct {
+	// Certs is the node's folder from `millrace certs`. PublicCerts, if set, has
+	// another certificate to show to clients.
+	Certs, PublicCerts string
+	Auth               auth.Config
+	Insecure           bool
+	// MaxConnections is for each of the two sockets that clients use.
+	MaxConnections int
+}
+
+// checkExposure refuses to let other machines in without credentials, unless told to.
+func (c *Config) checkExposure() error {
+	if c.MaxConnections < 1 {
+		return errors.New("--max-connections must be at least 1")
+	}
+	forClients := cmp.Or(c.PublicCerts, c.Certs) != "" && c.Auth.Guarded()
+	const clientsNeed = "--certs, and --tokens or --oidc-issuer"
+	for _, socket := range []struct {
+		address string
+		secured bool
+		needs   string
+	}{{c.Listen, forClients, clientsNeed}, {c.GRPCListen, forClients, clientsNeed}, {c.PeerListen, c.Certs != "", "--certs"}} {
+		host, _, err := net.SplitHostPort(socket.address)
+		if err != nil {
+			return fmt.Errorf("%q is not HOST:PORT", socket.address)
+		}
+		if !socket.secured && !c.Insecure && !auth.IsLoopback(host) {
+			return fmt.Errorf("%s is reachable from other machines, so it needs %s: give them, listen on 127.0.0.1, or pass --insecure on a network that you trust", socket.address, socket.needs)
+		}
+	}
+	return nil
+}
+
+// peerTLS returns nil for links in plain text.
+func (c *Config) peerTLS(ctx context.Context) (func() *tls.Config, error) {
+	if c.Certs == "" {
+		return nil, nil
+	}
+	return certs.ForPeers(ctx, c.Certs, c.Logger)
+}
+
+func (c *Config) clientRules(ctx context.Context) (rules serve.Rules, err error) {
+	rules = serve.Rules{Patience: serve.DefaultPatience, Logger: c.Logger}
+	if dir := cmp.Or(c.PublicCerts, c.Certs); dir != "" {
+		if rules.TLS, err = certs.ForClients(ctx, dir, c.Logger); err != nil {
+			return rules, err
+		}
+	}
+	if c.Auth.Guarded() {
+		guard, err := auth.NewGuard(ctx, c.Auth, c.Logger)
+		if err != nil {
+			return rules, err
+		}
+		rules.Identify = guard.Identify
+	}
+	return rules, nil
+}

@@ -1,0 +1,209 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/auth"
+	"github.com/millrace-io/millrace/internal/auth/authtest"
+	"github.com/millrace-io/millrace/internal/certs"
+	"github.com/millrace-io/millrace/internal/engine"
+)
+
+// A credential is a token and its worth: nothing, if role is zero.
+type credential struct {
+	name, token string
+	role        api.Role
+}
+
+// verdict is what must become of a call that needs a role.
+func (c credential) verdict(needed api.Role) api.Code {
+	switch {
+	case needed == api.RoleAnyone || c.role >= needed:
+		return api.Code_OK
+	case c.role == 0:
+		return api.Code_UNAUTHENTICATED
+	}
+	return api.Code_PERMISSION_DENIED
+}
+
+// A guardedNode has TLS, API tokens and OIDC.
+type guardedNode struct {
+	*doors
+	trust       *tls.Config
+	credentials []credential
+}
+
+func startGuarded(t *testing.T) *guardedNode {
+	dir, provider := t.TempDir(), authtest.Start(t, time.Hour)
+	authority, err := certs.OpenAuthority(dir)
+	require.NoError(t, err)
+	require.NoError(t, authority.Issue(dir, []string{"127.0.0.1"}, time.Hour))
+	n := &guardedNode{trust: new(tls.Config), credentials: issue(t, filepath.Join(dir, "tokens"), provider)}
+	n.trust.RootCAs, err = certs.Pool(filepath.Join(dir, certs.AuthorityFile))
+	require.NoError(t, err)
+
+	c := loopback(t)
+	c.Certs = dir
+	c.Auth = auth.Config{Tokens: filepath.Join(dir, "tokens"), Issuer: provider.URL, Audience: authtest.Audience, RolesClaim: "roles"}
+	opened, ended := make(chan *doors), make(chan error, 1)
+	go func() { ended <- run(t.Context(), c, func(d *doors) { opened <- d }) }()
+	select {
+	case n.doors = <-opened:
+	case err := <-ended:
+		require.NoError(t, err)
+	}
+	t.Cleanup(func() { require.NoError(t, <-ended) })
+	return n
+}
+
+func loopback(t *testing.T) Config {
+	return Config{
+		Data: t.TempDir(), MarkDir: t.TempDir(), Listen: "127.0.0.1:0", GRPCListen: "127.0.0.1:0", PeerListen: "127.0.0.1:0",
+		Expect: 1, DedupWindow: time.Hour, LogSpare: engine.DefaultSizes.LogSpare, Logger: slog.New(slog.DiscardHandler),
+		Security: Security{MaxConnections: 100},
+	}
+}
+
+func issue(t *testing.T, file string, provider *authtest.Provider) []credential {
+	add := func(role api.Role, until time.Time) string {
+		token, err := auth.AddToken(file, "test", role, until)
+		require.NoError(t, err)
+		return token
+	}
+	past := time.Now().Add(-time.Second)
+	all := []credential{
+		{name: "no token"},
+		{name: "an unknown token", token: "millrace_GUESS"},
+		{name: "an expired API token", token: add(api.RoleAdmin, past)},
+		{name: "an expired OIDC token", token: provider.Sign(map[string]any{"roles": "millrace:admin", "exp": past.Unix()})},
+		{"an OIDC token without a role", provider.Sign(nil), api.RoleAnyone},
+	}
+	for role := api.RoleRead; role <= api.RoleAdmin; role++ {
+		all = append(all, credential{"an API token to " + role.String(), add(role, time.Time{}), role},
+			credential{"an OIDC token to " + role.String(), provider.Sign(map[string]any{"roles": "millrace:" + role.String()}), role})
+	}
+	return all
+}
+
+// The routes, calls and requests come from the running node, so none can be forgotten.
+func TestEveryDoorRefusesAMissingExpiredOrWeakCredential(t *testing.T) {
+	n := startGuarded(t)
+	conn, err := grpc.NewClient(n.grpcListener.Addr().String(), grpc.WithTransportCredentials(credentials.NewTLS(n.trust)))
+	require.NoError(t, err)
+	defer conn.Close()
+	for _, c := range n.credentials {
+		t.Run(c.name, func(t *testing.T) {
+			ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+c.token)
+			n.tryRoutes(t, c)
+			n.tryCalls(ctx, t, conn, c)
+			if c.role >= api.RoleRead {
+				tryRequests(ctx, t, conn, c)
+			}
+		})
+	}
+}
+
+var (
+	wildcard = regexp.MustCompile(`\{[^$]*?\}`)
+	// mayRead matches the routes that change nothing, whatever their method.
+	mayRead = regexp.MustCompile(`^GET |/(search|evaluation|statistics)\b`)
+)
+
+func (n *guardedNode) tryRoutes(t *testing.T, c credential) {
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: n.trust}}
+	defer web.CloseIdleConnections()
+	var public []string
+	for _, e := range n.routes.Endpoints() {
+		route := e.Method + " " + e.Path
+		require.NotZero(t, e.Role, route)
+		require.True(t, e.Role >= api.RoleWrite || mayRead.MatchString(route), "%s may change something, but needs only %s", route, e.Role)
+		if e.Role == api.RoleAnyone {
+			public = append(public, e.Path)
+		}
+		path := strings.TrimSuffix(wildcard.ReplaceAllString(e.Path, "0"), "{$}")
+		req, err := http.NewRequestWithContext(t.Context(), e.Method, fmt.Sprintf("https://%s%s?seconds=1", n.httpListener.Addr(), path), nil)
+		require.NoError(t, err)
+		if c.token != "" {
+			req.Header.Set("Authorization", "Bearer "+c.token)
+		}
+		resp, err := web.Do(req)
+		require.NoError(t, err)
+		require.NoError(t, resp.Body.Close())
+		got := map[int]api.Code{http.StatusUnauthorized: api.Code_UNAUTHENTICATED, http.StatusForbidden: api.Code_PERMISSION_DENIED}[resp.StatusCode]
+		require.Equal(t, c.verdict(e.Role), got, route)
+	}
+	require.ElementsMatch(t, []string{"/healthz", "/readyz"}, public)
+}
+
+func (n *guardedNode) tryCalls(ctx context.Context, t *testing.T, conn *grpc.ClientConn, c credential) {
+	for service, info := range n.grpc.GetServiceInfo() {
+		for _, method := range info.Methods {
+			name := "/" + service + "/" + method.Name
+			require.GreaterOrEqual(t, callRoles[name], api.RoleRead, "%s has no role: give it one in roles.go", name)
+			ctx, cancel := context.WithCancel(ctx)
+			call, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, name)
+			require.NoError(t, err)
+			if err := call.SendMsg(new(emptypb.Empty)); err != io.EOF {
+				require.NoError(t, err)
+			}
+			require.NoError(t, call.CloseSend())
+			err = call.RecvMsg(new(emptypb.Empty))
+			cancel()
+			got := map[codes.Code]api.Code{codes.Unauthenticated: api.Code_UNAUTHENTICATED, codes.PermissionDenied: api.Code_PERMISSION_DENIED}[status.Code(err)]
+			require.Equal(t, c.verdict(callRoles[name]), got, "%s: %v", name, err)
+		}
+	}
+}
+
+func tryRequests(ctx context.Context, t *testing.T, conn *grpc.ClientConn, c credential) {
+	exchange, err := api.NewMillraceClient(conn).Exchange(ctx)
+	require.NoError(t, err)
+	ops := new(api.Request).ProtoReflect().Descriptor().Oneofs().ByName("op").Fields()
+	for i := range ops.Len() {
+		req := new(api.Request)
+		req.ProtoReflect().Mutable(ops.Get(i))
+		require.NoError(t, exchange.Send(&api.RequestBatch{Requests: []*api.Request{req}}))
+		batch, err := exchange.Recv()
+		require.NoError(t, err)
+		got := batch.Responses[0].Code
+		require.Equal(t, c.role < req.Role(), got == api.Code_PERMISSION_DENIED, "%T got %s", req.Op, got)
+		require.NotZero(t, req.Role(), "%T", req.Op)
+	}
+}
+
+func TestOffLoopbackANodeNeedsCredentialsOrLeave(t *testing.T) {
+	tokens := auth.Config{Tokens: "tokens"}
+	for _, socket := range []func(*Config) *string{
+		func(c *Config) *string { return &c.Listen }, func(c *Config) *string { return &c.GRPCListen }, func(c *Config) *string { return &c.PeerListen },
+	} {
+		c := loopback(t)
+		*socket(&c) = ":9"
+		forPeers := socket(&c) == &c.PeerListen
+		for security, allowed := range map[Security]bool{
+			{}: false, {Auth: tokens}: false, {Certs: "certs"}: forPeers, {PublicCerts: "certs", Auth: tokens}: !forPeers,
+			{Certs: "certs", Auth: tokens}: true, {Insecure: true}: true,
+		} {
+			c.Security, c.MaxConnections = security, 1
+			require.Equal(t, allowed, c.check() == nil, "%+v", c)
+		}
+	}
+}

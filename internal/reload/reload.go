@@ -1,0 +1,41 @@
+// Package reload keeps a value in step with the files that it is read from, so
+// that tokens and certificates can be replaced without a restart.
+package reload
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+)
+
+// Interval is how long a change may go unnoticed.
+const Interval = time.Second
+
+// Every calls load now and then again and again, until ctx ends. It returns the
+// way to the latest value that loaded: a file may be caught half written.
+func Every[T any](ctx context.Context, logger *slog.Logger, load func() (T, error)) (latest func() T, err error) {
+	first, err := load()
+	if err != nil {
+		return nil, err
+	}
+	var current atomic.Pointer[T]
+	current.Store(&first)
+	go func() {
+		for ticks, failing := time.Tick(Interval), false; ; {
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+				return
+			}
+			next, err := load()
+			if err == nil {
+				current.Store(&next)
+			} else if !failing {
+				logger.Error("cannot read a file again; going on with what it held before", "error", err)
+			}
+			failing = err != nil
+		}
+	}()
+	return func() T { return *current.Load() }, nil
+}
