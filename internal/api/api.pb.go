@@ -206,7 +206,7 @@ func (x UserTask_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UserTask_State.Descriptor instead.
 func (UserTask_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52, 0}
 }
 
 type MessageStatus_State int32
@@ -255,7 +255,7 @@ func (x MessageStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageStatus_State.Descriptor instead.
 func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58, 0}
 }
 
 type RequestBatch struct {
@@ -382,6 +382,7 @@ type Request struct {
 	//	*Request_ListInstances
 	//	*Request_GetCluster
 	//	*Request_EvaluateDecision
+	//	*Request_GetResource
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -690,6 +691,15 @@ func (x *Request) GetEvaluateDecision() *EvaluateDecision {
 	return nil
 }
 
+func (x *Request) GetGetResource() *GetResource {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetResource); ok {
+			return x.GetResource
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -806,6 +816,10 @@ type Request_EvaluateDecision struct {
 	EvaluateDecision *EvaluateDecision `protobuf:"bytes,40,opt,name=evaluate_decision,json=evaluateDecision,proto3,oneof"`
 }
 
+type Request_GetResource struct {
+	GetResource *GetResource `protobuf:"bytes,41,opt,name=get_resource,json=getResource,proto3,oneof"`
+}
+
 func (*Request_Start) isRequest_Op() {}
 
 func (*Request_Publish) isRequest_Op() {}
@@ -862,6 +876,8 @@ func (*Request_GetCluster) isRequest_Op() {}
 
 func (*Request_EvaluateDecision) isRequest_Op() {}
 
+func (*Request_GetResource) isRequest_Op() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -884,6 +900,7 @@ type Response struct {
 	//	*Response_Keys
 	//	*Response_Cluster
 	//	*Response_Evaluation
+	//	*Response_Resource
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1062,6 +1079,15 @@ func (x *Response) GetEvaluation() *Evaluation {
 	return nil
 }
 
+func (x *Response) GetResource() *StoredResource {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Resource); ok {
+			return x.Resource
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -1115,6 +1141,10 @@ type Response_Evaluation struct {
 	Evaluation *Evaluation `protobuf:"bytes,40,opt,name=evaluation,proto3,oneof"`
 }
 
+type Response_Resource struct {
+	Resource *StoredResource `protobuf:"bytes,41,opt,name=resource,proto3,oneof"`
+}
+
 func (*Response_Definition) isResponse_Result() {}
 
 func (*Response_UserTask) isResponse_Result() {}
@@ -1138,6 +1168,8 @@ func (*Response_Keys) isResponse_Result() {}
 func (*Response_Cluster) isResponse_Result() {}
 
 func (*Response_Evaluation) isResponse_Result() {}
+
+func (*Response_Resource) isResponse_Result() {}
 
 type Start struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3480,6 +3512,120 @@ func (x *Form) GetVersionTag() string {
 	return ""
 }
 
+// GetResource asks for the file of a form, a decision or a graph of decisions.
+type GetResource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ResourceKey   uint64                 `protobuf:"varint,1,opt,name=resource_key,json=resourceKey,proto3" json:"resource_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetResource) Reset() {
+	*x = GetResource{}
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetResource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetResource) ProtoMessage() {}
+
+func (x *GetResource) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetResource.ProtoReflect.Descriptor instead.
+func (*GetResource) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *GetResource) GetResourceKey() uint64 {
+	if x != nil {
+		return x.ResourceKey
+	}
+	return 0
+}
+
+// StoredResource has either a form or requirements, and with those a decision if one was asked for.
+type StoredResource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Form          *Form                  `protobuf:"bytes,2,opt,name=form,proto3" json:"form,omitempty"`
+	Requirements  *Requirements          `protobuf:"bytes,3,opt,name=requirements,proto3" json:"requirements,omitempty"`
+	Decision      *Decision              `protobuf:"bytes,4,opt,name=decision,proto3" json:"decision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredResource) Reset() {
+	*x = StoredResource{}
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredResource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredResource) ProtoMessage() {}
+
+func (x *StoredResource) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredResource.ProtoReflect.Descriptor instead.
+func (*StoredResource) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *StoredResource) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *StoredResource) GetForm() *Form {
+	if x != nil {
+		return x.Form
+	}
+	return nil
+}
+
+func (x *StoredResource) GetRequirements() *Requirements {
+	if x != nil {
+		return x.Requirements
+	}
+	return nil
+}
+
+func (x *StoredResource) GetDecision() *Decision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
 // EvaluateDecision is answered by the node that gets it, and stores nothing.
 type EvaluateDecision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3493,7 +3639,7 @@ type EvaluateDecision struct {
 
 func (x *EvaluateDecision) Reset() {
 	*x = EvaluateDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3651,7 @@ func (x *EvaluateDecision) String() string {
 func (*EvaluateDecision) ProtoMessage() {}
 
 func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3664,7 @@ func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluateDecision.ProtoReflect.Descriptor instead.
 func (*EvaluateDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EvaluateDecision) GetDecisionId() string {
@@ -3558,7 +3704,7 @@ type Evaluation struct {
 
 func (x *Evaluation) Reset() {
 	*x = Evaluation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3716,7 @@ func (x *Evaluation) String() string {
 func (*Evaluation) ProtoMessage() {}
 
 func (x *Evaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3729,7 @@ func (x *Evaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evaluation.ProtoReflect.Descriptor instead.
 func (*Evaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Evaluation) GetDecision() *Decision {
@@ -3635,7 +3781,7 @@ type EvaluatedDecision struct {
 
 func (x *EvaluatedDecision) Reset() {
 	*x = EvaluatedDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3793,7 @@ func (x *EvaluatedDecision) String() string {
 func (*EvaluatedDecision) ProtoMessage() {}
 
 func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3806,7 @@ func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedDecision.ProtoReflect.Descriptor instead.
 func (*EvaluatedDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EvaluatedDecision) GetDecision() *Decision {
@@ -3710,7 +3856,7 @@ type EvaluatedValue struct {
 
 func (x *EvaluatedValue) Reset() {
 	*x = EvaluatedValue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3868,7 @@ func (x *EvaluatedValue) String() string {
 func (*EvaluatedValue) ProtoMessage() {}
 
 func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3881,7 @@ func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedValue.ProtoReflect.Descriptor instead.
 func (*EvaluatedValue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EvaluatedValue) GetId() string {
@@ -3771,7 +3917,7 @@ type MatchedRule struct {
 
 func (x *MatchedRule) Reset() {
 	*x = MatchedRule{}
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3929,7 @@ func (x *MatchedRule) String() string {
 func (*MatchedRule) ProtoMessage() {}
 
 func (x *MatchedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3942,7 @@ func (x *MatchedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
 func (*MatchedRule) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MatchedRule) GetId() string {
@@ -3829,7 +3975,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +3987,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +4000,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -3885,7 +4031,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_millrace_v1_api_proto_msgTypes[49]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3897,7 +4043,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[49]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3910,7 +4056,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -4028,7 +4174,7 @@ type UserTask struct {
 
 func (x *UserTask) Reset() {
 	*x = UserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4186,7 @@ func (x *UserTask) String() string {
 func (*UserTask) ProtoMessage() {}
 
 func (x *UserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4199,7 @@ func (x *UserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserTask.ProtoReflect.Descriptor instead.
 func (*UserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UserTask) GetKey() uint64 {
@@ -4201,7 +4347,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_millrace_v1_api_proto_msgTypes[51]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4359,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[51]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4372,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *View) GetInstanceKey() uint64 {
@@ -4310,7 +4456,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[52]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4322,7 +4468,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[52]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4335,7 +4481,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Instance) GetSummary() *View {
@@ -4381,7 +4527,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_millrace_v1_api_proto_msgTypes[53]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +4539,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[53]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4406,7 +4552,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Wait) GetKind() string {
@@ -4490,7 +4636,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4502,7 +4648,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4515,7 +4661,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Journal) GetEvents() []*Event {
@@ -4558,7 +4704,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4570,7 +4716,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4583,7 +4729,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -4702,7 +4848,7 @@ type MessageStatus struct {
 
 func (x *MessageStatus) Reset() {
 	*x = MessageStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4714,7 +4860,7 @@ func (x *MessageStatus) String() string {
 func (*MessageStatus) ProtoMessage() {}
 
 func (x *MessageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4727,7 +4873,7 @@ func (x *MessageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageStatus.ProtoReflect.Descriptor instead.
 func (*MessageStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *MessageStatus) GetKey() uint64 {
@@ -4796,7 +4942,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4808,7 +4954,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4821,7 +4967,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Delivery) GetProcessId() string {
@@ -4854,7 +5000,7 @@ type SignalStatus struct {
 
 func (x *SignalStatus) Reset() {
 	*x = SignalStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4866,7 +5012,7 @@ func (x *SignalStatus) String() string {
 func (*SignalStatus) ProtoMessage() {}
 
 func (x *SignalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4879,7 +5025,7 @@ func (x *SignalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalStatus.ProtoReflect.Descriptor instead.
 func (*SignalStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SignalStatus) GetKey() uint64 {
@@ -4940,7 +5086,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4952,7 +5098,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4965,7 +5111,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Keys) GetKeys() []uint64 {
@@ -4990,7 +5136,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5002,7 +5148,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5015,7 +5161,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Cluster) GetId() string {
@@ -5072,7 +5218,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5084,7 +5230,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5097,7 +5243,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Node) GetId() uint64 {
@@ -5170,7 +5316,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5182,7 +5328,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5195,7 +5341,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -5241,7 +5387,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"D\n" +
 	"\rResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\xe5\r\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\xa4\x0e\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -5280,8 +5426,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x0elist_instances\x18\x15 \x01(\v2\x1a.millrace.v1.ListInstancesH\x00R\rlistInstances\x12:\n" +
 	"\vget_cluster\x18\x16 \x01(\v2\x17.millrace.v1.GetClusterH\x00R\n" +
 	"getCluster\x12L\n" +
-	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecisionB\x04\n" +
-	"\x02op\"\xdf\x05\n" +
+	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecision\x12=\n" +
+	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResourceB\x04\n" +
+	"\x02op\"\x9a\x06\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
@@ -5305,7 +5452,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\acluster\x18\x0e \x01(\v2\x14.millrace.v1.ClusterH\x00R\acluster\x129\n" +
 	"\n" +
 	"evaluation\x18( \x01(\v2\x17.millrace.v1.EvaluationH\x00R\n" +
-	"evaluationB\b\n" +
+	"evaluation\x129\n" +
+	"\bresource\x18) \x01(\v2\x1b.millrace.v1.StoredResourceH\x00R\bresourceB\b\n" +
 	"\x06result\"\xf3\x01\n" +
 	"\x05Start\x12\x1d\n" +
 	"\n" +
@@ -5483,7 +5631,14 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x05R\aversion\x12#\n" +
 	"\rresource_name\x18\x04 \x01(\tR\fresourceName\x12\x1f\n" +
 	"\vversion_tag\x18\x05 \x01(\tR\n" +
-	"versionTag\"t\n" +
+	"versionTag\"0\n" +
+	"\vGetResource\x12!\n" +
+	"\fresource_key\x18\x01 \x01(\x04R\vresourceKey\"\xc3\x01\n" +
+	"\x0eStoredResource\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\x12%\n" +
+	"\x04form\x18\x02 \x01(\v2\x11.millrace.v1.FormR\x04form\x12=\n" +
+	"\frequirements\x18\x03 \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x121\n" +
+	"\bdecision\x18\x04 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\"t\n" +
 	"\x10EvaluateDecision\x12\x1f\n" +
 	"\vdecision_id\x18\x01 \x01(\tR\n" +
 	"decisionId\x12!\n" +
@@ -5699,7 +5854,7 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(State)(0),                // 1: millrace.v1.State
@@ -5748,26 +5903,28 @@ var file_millrace_v1_api_proto_goTypes = []any{
 	(*Requirements)(nil),      // 44: millrace.v1.Requirements
 	(*Decision)(nil),          // 45: millrace.v1.Decision
 	(*Form)(nil),              // 46: millrace.v1.Form
-	(*EvaluateDecision)(nil),  // 47: millrace.v1.EvaluateDecision
-	(*Evaluation)(nil),        // 48: millrace.v1.Evaluation
-	(*EvaluatedDecision)(nil), // 49: millrace.v1.EvaluatedDecision
-	(*EvaluatedValue)(nil),    // 50: millrace.v1.EvaluatedValue
-	(*MatchedRule)(nil),       // 51: millrace.v1.MatchedRule
-	(*Jobs)(nil),              // 52: millrace.v1.Jobs
-	(*Job)(nil),               // 53: millrace.v1.Job
-	(*UserTask)(nil),          // 54: millrace.v1.UserTask
-	(*View)(nil),              // 55: millrace.v1.View
-	(*Instance)(nil),          // 56: millrace.v1.Instance
-	(*Wait)(nil),              // 57: millrace.v1.Wait
-	(*Journal)(nil),           // 58: millrace.v1.Journal
-	(*Event)(nil),             // 59: millrace.v1.Event
-	(*MessageStatus)(nil),     // 60: millrace.v1.MessageStatus
-	(*Delivery)(nil),          // 61: millrace.v1.Delivery
-	(*SignalStatus)(nil),      // 62: millrace.v1.SignalStatus
-	(*Keys)(nil),              // 63: millrace.v1.Keys
-	(*Cluster)(nil),           // 64: millrace.v1.Cluster
-	(*Node)(nil),              // 65: millrace.v1.Node
-	(*Shard)(nil),             // 66: millrace.v1.Shard
+	(*GetResource)(nil),       // 47: millrace.v1.GetResource
+	(*StoredResource)(nil),    // 48: millrace.v1.StoredResource
+	(*EvaluateDecision)(nil),  // 49: millrace.v1.EvaluateDecision
+	(*Evaluation)(nil),        // 50: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil), // 51: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),    // 52: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),       // 53: millrace.v1.MatchedRule
+	(*Jobs)(nil),              // 54: millrace.v1.Jobs
+	(*Job)(nil),               // 55: millrace.v1.Job
+	(*UserTask)(nil),          // 56: millrace.v1.UserTask
+	(*View)(nil),              // 57: millrace.v1.View
+	(*Instance)(nil),          // 58: millrace.v1.Instance
+	(*Wait)(nil),              // 59: millrace.v1.Wait
+	(*Journal)(nil),           // 60: millrace.v1.Journal
+	(*Event)(nil),             // 61: millrace.v1.Event
+	(*MessageStatus)(nil),     // 62: millrace.v1.MessageStatus
+	(*Delivery)(nil),          // 63: millrace.v1.Delivery
+	(*SignalStatus)(nil),      // 64: millrace.v1.SignalStatus
+	(*Keys)(nil),              // 65: millrace.v1.Keys
+	(*Cluster)(nil),           // 66: millrace.v1.Cluster
+	(*Node)(nil),              // 67: millrace.v1.Node
+	(*Shard)(nil),             // 68: millrace.v1.Shard
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	6,  // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -5799,60 +5956,65 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	39, // 26: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
 	40, // 27: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
 	41, // 28: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
-	47, // 29: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
-	0,  // 30: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	42, // 31: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	54, // 32: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	52, // 33: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	55, // 34: millrace.v1.Response.view:type_name -> millrace.v1.View
-	43, // 35: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	56, // 36: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	58, // 37: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	60, // 38: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	62, // 39: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	63, // 40: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	64, // 41: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	48, // 42: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	9,  // 43: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	22, // 44: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	24, // 45: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	23, // 46: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	26, // 47: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	30, // 48: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	30, // 49: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	34, // 50: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	9,  // 51: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	42, // 52: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	44, // 53: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	45, // 54: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	46, // 55: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	45, // 56: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	49, // 57: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	45, // 58: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	50, // 59: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	51, // 60: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	50, // 61: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	53, // 62: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	42, // 63: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	2,  // 64: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	42, // 65: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	1,  // 66: millrace.v1.View.state:type_name -> millrace.v1.State
-	42, // 67: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	55, // 68: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	57, // 69: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	59, // 70: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	54, // 71: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	3,  // 72: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	61, // 73: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	65, // 74: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	66, // 75: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	4,  // 76: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	5,  // 77: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	77, // [77:78] is the sub-list for method output_type
-	76, // [76:77] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	49, // 29: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
+	47, // 30: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
+	0,  // 31: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	42, // 32: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	56, // 33: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	54, // 34: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	57, // 35: millrace.v1.Response.view:type_name -> millrace.v1.View
+	43, // 36: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	58, // 37: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	60, // 38: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	62, // 39: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	64, // 40: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	65, // 41: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	66, // 42: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	50, // 43: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	48, // 44: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	9,  // 45: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	22, // 46: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	24, // 47: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	23, // 48: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	26, // 49: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	30, // 50: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	30, // 51: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	34, // 52: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	9,  // 53: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	42, // 54: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	44, // 55: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	45, // 56: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	46, // 57: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	46, // 58: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	44, // 59: millrace.v1.StoredResource.requirements:type_name -> millrace.v1.Requirements
+	45, // 60: millrace.v1.StoredResource.decision:type_name -> millrace.v1.Decision
+	45, // 61: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	51, // 62: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	45, // 63: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	52, // 64: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	53, // 65: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	52, // 66: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	55, // 67: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	42, // 68: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	2,  // 69: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	42, // 70: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	1,  // 71: millrace.v1.View.state:type_name -> millrace.v1.State
+	42, // 72: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	57, // 73: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	59, // 74: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	61, // 75: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	56, // 76: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	3,  // 77: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	63, // 78: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	67, // 79: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	68, // 80: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	4,  // 81: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	5,  // 82: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	82, // [82:83] is the sub-list for method output_type
+	81, // [81:82] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -5889,6 +6051,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_ListInstances)(nil),
 		(*Request_GetCluster)(nil),
 		(*Request_EvaluateDecision)(nil),
+		(*Request_GetResource)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Definition)(nil),
@@ -5903,6 +6066,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Keys)(nil),
 		(*Response_Cluster)(nil),
 		(*Response_Evaluation)(nil),
+		(*Response_Resource)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[14].OneofWrappers = []any{}
 	file_millrace_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
@@ -5912,7 +6076,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   63,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

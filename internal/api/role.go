@@ -27,7 +27,7 @@ func (r *Request) Role() Role {
 	switch r.Op.(type) {
 	case *Request_GetView, *Request_GetInstance, *Request_GetJournal, *Request_ListInstances:
 		return RoleRead
-	case *Request_GetMessage, *Request_GetSignal, *Request_GetCluster, *Request_EvaluateDecision, *Request_GetUserTask:
+	case *Request_GetMessage, *Request_GetSignal, *Request_GetCluster, *Request_EvaluateDecision, *Request_GetResource, *Request_GetUserTask:
 		return RoleRead
 	case *Request_Start, *Request_Publish, *Request_Broadcast, *Request_SendMessage:
 		return RoleWrite

@@ -48,23 +48,29 @@ func (m *Map) latestWhere(id string, fits func(*Definition) bool) *Definition {
 
 // Bound returns the key of the resource that a binding names, or zero.
 func (m *Map) Bound(b *record.Binding) uint64 {
-	from := m.Definition(b.From)
-	if from == nil {
+	if m.Definition(b.From) == nil {
 		return 0 // This copy is older than the model, so it may lack what came with that.
 	}
-	d := m.latestWhere(b.Id, func(d *Definition) bool {
-		switch b.Type {
-		case record.Binding_DEPLOYMENT:
-			return d.deployment == from.deployment
-		case record.Binding_VERSION_TAG:
-			return d.VersionTag == b.Tag
+	if b.Kind != record.Binding_PROCESS {
+		if r := m.BoundResource(b); r != nil {
+			return r.FileKey()
 		}
-		return true
-	})
-	if d == nil {
-		return 0
+	} else if d := m.latestWhere(b.Id, func(d *Definition) bool { return m.binds(b, d.deployment, d.VersionTag) }); d != nil {
+		return d.Definition.GetKey()
 	}
-	return d.Definition.GetKey()
+	return 0
+}
+
+// binds reports whether a version with this deployment and tag satisfies a binding.
+func (m *Map) binds(b *record.Binding, deployment *record.Change, tag string) bool {
+	switch b.Type {
+	case record.Binding_DEPLOYMENT:
+		from := m.Definition(b.From)
+		return from != nil && from.deployment == deployment
+	case record.Binding_VERSION_TAG:
+		return tag == b.Tag
+	}
+	return true
 }
 
 // starts indexes the start events of each process's latest version.

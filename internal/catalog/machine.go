@@ -109,7 +109,7 @@ func (m *Machine) changeResources(cmd *record.CatalogCommand) *api.Response {
 		if cmd.Delete == 0 {
 			answer.Deployment = m.addVersions(cmd.Deploy)
 		} else if answer.Deployment = m.delete(cmd.Delete); answer.Deployment == nil {
-			return api.Failure(api.Code_NOT_FOUND, "there is no resource with key %d: it was never deployed, or is already deleted", cmd.Delete)
+			return api.Failure(api.Code_NOT_FOUND, "there is no process definition, DMN file or form with key %d: it was never deployed, or is already deleted", cmd.Delete)
 		}
 		answer.Fingerprint = cmd.Fingerprint
 		row, _ = answer.MarshalVT()
@@ -120,7 +120,8 @@ func (m *Machine) changeResources(cmd *record.CatalogCommand) *api.Response {
 
 // delete returns nil if there is no such resource.
 func (m *Machine) delete(key uint64) *api.Deployment {
-	if m.current.Definition(key) == nil || m.current.Deleted(key) {
+	r := m.current.Resource(key)
+	if isFile := r != nil && r.Decision == nil; !isFile && m.current.Definition(key) == nil || m.current.Deleted(key) {
 		return nil
 	}
 	m.commit(&record.Change{Deleted: key})
@@ -144,7 +145,7 @@ func (m *Machine) addVersions(sources []*record.Source) *api.Deployment {
 			deployment.Definitions = append(deployment.Definitions, d)
 		}
 	}
-	if changed {
+	if m.current.addResources(deployment, sources, changed); changed {
 		m.commit(&record.Change{Sources: sources})
 	}
 	deployment.Key = m.current.Version()
@@ -152,6 +153,9 @@ func (m *Machine) addVersions(sources []*record.Source) *api.Deployment {
 }
 
 func (m *Map) differsFrom(source *record.Source) bool {
+	if len(source.Processes) == 0 {
+		return m.unchanged(source) == nil
+	}
 	return slices.ContainsFunc(source.Processes, func(p *record.Deployed) bool {
 		latest := m.latest(p.Definition.ProcessId)
 		return latest == nil || !bytes.Equal(latest.XML, source.Xml)

@@ -36,6 +36,7 @@ type Map struct {
 	// deleted has the keys of deleted resources. They are kept for their instances.
 	deleted map[uint64]bool
 	starts
+	resources resources
 }
 
 // A Definition is one version of a process.
@@ -78,6 +79,7 @@ func (m *Map) apply(c *record.Change) {
 			m.Members = append(m.Members, member)
 		}
 	}
+	m.resources = m.resources.with(c)
 	if c.Deleted != 0 {
 		deleted := map[uint64]bool{c.Deleted: true}
 		maps.Copy(deleted, m.deleted)

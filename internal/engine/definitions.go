@@ -1,26 +1,22 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/bpmn"
 	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/deployment"
 	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/router"
 	"github.com/millrace-io/millrace/internal/wire"
 )
 
-// maxProcesses keeps a deployment's command small, however its files are filled.
-const maxProcesses = 1000
-
 // deploy checks the files here, so that the catalog only ever logs sound ones.
 func (e *Engine) deploy(cmd *record.Command, op *api.Deploy, deadline time.Duration, done func(*api.Response)) {
-	sources, err := parseResources(op.Resources)
+	sources, err := deployment.Parse(op.Resources)
 	if err != nil {
 		done(api.Failure(api.Code_INVALID_ARGUMENT, "%v", err))
 		return
@@ -32,41 +28,16 @@ func (e *Engine) deploy(cmd *record.Command, op *api.Deploy, deadline time.Durat
 func (e *Engine) changeResources(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, done func(*api.Response)) {
 	change.RequestId, change.Fingerprint = cmd.Request.RequestId, cmd.Fingerprint
 	e.send(catalog.Group, wire.Call_WRITE, marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response) {
-		deployment := response.GetDeployment()
-		if deployment == nil {
+		deployed := response.GetDeployment()
+		if deployed == nil {
 			done(response)
 			return
 		}
-		e.newsroom.Announce(deployment.Key, func(unreached []uint64) {
-			deployment.UnreachedNodes = unreached
+		e.newsroom.Announce(deployed.Key, func(unreached []uint64) {
+			deployed.UnreachedNodes = unreached
 			done(response)
 		})
 	})
-}
-
-func parseResources(resources []*api.Resource) ([]*record.Source, error) {
-	var sources []*record.Source
-	var problems []error
-	definedIn := map[string]string{}
-	for _, r := range resources {
-		processes, err := bpmn.Parse(r.Name, r.Content)
-		problems = append(problems, err)
-		source := &record.Source{Xml: r.Content}
-		for _, p := range processes {
-			if other, twice := definedIn[p.ID]; twice {
-				problems = append(problems, fmt.Errorf("%s: process %q is also defined in %s: deploy only one of them", r.Name, p.ID, other))
-			}
-			definedIn[p.ID] = r.Name
-			source.Processes = append(source.Processes, &record.Deployed{
-				Definition: &api.Definition{ProcessId: p.ID, ResourceName: r.Name}, MessageStarts: p.MessageStarts,
-			})
-		}
-		sources = append(sources, source)
-	}
-	if len(definedIn) > maxProcesses {
-		problems = append(problems, fmt.Errorf("a deployment may define %d processes, and this one has %d: deploy them in parts", maxProcesses, len(definedIn)))
-	}
-	return sources, errors.Join(problems...)
 }
 
 // wanted names the definition that a request needs as a start does, or is nil.
@@ -115,9 +86,8 @@ func (e *Engine) install(c *call, definition uint64) {
 		})
 		return
 	}
-	d := e.copy.Map().Definition(definition)
 	e.router.Send(&router.Request{
-		Group: c.Group, Deadline: c.Deadline, Body: marshal(&record.Command{Model: &record.Model{Definition: d.Definition, Xml: d.XML}}),
+		Group: c.Group, Deadline: c.Deadline, Body: marshal(&record.Command{Model: e.copy.Map().Model(definition)}),
 		Done: func(reply *wire.Reply) {
 			calls := e.installing[id]
 			delete(e.installing, id)

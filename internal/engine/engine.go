@@ -88,6 +88,8 @@ type Engine struct {
 	copy    *catalog.Copy
 	greeter *catalog.Greeter
 	cache   *store.Cache
+	// aside takes work that would hold up the control loop.
+	aside loop.Loop
 
 	// These are set once the node is a member.
 	self       uint64
@@ -113,6 +115,7 @@ func Start(config Config) (*Engine, error) {
 	e := &Engine{
 		Config:    config,
 		loop:      config.Runtime.NewLoop(loop.Control),
+		aside:     config.Runtime.NewLoop(loop.Background),
 		rand:      rand.New(rand.NewChaCha8(config.Seed)),
 		admitting: map[string]bool{},
 	}

@@ -56,6 +56,10 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 	switch op := req.Op.(type) {
 	case *api.Request_ActivateJobs:
 		e.loop.Post(func() { e.dispatcher.Activate(ctx, op.ActivateJobs, done) })
+	case *api.Request_EvaluateDecision:
+		e.evaluateDecision(op.EvaluateDecision, done)
+	case *api.Request_GetResource:
+		e.getResource(op.GetResource, done)
 	case *api.Request_GetCluster:
 		e.loop.Post(func() { e.survey(done) })
 	case *api.Request_ListInstances:

@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"folder", "reload", "auth/authtest"},
 	{"api", "certs", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest", "dmn/dmntest"},
 	{"record", "auth", "gateway/serve", "bpmn", "dmn", "mesh", "loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
-	{"wire", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
+	{"wire", "deployment", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
 	{"shard", "replica", "login"},
 	{"view", "router"},
 	{"steward", "catalog"},

@@ -274,11 +274,14 @@ func (x *Placement) GetReplicas() []uint64 {
 	return nil
 }
 
-// Source is a deployed file and the processes that it defines.
+// Source is a deployed file and what it defines: processes, decisions or a form.
 type Source struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Xml           []byte                 `protobuf:"bytes,1,opt,name=xml,proto3" json:"xml,omitempty"`
 	Processes     []*Deployed            `protobuf:"bytes,2,rep,name=processes,proto3" json:"processes,omitempty"`
+	Requirements  *api.Requirements      `protobuf:"bytes,10,opt,name=requirements,proto3" json:"requirements,omitempty"`
+	Decisions     []*api.Decision        `protobuf:"bytes,11,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	Form          *api.Form              `protobuf:"bytes,12,opt,name=form,proto3" json:"form,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +326,27 @@ func (x *Source) GetXml() []byte {
 func (x *Source) GetProcesses() []*Deployed {
 	if x != nil {
 		return x.Processes
+	}
+	return nil
+}
+
+func (x *Source) GetRequirements() *api.Requirements {
+	if x != nil {
+		return x.Requirements
+	}
+	return nil
+}
+
+func (x *Source) GetDecisions() []*api.Decision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+func (x *Source) GetForm() *api.Form {
+	if x != nil {
+		return x.Form
 	}
 	return nil
 }
@@ -559,10 +583,14 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\x12\x1a\n" +
-	"\breplicas\x18\x04 \x03(\x04R\breplicas\"V\n" +
+	"\breplicas\x18\x04 \x03(\x04R\breplicas\"\xf1\x01\n" +
 	"\x06Source\x12\x10\n" +
 	"\x03xml\x18\x01 \x01(\fR\x03xml\x12:\n" +
-	"\tprocesses\x18\x02 \x03(\v2\x1c.millrace.record.v1.DeployedR\tprocesses\"\xda\x01\n" +
+	"\tprocesses\x18\x02 \x03(\v2\x1c.millrace.record.v1.DeployedR\tprocesses\x12=\n" +
+	"\frequirements\x18\n" +
+	" \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
+	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
+	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\xda\x01\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -599,31 +627,37 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 
 var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
-	(*Change)(nil),         // 0: millrace.record.v1.Change
-	(*Member)(nil),         // 1: millrace.record.v1.Member
-	(*Placement)(nil),      // 2: millrace.record.v1.Placement
-	(*Source)(nil),         // 3: millrace.record.v1.Source
-	(*Deployed)(nil),       // 4: millrace.record.v1.Deployed
-	(*CatalogCommand)(nil), // 5: millrace.record.v1.CatalogCommand
-	(*DeployAnswer)(nil),   // 6: millrace.record.v1.DeployAnswer
-	(*api.Definition)(nil), // 7: millrace.v1.Definition
-	(*api.Deployment)(nil), // 8: millrace.v1.Deployment
+	(*Change)(nil),           // 0: millrace.record.v1.Change
+	(*Member)(nil),           // 1: millrace.record.v1.Member
+	(*Placement)(nil),        // 2: millrace.record.v1.Placement
+	(*Source)(nil),           // 3: millrace.record.v1.Source
+	(*Deployed)(nil),         // 4: millrace.record.v1.Deployed
+	(*CatalogCommand)(nil),   // 5: millrace.record.v1.CatalogCommand
+	(*DeployAnswer)(nil),     // 6: millrace.record.v1.DeployAnswer
+	(*api.Requirements)(nil), // 7: millrace.v1.Requirements
+	(*api.Decision)(nil),     // 8: millrace.v1.Decision
+	(*api.Form)(nil),         // 9: millrace.v1.Form
+	(*api.Definition)(nil),   // 10: millrace.v1.Definition
+	(*api.Deployment)(nil),   // 11: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
-	1, // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
-	2, // 1: millrace.record.v1.Change.shards:type_name -> millrace.record.v1.Placement
-	2, // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
-	3, // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
-	4, // 4: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	7, // 5: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	1, // 6: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	3, // 7: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	8, // 8: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
+	2,  // 1: millrace.record.v1.Change.shards:type_name -> millrace.record.v1.Placement
+	2,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
+	3,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
+	4,  // 4: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	7,  // 5: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	8,  // 6: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	9,  // 7: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	10, // 8: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	1,  // 9: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	3,  // 10: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	11, // 11: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }

@@ -76,6 +76,59 @@ func (Binding_Type) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5, 0}
 }
 
+type Binding_Kind int32
+
+const (
+	Binding_PROCESS Binding_Kind = 0
+	// The key that is found is that of the decision's file.
+	Binding_DECISION     Binding_Kind = 1
+	Binding_FORM         Binding_Kind = 2
+	Binding_REQUIREMENTS Binding_Kind = 3
+)
+
+// Enum value maps for Binding_Kind.
+var (
+	Binding_Kind_name = map[int32]string{
+		0: "PROCESS",
+		1: "DECISION",
+		2: "FORM",
+		3: "REQUIREMENTS",
+	}
+	Binding_Kind_value = map[string]int32{
+		"PROCESS":      0,
+		"DECISION":     1,
+		"FORM":         2,
+		"REQUIREMENTS": 3,
+	}
+)
+
+func (x Binding_Kind) Enum() *Binding_Kind {
+	p := new(Binding_Kind)
+	*p = x
+	return p
+}
+
+func (x Binding_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Binding_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_record_v1_shard_proto_enumTypes[1].Descriptor()
+}
+
+func (Binding_Kind) Type() protoreflect.EnumType {
+	return &file_millrace_record_v1_shard_proto_enumTypes[1]
+}
+
+func (x Binding_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Binding_Kind.Descriptor instead.
+func (Binding_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5, 1}
+}
+
 // Command is one change to a shard. Exactly one of its parts is set.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -259,11 +312,13 @@ func (x *Work) GetSweeps() uint32 {
 	return 0
 }
 
-// Model is a definition with its source.
+// Model is a definition, or a DMN file's decisions, with the source.
 type Model struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Definition    *api.Definition        `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
 	Xml           []byte                 `protobuf:"bytes,2,opt,name=xml,proto3" json:"xml,omitempty"`
+	Requirements  *api.Requirements      `protobuf:"bytes,10,opt,name=requirements,proto3" json:"requirements,omitempty"`
+	Decisions     []*api.Decision        `protobuf:"bytes,11,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +363,20 @@ func (x *Model) GetDefinition() *api.Definition {
 func (x *Model) GetXml() []byte {
 	if x != nil {
 		return x.Xml
+	}
+	return nil
+}
+
+func (x *Model) GetRequirements() *api.Requirements {
+	if x != nil {
+		return x.Requirements
+	}
+	return nil
+}
+
+func (x *Model) GetDecisions() []*api.Decision {
+	if x != nil {
+		return x.Decisions
 	}
 	return nil
 }
@@ -489,6 +558,7 @@ func (x *Mail) GetBinding() *Binding {
 // Binding is how a model names another resource.
 type Binding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Binding_Kind           `protobuf:"varint,10,opt,name=kind,proto3,enum=millrace.record.v1.Binding_Kind" json:"kind,omitempty"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Type  Binding_Type           `protobuf:"varint,2,opt,name=type,proto3,enum=millrace.record.v1.Binding_Type" json:"type,omitempty"`
 	Tag   string                 `protobuf:"bytes,3,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -526,6 +596,13 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Binding) GetKind() Binding_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Binding_PROCESS
 }
 
 func (x *Binding) GetId() string {
@@ -2109,12 +2186,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"deliveries\x18\x02 \x01(\rR\n" +
 	"deliveries\x12\x16\n" +
-	"\x06sweeps\x18\x03 \x01(\rR\x06sweeps\"R\n" +
+	"\x06sweeps\x18\x03 \x01(\rR\x06sweeps\"\xc6\x01\n" +
 	"\x05Model\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
 	"definition\x12\x10\n" +
-	"\x03xml\x18\x02 \x01(\fR\x03xml\"K\n" +
+	"\x03xml\x18\x02 \x01(\fR\x03xml\x12=\n" +
+	"\frequirements\x18\n" +
+	" \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
+	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
 	"\tretention\x18\x02 \x01(\x03R\tretention\"\xca\x03\n" +
@@ -2128,8 +2208,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x06signal\x18\a \x01(\v2\x1a.millrace.record.v1.SignalR\x06signal\x125\n" +
 	"\areached\x18\b \x01(\v2\x1b.millrace.record.v1.ReachedR\areached\x125\n" +
 	"\avacancy\x18\t \x01(\v2\x1b.millrace.record.v1.VacancyR\avacancy\x125\n" +
-	"\abinding\x18\x1e \x01(\v2\x1b.millrace.record.v1.BindingR\abinding\"\xaa\x01\n" +
-	"\aBinding\x12\x0e\n" +
+	"\abinding\x18\x1e \x01(\v2\x1b.millrace.record.v1.BindingR\abinding\"\x9f\x02\n" +
+	"\aBinding\x124\n" +
+	"\x04kind\x18\n" +
+	" \x01(\x0e2 .millrace.record.v1.Binding.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x124\n" +
 	"\x04type\x18\x02 \x01(\x0e2 .millrace.record.v1.Binding.TypeR\x04type\x12\x10\n" +
 	"\x03tag\x18\x03 \x01(\tR\x03tag\x12\x12\n" +
@@ -2139,7 +2221,12 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x06LATEST\x10\x00\x12\x0e\n" +
 	"\n" +
 	"DEPLOYMENT\x10\x01\x12\x0f\n" +
-	"\vVERSION_TAG\x10\x02\"E\n" +
+	"\vVERSION_TAG\x10\x02\"=\n" +
+	"\x04Kind\x12\v\n" +
+	"\aPROCESS\x10\x00\x12\f\n" +
+	"\bDECISION\x10\x01\x12\b\n" +
+	"\x04FORM\x10\x02\x12\x10\n" +
+	"\fREQUIREMENTS\x10\x03\"E\n" +
 	"\fConfirmation\x12\x1d\n" +
 	"\n" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
@@ -2303,69 +2390,75 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_shard_proto_rawDescData
 }
 
-var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
-	(Binding_Type)(0),      // 0: millrace.record.v1.Binding.Type
-	(*Command)(nil),        // 1: millrace.record.v1.Command
-	(*Work)(nil),           // 2: millrace.record.v1.Work
-	(*Model)(nil),          // 3: millrace.record.v1.Model
-	(*Settings)(nil),       // 4: millrace.record.v1.Settings
-	(*Mail)(nil),           // 5: millrace.record.v1.Mail
-	(*Binding)(nil),        // 6: millrace.record.v1.Binding
-	(*Confirmation)(nil),   // 7: millrace.record.v1.Confirmation
-	(*Taker)(nil),          // 8: millrace.record.v1.Taker
-	(*WaitNews)(nil),       // 9: millrace.record.v1.WaitNews
-	(*Offer)(nil),          // 10: millrace.record.v1.Offer
-	(*Vacancy)(nil),        // 11: millrace.record.v1.Vacancy
-	(*InterestNews)(nil),   // 12: millrace.record.v1.InterestNews
-	(*Signal)(nil),         // 13: millrace.record.v1.Signal
-	(*Reached)(nil),        // 14: millrace.record.v1.Reached
-	(*Meta)(nil),           // 15: millrace.record.v1.Meta
-	(*Answer)(nil),         // 16: millrace.record.v1.Answer
-	(*Mailbox)(nil),        // 17: millrace.record.v1.Mailbox
-	(*Letter)(nil),         // 18: millrace.record.v1.Letter
-	(*Lane)(nil),           // 19: millrace.record.v1.Lane
-	(*Skip)(nil),           // 20: millrace.record.v1.Skip
-	(*Message)(nil),        // 21: millrace.record.v1.Message
-	(*Interest)(nil),       // 22: millrace.record.v1.Interest
-	(*Broadcast)(nil),      // 23: millrace.record.v1.Broadcast
-	(*Pass)(nil),           // 24: millrace.record.v1.Pass
-	(*api.Request)(nil),    // 25: millrace.v1.Request
-	(*api.Definition)(nil), // 26: millrace.v1.Definition
-	(*api.Delivery)(nil),   // 27: millrace.v1.Delivery
+	(Binding_Type)(0),        // 0: millrace.record.v1.Binding.Type
+	(Binding_Kind)(0),        // 1: millrace.record.v1.Binding.Kind
+	(*Command)(nil),          // 2: millrace.record.v1.Command
+	(*Work)(nil),             // 3: millrace.record.v1.Work
+	(*Model)(nil),            // 4: millrace.record.v1.Model
+	(*Settings)(nil),         // 5: millrace.record.v1.Settings
+	(*Mail)(nil),             // 6: millrace.record.v1.Mail
+	(*Binding)(nil),          // 7: millrace.record.v1.Binding
+	(*Confirmation)(nil),     // 8: millrace.record.v1.Confirmation
+	(*Taker)(nil),            // 9: millrace.record.v1.Taker
+	(*WaitNews)(nil),         // 10: millrace.record.v1.WaitNews
+	(*Offer)(nil),            // 11: millrace.record.v1.Offer
+	(*Vacancy)(nil),          // 12: millrace.record.v1.Vacancy
+	(*InterestNews)(nil),     // 13: millrace.record.v1.InterestNews
+	(*Signal)(nil),           // 14: millrace.record.v1.Signal
+	(*Reached)(nil),          // 15: millrace.record.v1.Reached
+	(*Meta)(nil),             // 16: millrace.record.v1.Meta
+	(*Answer)(nil),           // 17: millrace.record.v1.Answer
+	(*Mailbox)(nil),          // 18: millrace.record.v1.Mailbox
+	(*Letter)(nil),           // 19: millrace.record.v1.Letter
+	(*Lane)(nil),             // 20: millrace.record.v1.Lane
+	(*Skip)(nil),             // 21: millrace.record.v1.Skip
+	(*Message)(nil),          // 22: millrace.record.v1.Message
+	(*Interest)(nil),         // 23: millrace.record.v1.Interest
+	(*Broadcast)(nil),        // 24: millrace.record.v1.Broadcast
+	(*Pass)(nil),             // 25: millrace.record.v1.Pass
+	(*api.Request)(nil),      // 26: millrace.v1.Request
+	(*api.Definition)(nil),   // 27: millrace.v1.Definition
+	(*api.Requirements)(nil), // 28: millrace.v1.Requirements
+	(*api.Decision)(nil),     // 29: millrace.v1.Decision
+	(*api.Delivery)(nil),     // 30: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	25, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
-	5,  // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
-	7,  // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
-	2,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
-	3,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
-	4,  // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	26, // 6: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	9,  // 7: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
-	10, // 8: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
-	12, // 9: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
-	13, // 10: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
-	14, // 11: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
-	11, // 12: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
-	6,  // 13: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
-	0,  // 14: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	8,  // 15: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
-	8,  // 16: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
-	4,  // 17: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	18, // 18: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
-	19, // 19: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
-	8,  // 20: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
-	20, // 21: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
-	8,  // 22: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
-	27, // 23: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	13, // 24: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	26, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	6,  // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
+	8,  // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
+	3,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
+	4,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
+	5,  // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
+	27, // 6: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	28, // 7: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	29, // 8: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	10, // 9: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
+	11, // 10: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
+	13, // 11: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
+	14, // 12: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
+	15, // 13: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
+	12, // 14: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
+	7,  // 15: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
+	1,  // 16: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
+	0,  // 17: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	9,  // 18: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
+	9,  // 19: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
+	5,  // 20: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	19, // 21: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
+	20, // 22: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
+	9,  // 23: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
+	21, // 24: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
+	9,  // 25: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
+	30, // 26: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	14, // 27: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -2378,7 +2471,7 @@ func file_millrace_record_v1_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,

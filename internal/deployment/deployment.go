@@ -1,0 +1,81 @@
+// Package deployment checks the files of a deployment and says what they define.
+// It needs no cluster, so a node and an offline check give the same verdict.
+package deployment
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/dmn"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// maxDefined keeps a deployment's command small, however its files are filled.
+const maxDefined = 1000
+
+// Parse returns a source for each file, without keys and versions. A name that ends
+// in .dmn or .form says so, and any other file is BPMN. The error lists every problem.
+func Parse(resources []*api.Resource) ([]*record.Source, error) {
+	p := parser{definedIn: map[name]string{}}
+	var sources []*record.Source
+	for _, r := range resources {
+		source := &record.Source{Xml: r.Content}
+		var err error
+		switch strings.ToLower(path.Ext(r.Name)) {
+		case ".dmn":
+			err = p.decisions(r, source)
+		case ".form":
+			err = p.form(r, source)
+		default:
+			err = p.processes(r, source)
+		}
+		sources, p.problems = append(sources, source), append(p.problems, err)
+	}
+	if n := len(p.definedIn); n > maxDefined {
+		p.problems = append(p.problems, fmt.Errorf("a deployment may define %d processes, decisions and forms, and this one has %d: deploy them in parts", maxDefined, n))
+	}
+	return sources, errors.Join(p.problems...)
+}
+
+type parser struct {
+	definedIn map[name]string
+	problems  []error
+}
+
+type name struct{ kind, id string }
+
+func (p *parser) define(r *api.Resource, kind, id string) {
+	if other, twice := p.definedIn[name{kind, id}]; twice {
+		p.problems = append(p.problems, fmt.Errorf("%s: %s %q is also defined in %s: deploy only one of them", r.Name, kind, id, other))
+	}
+	p.definedIn[name{kind, id}] = r.Name
+}
+
+func (p *parser) processes(r *api.Resource, source *record.Source) error {
+	processes, err := bpmn.Parse(r.Name, r.Content)
+	for _, process := range processes {
+		p.define(r, "process", process.ID)
+		source.Processes = append(source.Processes, &record.Deployed{
+			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, MessageStarts: process.MessageStarts,
+		})
+	}
+	return err
+}
+
+func (p *parser) decisions(r *api.Resource, source *record.Source) error {
+	graph, err := dmn.Parse(r.Name, r.Content)
+	if err != nil {
+		return err
+	}
+	p.define(r, "the decision requirements graph", graph.ID)
+	source.Requirements = &api.Requirements{Id: graph.ID, Name: graph.Name, ResourceName: r.Name}
+	for _, d := range graph.Decisions {
+		p.define(r, "decision", d.ID)
+		source.Decisions = append(source.Decisions, &api.Decision{Id: d.ID, Name: d.Name, VersionTag: d.VersionTag, RequirementsId: graph.ID})
+	}
+	return nil
+}

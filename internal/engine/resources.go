@@ -1,0 +1,87 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+// A lookUp is a read that the node answers from its own copy of the catalog.
+type lookUp struct {
+	what   string
+	find   func(*catalog.Map) *catalog.Resource
+	answer func(*catalog.Resource) *api.Response
+}
+
+// consult answers on the caller's goroutine if it can. As for a start, only the
+// catalog can say that there is no such thing.
+func (e *Engine) consult(l lookUp, weight int64, done func(*api.Response)) {
+	if r := l.find(e.copy.Map()); r != nil && e.settled.Load() {
+		done(l.answer(r))
+		return
+	}
+	finish := func(response *api.Response) {
+		e.load.Add(-weight)
+		done(response)
+	}
+	if e.load.Add(weight) > maxLoadForStarts {
+		finish(tooManyRequests())
+		return
+	}
+	e.loop.Post(func() {
+		e.newsroom.Refresh(func(fresh bool) {
+			switch r := l.find(e.copy.Map()); {
+			case r != nil && (fresh || e.settled.Load()):
+				e.aside.Post(func() { finish(l.answer(r)) })
+			case fresh:
+				finish(api.Failure(api.Code_NOT_FOUND, "%s is not deployed: deploy it first, or check the spelling", l.what))
+			default:
+				finish(api.Failure(api.Code_UNAVAILABLE, "this node is not sure of %s and cannot reach the catalog; try again", l.what))
+			}
+		})
+	})
+}
+
+func (e *Engine) evaluateDecision(op *api.EvaluateDecision, done func(*api.Response)) {
+	l := lookUp{
+		what: fmt.Sprintf("decision %q", cmp.Or(op.DecisionId, fmt.Sprint(op.DecisionKey))),
+		find: func(m *catalog.Map) *catalog.Resource {
+			if r := m.Resource(op.DecisionKey); r != nil && r.Decision != nil {
+				return r
+			}
+			return m.BoundResource(&record.Binding{Kind: record.Binding_DECISION, Id: op.DecisionId})
+		},
+		answer: func(r *catalog.Resource) *api.Response { return e.evaluate(r, op.Variables) },
+	}
+	e.consult(l, weigh(len(op.Variables)), done)
+}
+
+func (e *Engine) evaluate(r *catalog.Resource, doc []byte) *api.Response {
+	graph, err := r.Graph()
+	if err != nil {
+		return api.Failure(api.Code_INVALID_STATE, "this node cannot read a file that another accepted, so upgrade it: %v", err)
+	}
+	evaluation := graph.Decision(r.Decision.Id).Evaluate(variables.IndexOf(doc), e.Runtime.Wall()).Explain(func(id string) *api.Decision {
+		return r.Decisions[slices.IndexFunc(r.Decisions, func(d *api.Decision) bool { return d.Id == id })]
+	})
+	evaluation.Decision = r.Decision
+	return &api.Response{Result: &api.Response_Evaluation{Evaluation: evaluation}}
+}
+
+func (e *Engine) getResource(op *api.GetResource, done func(*api.Response)) {
+	e.consult(lookUp{
+		what:   fmt.Sprint("a decision or form with key ", op.ResourceKey),
+		find:   func(m *catalog.Map) *catalog.Resource { return m.Resource(op.ResourceKey) },
+		answer: describeResource,
+	}, 1, done)
+}
+
+func describeResource(r *catalog.Resource) *api.Response {
+	stored := &api.StoredResource{Requirements: r.Requirements, Decision: r.Decision, Form: r.Form, Content: r.Xml}
+	return &api.Response{Result: &api.Response_Resource{Resource: stored}}
+}
