@@ -38,6 +38,9 @@ func (p *parser) process(n *node) *Process {
 	if n.child(bpmnSpace, "startEvent") == nil {
 		p.refuse(n, "the process has no start event: add one")
 	}
+	if len(p.problems) == 0 {
+		markChains(g.Process)
+	}
 	return g.Process
 }
 

@@ -63,6 +63,8 @@ type Element struct {
 	Catches []*Element
 	// NonInterrupting marks a boundary event that leaves its task running.
 	NonInterrupting bool
+	// LeadsToSignal marks a catch after which the same step may open a wait for a signal.
+	LeadsToSignal bool
 
 	Job    *Job
 	Script *Script

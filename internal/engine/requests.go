@@ -30,6 +30,7 @@ type requests struct {
 	// installing has the calls that wait for a shard to log a model.
 	installing map[installation][]*call
 	shedder    shedder
+	detours
 }
 
 func (r *requests) init(random *rand.Rand) {
@@ -43,7 +44,10 @@ type call struct {
 	router.Request
 	engine *Engine
 	weight int64
-	done   func(*api.Response)
+	// done is nil once it has been called.
+	done func(*api.Response)
+	// detoured says that other shards have been sent the request too, so it cannot be refused.
+	detoured bool
 }
 
 // Submit implements api.Backend. What it can, it does on the caller's goroutine.
@@ -122,6 +126,8 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 		}
 	case *api.Request_Broadcast:
 		cmd.Slot = keys.SlotOf(m.Cluster, op.Broadcast.Name)
+		e.broadcast(cmd, op.Broadcast, deadline, done)
+		return
 	default:
 		key, _ := req.Target()
 		cmd.Slot = keys.Slot(key)
@@ -136,14 +142,16 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 	e.send(shard, kind, marshal(cmd), deadline, done)
 }
 
-func (e *Engine) send(group uint64, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response)) {
+// send returns nil if it has refused the call.
+func (e *Engine) send(group uint64, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response)) *call {
 	c := &call{engine: e, weight: weigh(len(body)), done: done}
 	c.Request = router.Request{Group: group, Kind: kind, Body: body, Deadline: deadline, Done: c.replied}
 	if load := e.load.Add(c.weight); load > maxLoad || kind == wire.Call_START && load > maxLoadForStarts {
 		c.finish(tooManyRequests())
-		return
+		return nil
 	}
 	e.loop.Post(c.attempt)
+	return c
 }
 
 func weigh(bytes int) int64 { return 1 + int64(bytes)/1024 }
@@ -156,7 +164,9 @@ func (c *call) attempt() { c.engine.router.Send(&c.Request) }
 
 func (c *call) finish(response *api.Response) {
 	c.engine.load.Add(-c.weight)
-	c.done(response)
+	done := c.done
+	c.done = nil
+	done(response)
 }
 
 // replied turns the router's outcome into one of the contract's three.
@@ -166,8 +176,7 @@ func (c *call) replied(reply *wire.Reply) {
 	case reply.GetStatus() == wire.Reply_NEEDS_MODEL:
 		c.engine.install(c, reply.Model)
 		return
-	case reply.GetStatus() == wire.Reply_OVERLOADED && c.InDoubt && c.Kind != wire.Call_READ:
-		// It cannot be refused any more, and the shard may soon have room or a fitter leader.
+	case reply.GetStatus() == wire.Reply_OVERLOADED && c.worthWaiting():
 		c.engine.loop.After(retryBusyAfter, c.attempt)
 		return
 	case reply.GetStatus() == wire.Reply_OVERLOADED:
@@ -180,10 +189,16 @@ func (c *call) replied(reply *wire.Reply) {
 	case response == nil:
 		response = api.Failure(api.Code_UNAVAILABLE, "%s has no leader that this node can reach; nothing was stored, try again later", groupName(c.Group))
 	}
-	if c.InDoubt && c.Kind != wire.Call_READ {
+	if c.InDoubt && c.Kind != wire.Call_READ || c.detoured && response.Code != api.Code_OK {
 		response = api.Failure(api.Code_UNKNOWN, "%s did not confirm this in time, and it may still take effect: repeat it with the same request id", groupName(c.Group))
 	}
 	c.finish(response)
+}
+
+// worthWaiting reports whether a call that a shard has no room for is tried again, since
+// it may soon have room or a fitter leader. A start is, once it can no longer be refused.
+func (c *call) worthWaiting() bool {
+	return c.InDoubt && c.Kind == wire.Call_START || c.Kind == wire.Call_WRITE && c.engine.Runtime.Now()+retryBusyAfter < c.Deadline
 }
 
 func overloaded(group uint64, reason string) *api.Response {

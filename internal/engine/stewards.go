@@ -14,14 +14,14 @@ type stewardsNode Engine
 
 func (e *stewardsNode) Owner(slot uint32) keys.Range { return catalog.Slots(e.copy.Map().Owner(slot)) }
 
-func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []byte, done func(ok bool)) {
+func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []byte, done func(receipt *record.Receipt, ok bool)) {
 	if binding != nil {
-		e.loop.Post(func() { (*Engine)(e).deliverBound(slot, binding, command, done) })
+		e.loop.Post(func() { (*Engine)(e).deliverBound(slot, binding, command, func(ok bool) { done(nil, ok) }) })
 		return
 	}
 	req := &router.Request{
 		Group: e.copy.Map().Owner(slot).Id, Body: command,
-		Done: func(reply *wire.Reply) { done(reply != nil && reply.Status == wire.Reply_DONE) },
+		Done: func(reply *wire.Reply) { done(reply.GetReceipt(), reply != nil && reply.Status == wire.Reply_DONE) },
 	}
 	e.loop.Post(func() { e.router.Send(req) })
 }

@@ -13,6 +13,9 @@ func (r *Runner) awaitSignal(e *event, trigger *bpmn.Trigger) (f *failure) {
 	return nil
 }
 
+// LeadsToSignal reports whether ending the wait may open one for a signal at once.
+func (w *Wait) LeadsToSignal() bool { return w.element.LeadsToSignal }
+
 // OpenSignalWait journals that a Pending wait, which must exist, is now open.
 func (r *Runner) OpenSignalWait(inst *Instance, c Cause, waitID uint64) []byte {
 	w := inst.Wait(waitID)

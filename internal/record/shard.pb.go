@@ -441,13 +441,17 @@ type Mail struct {
 	// Tells this mail from an earlier one that it replaced in the outbox.
 	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Left out of the outbox row, since the message or signal has them.
-	Variables []byte        `protobuf:"bytes,3,opt,name=variables,proto3" json:"variables,omitempty"`
-	Wait      *WaitNews     `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
-	Offer     *Offer        `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
-	Interest  *InterestNews `protobuf:"bytes,6,opt,name=interest,proto3" json:"interest,omitempty"`
-	Signal    *Signal       `protobuf:"bytes,7,opt,name=signal,proto3" json:"signal,omitempty"`
-	Reached   *Reached      `protobuf:"bytes,8,opt,name=reached,proto3" json:"reached,omitempty"`
-	Vacancy   *Vacancy      `protobuf:"bytes,9,opt,name=vacancy,proto3" json:"vacancy,omitempty"`
+	Variables    []byte        `protobuf:"bytes,3,opt,name=variables,proto3" json:"variables,omitempty"`
+	Wait         *WaitNews     `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	Offer        *Offer        `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
+	Interest     *InterestNews `protobuf:"bytes,6,opt,name=interest,proto3" json:"interest,omitempty"`
+	Signal       *Signal       `protobuf:"bytes,7,opt,name=signal,proto3" json:"signal,omitempty"`
+	Reached      *Reached      `protobuf:"bytes,8,opt,name=reached,proto3" json:"reached,omitempty"`
+	Vacancy      *Vacancy      `protobuf:"bytes,9,opt,name=vacancy,proto3" json:"vacancy,omitempty"`
+	Announcement *Announcement `protobuf:"bytes,10,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	// With the opening of a wait: those of the instance's earlier waits at the same
+	// mailbox, if they are still under way. They are heard first.
+	Before []*WaitNews `protobuf:"bytes,11,rep,name=before,proto3" json:"before,omitempty"`
 	// Asks the node that sends the mail to look a resource up in the catalog, and to
 	// put its key, if there is one, in Command.definitions.
 	Binding       *Binding `protobuf:"bytes,30,opt,name=binding,proto3" json:"binding,omitempty"`
@@ -548,6 +552,20 @@ func (x *Mail) GetVacancy() *Vacancy {
 	return nil
 }
 
+func (x *Mail) GetAnnouncement() *Announcement {
+	if x != nil {
+		return x.Announcement
+	}
+	return nil
+}
+
+func (x *Mail) GetBefore() []*WaitNews {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
 func (x *Mail) GetBinding() *Binding {
 	if x != nil {
 		return x.Binding
@@ -638,6 +656,7 @@ type Confirmation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OutboxKey     []byte                 `protobuf:"bytes,1,opt,name=outbox_key,json=outboxKey,proto3" json:"outbox_key,omitempty"`
 	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Receipt       *Receipt               `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +705,123 @@ func (x *Confirmation) GetSerial() uint64 {
 	return 0
 }
 
+func (x *Confirmation) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+// Receipt is what the receiver of a mail has to say in return.
+type Receipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Answers interest in a name.
+	Past *Past `protobuf:"bytes,1,opt,name=past,proto3" json:"past,omitempty"`
+	// Answers an announcement: the signal's key, unless its id had other content.
+	Signal        uint64 `protobuf:"fixed64,2,opt,name=signal,proto3" json:"signal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Receipt) GetPast() *Past {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+func (x *Receipt) GetSignal() uint64 {
+	if x != nil {
+		return x.Signal
+	}
+	return 0
+}
+
+// Past is the signals that a name had when a shard joined its directory.
+type Past struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hashes of their request ids.
+	Ids []uint64 `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// Set instead if they were too many: when the last leaves the dedup window.
+	UnlistedUntil int64 `protobuf:"varint,2,opt,name=unlisted_until,json=unlistedUntil,proto3" json:"unlisted_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past) Reset() {
+	*x = Past{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past) ProtoMessage() {}
+
+func (x *Past) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past.ProtoReflect.Descriptor instead.
+func (*Past) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Past) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Past) GetUnlistedUntil() int64 {
+	if x != nil {
+		return x.UnlistedUntil
+	}
+	return 0
+}
+
 // Taker is an instance's wait for a message, as its mailbox knows it.
 type Taker struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -694,14 +830,16 @@ type Taker struct {
 	OpenedAt int64                  `protobuf:"varint,3,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	// How long before opened_at the wait may really have opened, given that
 	// clocks are only known within bounds. Doubt goes in the taker's favour.
-	Leeway        int64 `protobuf:"varint,4,opt,name=leeway,proto3" json:"leeway,omitempty"`
+	Leeway int64 `protobuf:"varint,4,opt,name=leeway,proto3" json:"leeway,omitempty"`
+	// Taking a message may open a wait for a signal.
+	Chained       bool `protobuf:"varint,5,opt,name=chained,proto3" json:"chained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Taker) Reset() {
 	*x = Taker{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +851,7 @@ func (x *Taker) String() string {
 func (*Taker) ProtoMessage() {}
 
 func (x *Taker) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +864,7 @@ func (x *Taker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taker.ProtoReflect.Descriptor instead.
 func (*Taker) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Taker) GetInstance() uint64 {
@@ -757,6 +895,13 @@ func (x *Taker) GetLeeway() int64 {
 	return 0
 }
 
+func (x *Taker) GetChained() bool {
+	if x != nil {
+		return x.Chained
+	}
+	return false
+}
+
 // WaitNews tells a mailbox how a wait stands now.
 type WaitNews struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -773,7 +918,7 @@ type WaitNews struct {
 
 func (x *WaitNews) Reset() {
 	*x = WaitNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +930,7 @@ func (x *WaitNews) String() string {
 func (*WaitNews) ProtoMessage() {}
 
 func (x *WaitNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +943,7 @@ func (x *WaitNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitNews.ProtoReflect.Descriptor instead.
 func (*WaitNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WaitNews) GetName() string {
@@ -859,7 +1004,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1016,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1029,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Offer) GetName() string {
@@ -943,7 +1088,7 @@ type Vacancy struct {
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1100,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1113,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Vacancy) GetName() string {
@@ -1022,7 +1167,7 @@ type InterestNews struct {
 
 func (x *InterestNews) Reset() {
 	*x = InterestNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1179,7 @@ func (x *InterestNews) String() string {
 func (*InterestNews) ProtoMessage() {}
 
 func (x *InterestNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1192,7 @@ func (x *InterestNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestNews.ProtoReflect.Descriptor instead.
 func (*InterestNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InterestNews) GetName() string {
@@ -1085,18 +1230,20 @@ func (x *InterestNews) GetWithdrawn() bool {
 	return false
 }
 
+// Signal has no key if it comes by a detour, past the shard of its name.
 type Signal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fingerprint   uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1255,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1268,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -1145,19 +1292,160 @@ func (x *Signal) GetRequestId() string {
 	return ""
 }
 
+func (x *Signal) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+// Announcement asks the shard of a name to broadcast a signal, if it has not.
+type Announcement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fingerprint   uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Variables     []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announcement) Reset() {
+	*x = Announcement{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announcement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announcement) ProtoMessage() {}
+
+func (x *Announcement) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
+func (*Announcement) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Announcement) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Announcement) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *Announcement) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Announcement) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+// Heard is a shard's note of having had a signal.
+type Heard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero while the shard has had it only by a detour.
+	Key         uint64 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The instances that a finished detour reached.
+	Reached       uint64 `protobuf:"varint,3,opt,name=reached,proto3" json:"reached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heard) Reset() {
+	*x = Heard{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heard) ProtoMessage() {}
+
+func (x *Heard) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heard.ProtoReflect.Descriptor instead.
+func (*Heard) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Heard) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Heard) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Heard) GetReached() uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
 // Reached tells a signal's origin that one shard has finished delivering it.
 type Reached struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Signal        uint64                 `protobuf:"fixed64,1,opt,name=signal,proto3" json:"signal,omitempty"`
 	FirstSlot     uint32                 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
 	Instances     uint64                 `protobuf:"varint,3,opt,name=instances,proto3" json:"instances,omitempty"`
+	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId     string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1457,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1470,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reached) GetSignal() uint64 {
@@ -1204,6 +1492,20 @@ func (x *Reached) GetInstances() uint64 {
 		return x.Instances
 	}
 	return 0
+}
+
+func (x *Reached) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Reached) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 // Meta is the shard's one row about itself.
@@ -1236,7 +1538,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1550,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1563,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Meta) GetFormat() uint32 {
@@ -1369,7 +1671,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1683,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1696,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -1437,14 +1739,16 @@ type Mailbox struct {
 	Filed uint64  `protobuf:"varint,3,opt,name=filed,proto3" json:"filed,omitempty"`
 	Lanes []*Lane `protobuf:"bytes,4,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	// The latest expiry of all its messages so far.
-	Reach         int64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
+	Reach int64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
+	// Some taker has been chained.
+	Chained       bool `protobuf:"varint,6,opt,name=chained,proto3" json:"chained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1760,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1773,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Mailbox) GetLast() uint64 {
@@ -1507,6 +1811,13 @@ func (x *Mailbox) GetReach() int64 {
 	return 0
 }
 
+func (x *Mailbox) GetChained() bool {
+	if x != nil {
+		return x.Chained
+	}
+	return false
+}
+
 // Letter is a message's place in its mailbox.
 type Letter struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1523,7 +1834,7 @@ type Letter struct {
 
 func (x *Letter) Reset() {
 	*x = Letter{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1846,7 @@ func (x *Letter) String() string {
 func (*Letter) ProtoMessage() {}
 
 func (x *Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1859,7 @@ func (x *Letter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Letter.ProtoReflect.Descriptor instead.
 func (*Letter) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Letter) GetPosition() uint64 {
@@ -1621,7 +1932,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1944,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1957,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lane) GetProcessId() string {
@@ -1744,7 +2055,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +2067,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +2080,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -1797,13 +2108,15 @@ type Message struct {
 	Position       uint64                 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
 	Starts         []uint64               `protobuf:"varint,8,rep,packed,name=starts,proto3" json:"starts,omitempty"`
 	Deliveries     []*api.Delivery        `protobuf:"bytes,9,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The chained takers that have not confirmed an offer of it.
+	Unconfirmed   []*Taker `protobuf:"bytes,10,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +2128,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +2141,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Message) GetName() string {
@@ -1894,6 +2207,13 @@ func (x *Message) GetDeliveries() []*api.Delivery {
 	return nil
 }
 
+func (x *Message) GetUnconfirmed() []*Taker {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
+}
+
 // Interest is a shard's own record of having asked for a signal name.
 type Interest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1903,14 +2223,16 @@ type Interest struct {
 	// A sweep will look whether any subscriber is left.
 	ReviewDue bool `protobuf:"varint,3,opt,name=review_due,json=reviewDue,proto3" json:"review_due,omitempty"`
 	// How often the time until a review has doubled.
-	Doublings     uint32 `protobuf:"varint,4,opt,name=doublings,proto3" json:"doublings,omitempty"`
+	Doublings uint32 `protobuf:"varint,4,opt,name=doublings,proto3" json:"doublings,omitempty"`
+	// Some subscriber may go straight on to another wait for a signal.
+	Chained       bool `protobuf:"varint,5,opt,name=chained,proto3" json:"chained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2244,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2257,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -1966,6 +2288,13 @@ func (x *Interest) GetDoublings() uint32 {
 	return 0
 }
 
+func (x *Interest) GetChained() bool {
+	if x != nil {
+		return x.Chained
+	}
+	return false
+}
+
 // Broadcast is a signal at its origin, the shard of its name.
 type Broadcast struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1984,7 +2313,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2325,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2338,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Broadcast) GetName() string {
@@ -2081,14 +2410,18 @@ type Pass struct {
 	Cursor  []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Reached uint64 `protobuf:"varint,6,opt,name=reached,proto3" json:"reached,omitempty"`
 	// The slot that the origin addressed.
-	Slot          uint32 `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
+	Slot uint32 `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
+	// A chained pass lasts until the waits that its deliveries led to are open, which
+	// may be after it has walked to the end.
+	Chained       bool `protobuf:"varint,8,opt,name=chained,proto3" json:"chained,omitempty"`
+	Walked        bool `protobuf:"varint,9,opt,name=walked,proto3" json:"walked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2433,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2446,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Pass) GetSerial() uint64 {
@@ -2165,6 +2498,20 @@ func (x *Pass) GetSlot() uint32 {
 	return 0
 }
 
+func (x *Pass) GetChained() bool {
+	if x != nil {
+		return x.Chained
+	}
+	return false
+}
+
+func (x *Pass) GetWalked() bool {
+	if x != nil {
+		return x.Walked
+	}
+	return false
+}
+
 var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
@@ -2197,7 +2544,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\xca\x03\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\xc6\x04\n" +
 	"\x04Mail\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1c\n" +
@@ -2207,7 +2554,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\binterest\x18\x06 \x01(\v2 .millrace.record.v1.InterestNewsR\binterest\x122\n" +
 	"\x06signal\x18\a \x01(\v2\x1a.millrace.record.v1.SignalR\x06signal\x125\n" +
 	"\areached\x18\b \x01(\v2\x1b.millrace.record.v1.ReachedR\areached\x125\n" +
-	"\avacancy\x18\t \x01(\v2\x1b.millrace.record.v1.VacancyR\avacancy\x125\n" +
+	"\avacancy\x18\t \x01(\v2\x1b.millrace.record.v1.VacancyR\avacancy\x12D\n" +
+	"\fannouncement\x18\n" +
+	" \x01(\v2 .millrace.record.v1.AnnouncementR\fannouncement\x124\n" +
+	"\x06before\x18\v \x03(\v2\x1c.millrace.record.v1.WaitNewsR\x06before\x125\n" +
 	"\abinding\x18\x1e \x01(\v2\x1b.millrace.record.v1.BindingR\abinding\"\x9f\x02\n" +
 	"\aBinding\x124\n" +
 	"\x04kind\x18\n" +
@@ -2226,16 +2576,24 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\aPROCESS\x10\x00\x12\f\n" +
 	"\bDECISION\x10\x01\x12\b\n" +
 	"\x04FORM\x10\x02\x12\x10\n" +
-	"\fREQUIREMENTS\x10\x03\"E\n" +
+	"\fREQUIREMENTS\x10\x03\"|\n" +
 	"\fConfirmation\x12\x1d\n" +
 	"\n" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"l\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
+	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"O\n" +
+	"\aReceipt\x12,\n" +
+	"\x04past\x18\x01 \x01(\v2\x18.millrace.record.v1.PastR\x04past\x12\x16\n" +
+	"\x06signal\x18\x02 \x01(\x06R\x06signal\"?\n" +
+	"\x04Past\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
+	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\x86\x01\n" +
 	"\x05Taker\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
 	"\topened_at\x18\x03 \x01(\x03R\bopenedAt\x12\x16\n" +
-	"\x06leeway\x18\x04 \x01(\x03R\x06leeway\"\xc3\x01\n" +
+	"\x06leeway\x18\x04 \x01(\x03R\x06leeway\x12\x18\n" +
+	"\achained\x18\x05 \x01(\bR\achained\"\xc3\x01\n" +
 	"\bWaitNews\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -2266,17 +2624,31 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1c\n" +
-	"\twithdrawn\x18\x05 \x01(\bR\twithdrawn\"M\n" +
+	"\twithdrawn\x18\x05 \x01(\bR\twithdrawn\"o\n" +
 	"\x06Signal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"^\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12 \n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"\x81\x01\n" +
+	"\fAnnouncement\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
+	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12\x1c\n" +
+	"\tvariables\x18\x04 \x01(\fR\tvariables\"U\n" +
+	"\x05Heard\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
+	"\areached\x18\x03 \x01(\x04R\areached\"\x91\x01\n" +
 	"\aReached\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\x06R\x06signal\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1c\n" +
-	"\tinstances\x18\x03 \x01(\x04R\tinstances\"\xbf\x03\n" +
+	"\tinstances\x18\x03 \x01(\x04R\tinstances\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\"\xbf\x03\n" +
 	"\x04Meta\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x16\n" +
@@ -2302,13 +2674,14 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
-	"definition\"\xad\x01\n" +
+	"definition\"\xc7\x01\n" +
 	"\aMailbox\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x122\n" +
 	"\x06newest\x18\x02 \x01(\v2\x1a.millrace.record.v1.LetterR\x06newest\x12\x14\n" +
 	"\x05filed\x18\x03 \x01(\x04R\x05filed\x12.\n" +
 	"\x05lanes\x18\x04 \x03(\v2\x18.millrace.record.v1.LaneR\x05lanes\x12\x14\n" +
-	"\x05reach\x18\x05 \x01(\x03R\x05reach\"\xb4\x01\n" +
+	"\x05reach\x18\x05 \x01(\x03R\x05reach\x12\x18\n" +
+	"\achained\x18\x06 \x01(\bR\achained\"\xb4\x01\n" +
 	"\x06Letter\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\x06R\amessage\x12 \n" +
@@ -2336,7 +2709,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fstart_cursor\x18\f \x01(\x04R\vstartCursor\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb0\x02\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xed\x02\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -2350,13 +2723,16 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x06starts\x18\b \x03(\x04R\x06starts\x125\n" +
 	"\n" +
 	"deliveries\x18\t \x03(\v2\x15.millrace.v1.DeliveryR\n" +
-	"deliveries\"{\n" +
+	"deliveries\x12;\n" +
+	"\vunconfirmed\x18\n" +
+	" \x03(\v2\x19.millrace.record.v1.TakerR\vunconfirmed\"\x95\x01\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
 	"\n" +
 	"review_due\x18\x03 \x01(\bR\treviewDue\x12\x1c\n" +
-	"\tdoublings\x18\x04 \x01(\rR\tdoublings\"\xde\x01\n" +
+	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12\x18\n" +
+	"\achained\x18\x05 \x01(\bR\achained\"\xde\x01\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2368,7 +2744,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"delivering\x18\a \x03(\rR\n" +
 	"delivering\x12\x1c\n" +
-	"\tdelivered\x18\b \x01(\x04R\tdelivered\"\xca\x01\n" +
+	"\tdelivered\x18\b \x01(\x04R\tdelivered\"\xfc\x01\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -2376,7 +2752,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x18\n" +
 	"\areached\x18\x06 \x01(\x04R\areached\x12\x12\n" +
-	"\x04slot\x18\a \x01(\rR\x04slotB1Z/github.com/millrace-io/millrace/internal/recordb\x06proto3"
+	"\x04slot\x18\a \x01(\rR\x04slot\x12\x18\n" +
+	"\achained\x18\b \x01(\bR\achained\x12\x16\n" +
+	"\x06walked\x18\t \x01(\bR\x06walkedB1Z/github.com/millrace-io/millrace/internal/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_shard_proto_rawDescOnce sync.Once
@@ -2391,7 +2769,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),        // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),        // 1: millrace.record.v1.Binding.Kind
@@ -2402,63 +2780,72 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Mail)(nil),             // 6: millrace.record.v1.Mail
 	(*Binding)(nil),          // 7: millrace.record.v1.Binding
 	(*Confirmation)(nil),     // 8: millrace.record.v1.Confirmation
-	(*Taker)(nil),            // 9: millrace.record.v1.Taker
-	(*WaitNews)(nil),         // 10: millrace.record.v1.WaitNews
-	(*Offer)(nil),            // 11: millrace.record.v1.Offer
-	(*Vacancy)(nil),          // 12: millrace.record.v1.Vacancy
-	(*InterestNews)(nil),     // 13: millrace.record.v1.InterestNews
-	(*Signal)(nil),           // 14: millrace.record.v1.Signal
-	(*Reached)(nil),          // 15: millrace.record.v1.Reached
-	(*Meta)(nil),             // 16: millrace.record.v1.Meta
-	(*Answer)(nil),           // 17: millrace.record.v1.Answer
-	(*Mailbox)(nil),          // 18: millrace.record.v1.Mailbox
-	(*Letter)(nil),           // 19: millrace.record.v1.Letter
-	(*Lane)(nil),             // 20: millrace.record.v1.Lane
-	(*Skip)(nil),             // 21: millrace.record.v1.Skip
-	(*Message)(nil),          // 22: millrace.record.v1.Message
-	(*Interest)(nil),         // 23: millrace.record.v1.Interest
-	(*Broadcast)(nil),        // 24: millrace.record.v1.Broadcast
-	(*Pass)(nil),             // 25: millrace.record.v1.Pass
-	(*api.Request)(nil),      // 26: millrace.v1.Request
-	(*api.Definition)(nil),   // 27: millrace.v1.Definition
-	(*api.Requirements)(nil), // 28: millrace.v1.Requirements
-	(*api.Decision)(nil),     // 29: millrace.v1.Decision
-	(*api.Delivery)(nil),     // 30: millrace.v1.Delivery
+	(*Receipt)(nil),          // 9: millrace.record.v1.Receipt
+	(*Past)(nil),             // 10: millrace.record.v1.Past
+	(*Taker)(nil),            // 11: millrace.record.v1.Taker
+	(*WaitNews)(nil),         // 12: millrace.record.v1.WaitNews
+	(*Offer)(nil),            // 13: millrace.record.v1.Offer
+	(*Vacancy)(nil),          // 14: millrace.record.v1.Vacancy
+	(*InterestNews)(nil),     // 15: millrace.record.v1.InterestNews
+	(*Signal)(nil),           // 16: millrace.record.v1.Signal
+	(*Announcement)(nil),     // 17: millrace.record.v1.Announcement
+	(*Heard)(nil),            // 18: millrace.record.v1.Heard
+	(*Reached)(nil),          // 19: millrace.record.v1.Reached
+	(*Meta)(nil),             // 20: millrace.record.v1.Meta
+	(*Answer)(nil),           // 21: millrace.record.v1.Answer
+	(*Mailbox)(nil),          // 22: millrace.record.v1.Mailbox
+	(*Letter)(nil),           // 23: millrace.record.v1.Letter
+	(*Lane)(nil),             // 24: millrace.record.v1.Lane
+	(*Skip)(nil),             // 25: millrace.record.v1.Skip
+	(*Message)(nil),          // 26: millrace.record.v1.Message
+	(*Interest)(nil),         // 27: millrace.record.v1.Interest
+	(*Broadcast)(nil),        // 28: millrace.record.v1.Broadcast
+	(*Pass)(nil),             // 29: millrace.record.v1.Pass
+	(*api.Request)(nil),      // 30: millrace.v1.Request
+	(*api.Definition)(nil),   // 31: millrace.v1.Definition
+	(*api.Requirements)(nil), // 32: millrace.v1.Requirements
+	(*api.Decision)(nil),     // 33: millrace.v1.Decision
+	(*api.Delivery)(nil),     // 34: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	26, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	30, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	6,  // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
 	8,  // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	3,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
 	4,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
 	5,  // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	27, // 6: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	28, // 7: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	29, // 8: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	10, // 9: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
-	11, // 10: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
-	13, // 11: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
-	14, // 12: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
-	15, // 13: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
-	12, // 14: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
-	7,  // 15: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
-	1,  // 16: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
-	0,  // 17: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	9,  // 18: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
-	9,  // 19: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
-	5,  // 20: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	19, // 21: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
-	20, // 22: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
-	9,  // 23: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
-	21, // 24: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
-	9,  // 25: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
-	30, // 26: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	14, // 27: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	31, // 6: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	32, // 7: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	33, // 8: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	12, // 9: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
+	13, // 10: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
+	15, // 11: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
+	16, // 12: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
+	19, // 13: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
+	14, // 14: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
+	17, // 15: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
+	12, // 16: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
+	7,  // 17: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
+	1,  // 18: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
+	0,  // 19: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	9,  // 20: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	10, // 21: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.Past
+	11, // 22: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
+	11, // 23: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
+	5,  // 24: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	23, // 25: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
+	24, // 26: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
+	11, // 27: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
+	25, // 28: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
+	11, // 29: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
+	34, // 30: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	11, // 31: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
+	16, // 32: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -2472,7 +2859,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,6 +109,7 @@ var tableNames = map[byte]string{
 	tableMessage: "message", tableInstance: "instance", tableChange: "change", tableSweep: "sweep", tableAnnex: "annex",
 	tableLetter: "letter", tableTaker: "taker", tableDirectory: "directory", tablePass: "pass",
 	tableSubscription: "subscription", tableTimer: "timer", tableJob: "job", tableOutbox: "outbox",
+	tablePast: "past", tableOpening: "opening",
 }
 
 // A cluster is some shards, a clock, and no postman: mail moves when a test moves it.
@@ -198,8 +199,25 @@ func (c *cluster) must(id, place string, req *api.Request) uint64 {
 	return result.Key
 }
 
-func confirmation(m *record.Mail) *record.Command {
-	return &record.Command{Confirmations: []*record.Confirmation{{OutboxKey: OutboxKey(m), Serial: m.Serial}}}
+// deliver has a mail logged, and returns its confirmation unless the reply is held.
+func (c *cluster) deliver(m *record.Mail) *record.Command {
+	r := c.owner(m.Slot)
+	return r.confirmation(m, c.commit(r, &record.Command{Mail: m})[0])
+}
+
+func (r *replica) confirmation(m *record.Mail, result Result) *record.Command {
+	if result.Provisional || result.Hold != 0 && r.Holds(result.Hold) {
+		return nil
+	}
+	return &record.Command{Confirmations: []*record.Confirmation{{OutboxKey: OutboxKey(m), Serial: m.Serial, Receipt: result.Receipt}}}
+}
+
+// detour is a broadcast as a node sends it to a shard, past the shard of its name.
+func detour(cmd *record.Command, to *replica) *record.Command {
+	op := cmd.Request.GetBroadcast()
+	return &record.Command{Mail: &record.Mail{Slot: to.Slots.First, Variables: op.Variables, Signal: &record.Signal{
+		Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint,
+	}}}
 }
 
 func work(timers, deliveries, sweeps uint32) *record.Command {
@@ -223,8 +241,9 @@ func (c *cluster) settle() {
 		busy = false
 		for _, r := range c.shards {
 			for _, m := range r.outbox() {
-				c.commit(c.owner(m.Slot), &record.Command{Mail: m})
-				c.commit(r, confirmation(m))
+				if confirmation := c.deliver(m); confirmation != nil {
+					c.commit(r, confirmation)
+				}
 				busy = true
 			}
 		}

@@ -3,16 +3,16 @@ package shard
 import (
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/record"
 )
 
 // The shard that owns a signal name's slot keeps its directory: which shards
 // have subscribers, never which instances. A broadcast mails those shards, and is
-// acknowledged when all of them have logged it. subscribers.go is their side.
+// acknowledged when all of them have logged it. subscribers.go is their side, and
+// detour.go what happens while this shard is away.
 
-func (s *Shard) hearOfInterest(news *record.InterestNews) {
+func (s *Shard) hearOfInterest(news *record.InterestNews) *record.Receipt {
 	key := in(tableDirectory).text(news.Name).slot(news.FirstSlot)
 	known := load[record.InterestNews](s.rows, key)
 	switch {
@@ -22,6 +22,10 @@ func (s *Shard) hearOfInterest(news *record.InterestNews) {
 	case known != nil:
 		s.rows.Delete(key)
 	}
+	if news.Withdrawn {
+		return nil
+	}
+	return s.listPast(news.Name)
 }
 
 func (s *Shard) broadcastRow(key uint64) *record.Broadcast {
@@ -30,16 +34,16 @@ func (s *Shard) broadcastRow(key uint64) *record.Broadcast {
 
 func signalIDKey(name, requestID string) rowKey { return in(tableSignalID).text(name).text(requestID) }
 
-func (s *Shard) broadcast(cmd *record.Command, op *api.Broadcast) Result {
-	id := cmd.Request.RequestId
+func (s *Shard) broadcast(slot uint32, op *record.Announcement) Result {
+	id := op.RequestId
 	if first := load[record.Answer](s.rows, signalIDKey(op.Name, id)); first != nil {
-		if first.Fingerprint != cmd.Fingerprint {
+		if first.Fingerprint != op.Fingerprint {
 			return reused(id)
 		}
 		return broadcastResult(first.Key, s.broadcastRow(first.Key))
 	}
 
-	key := s.newKey(cmd.Slot)
+	key := s.newKey(slot)
 	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: s.meta.Now}
 	directory := in(tableDirectory).text(op.Name)
 	s.rows.Scan(directory, directory.end(), func(_, value []byte) bool {
@@ -50,9 +54,11 @@ func (s *Shard) broadcast(cmd *record.Command, op *api.Broadcast) Result {
 	})
 	b.Shards, b.Unlogged = uint32(len(b.Delivering)), uint32(len(b.Delivering))
 	for _, slot := range b.Delivering {
-		s.post(&record.Mail{Slot: slot, Variables: op.Variables, Signal: &record.Signal{Key: key, Name: op.Name, RequestId: id}})
+		s.post(&record.Mail{Slot: slot, Variables: op.Variables, Signal: &record.Signal{
+			Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint,
+		}})
 	}
-	s.rows.Insert(signalIDKey(op.Name, id), s.encode(&record.Answer{Key: key, Fingerprint: cmd.Fingerprint}))
+	s.rows.Insert(signalIDKey(op.Name, id), s.encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))
 	s.saveBroadcast(key, b)
 	return broadcastResult(key, b)
 }

@@ -43,7 +43,7 @@ type instance struct {
 	row    []byte
 	tailAt int
 	head   head
-	// held says that a reply may be waiting for its signal waits to open.
+	// held says that a reply may be waiting for it; see holds.go.
 	held bool
 	// weight is what the cache has counted for it.
 	weight int
@@ -91,7 +91,7 @@ func (s *Shard) instance(key uint64) *instance {
 		*f, i.tailAt = value, i.tailAt+n
 	}
 	s.fold(i, key)
-	i.held = awaitsDirectory(i.Instance)
+	i.held = mayBeHeld(i.Instance)
 	s.instances.add(i)
 	return i
 }
@@ -151,10 +151,10 @@ func (s *Shard) record(i *instance, step []byte) {
 	}
 	s.noteStep(i)
 
-	wasHeld := i.held
-	if i.held = awaitsDirectory(i.Instance); wasHeld && !i.held {
-		s.effects.Released = append(s.effects.Released, i.Key)
+	if i.held {
+		s.reviews = append(s.reviews, i.Key)
 	}
+	i.held = mayBeHeld(i.Instance)
 	if i.State != api.State_ACTIVE {
 		s.sweepAt(s.meta.Now+s.meta.Settings.Retention, sweepJournal, numberValue(i.Key))
 		s.vacate(i)

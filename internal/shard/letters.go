@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/record"
 )
 
@@ -174,7 +173,7 @@ func (b *mailbox) offering(msg *record.Message) bool {
 // forgetMessage deletes a message and its id, unless it may yet be taken.
 func (s *Shard) forgetMessage(key uint64) bool {
 	msg := s.message(key)
-	b := s.mailbox(keys.Slot(key), msg.Name, msg.CorrelationKey, msg.MessageId)
+	b := s.mailboxOf(key, msg)
 	if b.offering(msg) {
 		return false
 	}

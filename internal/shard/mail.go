@@ -18,6 +18,9 @@ import (
 // instance looping through a deep buffer. The rest goes round by the outbox.
 const localMailPerCommit = 4096
 
+// The kinds of outbox row that are looked for by prefix.
+const mailWait, mailAnnouncement = 'w', 'a'
+
 // OutboxKey returns where a mail waits. News of one wait or one interest shares a
 // key, so that the latest replaces what has not been confirmed.
 func OutboxKey(m *record.Mail) []byte { return outboxKey(in(tableOutbox), m) }
@@ -25,7 +28,7 @@ func OutboxKey(m *record.Mail) []byte { return outboxKey(in(tableOutbox), m) }
 func outboxKey(key rowKey, m *record.Mail) rowKey {
 	switch key = key.slot(m.Slot); {
 	case m.Wait != nil:
-		return key.kind('w').number(m.Wait.Taker.Instance).number(m.Wait.Taker.Wait)
+		return key.kind(mailWait).number(m.Wait.Taker.Instance).number(m.Wait.Taker.Wait)
 	case m.Offer != nil:
 		return key.kind('o').number(m.Offer.Taker.Instance).number(m.Offer.Taker.Wait).number(m.Offer.Message)
 	case m.Vacancy != nil:
@@ -34,6 +37,8 @@ func outboxKey(key rowKey, m *record.Mail) rowKey {
 		return key.kind('i').slot(m.Interest.FirstSlot).text(m.Interest.Name)
 	case m.Signal != nil:
 		return key.kind('s').number(m.Signal.Key)
+	case m.Announcement != nil:
+		return key.kind(mailAnnouncement).text(m.Announcement.Name).text(m.Announcement.RequestId)
 	default:
 		return key.kind('r').number(m.Reached.Signal).slot(m.Reached.FirstSlot)
 	}
@@ -69,42 +74,66 @@ func (s *Shard) deliverLocalMail() {
 			continue
 		}
 		s.localQuota--
-		s.receive(m)
-		s.confirmed(m)
+		// What a wait's news is held for is local too, and done within this commit.
+		if result := s.receive(m); result.Hold != 0 && m.Wait == nil {
+			s.file(m)
+		} else {
+			s.confirmed(m, result.Receipt)
+		}
 		s.instances.release()
 	}
 	clear(s.localMail)
 	s.localMail = s.localMail[:0]
 }
 
-func (s *Shard) receive(m *record.Mail) {
+func (s *Shard) receive(m *record.Mail) (result Result) {
 	switch {
 	case m.Wait != nil:
-		s.hearOfWait(m.Slot, m.Wait)
+		for _, earlier := range m.Before {
+			s.suspectGhost(earlier)
+			s.hearOfWait(m.Slot, earlier)
+		}
+		result.Hold = s.hearOfWait(m.Slot, m.Wait)
+		result.Provisional = result.Hold != 0
 	case m.Offer != nil:
-		s.considerOffer(m.Offer, m.Variables)
+		if s.considerOffer(m.Offer, m.Variables); m.Offer.Taker.Chained && m.Offer.Message != 0 {
+			result.Hold = s.instance(m.Offer.Taker.Instance).hold()
+		}
 	case m.Vacancy != nil:
 		s.hearOfVacancy(m.Slot, m.Vacancy)
 	case m.Interest != nil:
-		s.hearOfInterest(m.Interest)
+		result.Receipt = s.hearOfInterest(m.Interest)
+	case m.Signal != nil && m.Signal.Key == 0:
+		s.hearDetour(m)
 	case m.Signal != nil:
-		s.hearSignal(m)
+		if s.hearSignal(m); s.passes.chaining(m.Signal.Key) {
+			result.Hold = m.Signal.Key
+		}
+	case m.Announcement != nil:
+		result.Receipt = &record.Receipt{Signal: s.broadcast(m.Slot, m.Announcement).Key}
 	case m.Reached != nil:
 		s.hearOfReach(m.Reached)
 	}
+	return result
 }
 
 func (s *Shard) confirm(c *record.Confirmation) {
 	if m := load[record.Mail](s.rows, c.OutboxKey); m != nil && m.Serial == c.Serial {
 		s.rows.Delete(c.OutboxKey)
-		s.confirmed(m)
+		s.confirmed(m, c.Receipt)
 	}
 }
 
-func (s *Shard) confirmed(m *record.Mail) {
+func (s *Shard) confirmed(m *record.Mail, receipt *record.Receipt) {
 	switch {
+	case m.Wait != nil && m.Wait.Taker.Chained:
+		s.reviews = append(s.reviews, m.Wait.Taker.Instance)
+	case m.Offer != nil && m.Offer.Taker.Chained:
+		s.offerConfirmed(m.Offer)
+	case m.Announcement != nil:
+		s.announced(m.Announcement, receipt.GetSignal())
 	case m.Interest != nil:
-		s.interestConfirmed(m.Interest)
+		s.interestConfirmed(m.Interest, receipt.GetPast())
 	case m.Signal != nil:
 		s.signalLogged(m.Signal.Key)
 	case m.Reached != nil:

@@ -37,6 +37,10 @@ func (s *Shard) mailbox(slot uint32, name, correlationKey, messageID string) *ma
 	return b
 }
 
+func (s *Shard) mailboxOf(key uint64, msg *record.Message) *mailbox {
+	return s.mailbox(keys.Slot(key), msg.Name, msg.CorrelationKey, msg.MessageId)
+}
+
 func (s *Shard) saveMailbox(b *mailbox) {
 	if b.Newest == nil && b.Filed == 0 {
 		b.Lanes = slices.DeleteFunc(b.Lanes, func(l *record.Lane) bool { return l.First == nil && l.Started == 0 })
@@ -72,7 +76,7 @@ func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 		if first.Fingerprint != cmd.Fingerprint {
 			return reused(id)
 		}
-		return s.published(cmd, first.Message)
+		return s.published(cmd, b, first.Message)
 	}
 
 	key, expiresAt := s.newKey(cmd.Slot), s.meta.Now+op.TimeToLive
@@ -92,28 +96,19 @@ func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 		s.advance(b, l)
 	}
 	s.saveMailbox(b)
-	return s.published(cmd, key)
+	return s.published(cmd, b, key)
 }
 
-// published holds the answer while an instance that the message started has a
-// signal wait to open, as that of a start would be held.
-func (s *Shard) published(cmd *record.Command, key uint64) Result {
-	if len(cmd.Definitions) > 0 {
-		for _, d := range s.message(key).Deliveries {
-			if hold := s.instance(d.InstanceKey).hold(); hold != 0 {
-				return Result{Key: key, Hold: hold, Provisional: true}
-			}
-		}
-	}
-	return Result{Key: key}
-}
-
-func (s *Shard) hearOfWait(slot uint32, news *record.WaitNews) {
+// hearOfWait returns the hold of a chained wait that is offered a message as it opens.
+func (s *Shard) hearOfWait(slot uint32, news *record.WaitNews) (hold uint64) {
 	b := s.mailbox(slot, news.Name, news.CorrelationKey, "")
 	l := b.lane(news.ProcessId)
 	if sameWait(l.OfferedTo, news.Taker) && (news.Closed || news.Took == l.OfferedMessage) {
 		if news.Took == l.OfferedMessage {
 			s.taken(l, l.OfferedPosition, l.OfferedMessage, s.message(l.OfferedMessage), news.Taker.Instance)
+		}
+		if b.Chained {
+			s.effects.Released = append(s.effects.Released, l.OfferedMessage)
 		}
 		l.OfferedTo, l.OfferedMessage, l.OfferedPosition = nil, 0, 0
 	}
@@ -122,12 +117,17 @@ func (s *Shard) hearOfWait(slot uint32, news *record.WaitNews) {
 		s.removeTaker(b, l, news.Taker)
 	case news.Took == 0:
 		// However the two shards' clocks differ, the wait is open by now.
-		taker := &record.Taker{Instance: news.Taker.Instance, Wait: news.Taker.Wait, OpenedAt: news.Taker.OpenedAt}
+		taker := &record.Taker{Instance: news.Taker.Instance, Wait: news.Taker.Wait, OpenedAt: news.Taker.OpenedAt, Chained: news.Taker.Chained}
 		taker.Leeway = max(news.Taker.Leeway, taker.OpenedAt-s.meta.Now)
 		s.addTaker(b, l, taker)
+		b.Chained = b.Chained || taker.Chained
 	}
 	s.advance(b, l)
 	s.saveMailbox(b)
+	if news.Taker.Chained && opens(news) && sameWait(l.OfferedTo, news.Taker) {
+		return l.OfferedMessage
+	}
+	return 0
 }
 
 // advance offers the lane's next message to its first wait. Failing that, it
@@ -139,6 +139,9 @@ func (s *Shard) advance(b *mailbox, l *record.Lane) {
 	if t := l.First; t != nil {
 		if letter, msg := s.nextForWait(b, l, t.OpenedAt-t.Leeway); letter != nil {
 			l.OfferedTo, l.OfferedMessage, l.OfferedPosition = t, letter.Message, letter.Position
+			if t.Chained {
+				s.awaitConfirmation(letter.Message, msg, t)
+			}
 			s.post(&record.Mail{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
 				Name: b.name, CorrelationKey: b.correlationKey, ProcessId: l.ProcessId,
 				Taker: t, Message: letter.Message, MessageId: msg.MessageId,

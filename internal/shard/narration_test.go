@@ -43,13 +43,14 @@ func (s *script) narrate(r *replica, e entry, results []Result, effects *Effects
 		s.newEvents(change.Instance)
 	}
 	for _, key := range effects.Released {
-		if !r.Holds(key) {
+		if s.held[key] && r == s.home(key) && !r.Holds(key) {
+			delete(s.held, key)
 			s.printf("reply about %s released", s.names[key])
 		}
 	}
 	for _, m := range effects.Mail {
 		if !s.quiet {
-			s.mail = append(s.mail, sentMail{m, r})
+			s.mail = append(s.mail, sentMail{Mail: m, from: r})
 			s.printf("mail %d, shard %d to %d: %s", len(s.mail), s.number(r), s.number(s.owner(m.Slot)), s.gist(m))
 		}
 	}
@@ -67,7 +68,7 @@ func (s *script) answer(r *replica, req *api.Request, result Result) {
 		text += " " + s.name("i", result.Key)
 	}
 	if result.Hold != 0 && r.Holds(result.Hold) {
-		text += ", held"
+		text, s.held[result.Hold] = text+", held", true
 	}
 	s.printf("%s", text)
 }
@@ -121,6 +122,8 @@ func (s *script) gist(m *record.Mail) string {
 		return "interest in " + m.Interest.Name
 	case m.Signal != nil:
 		return "signal " + s.names[m.Signal.Key]
+	case m.Announcement != nil:
+		return "announcement of " + m.Announcement.RequestId
 	case m.Reached != nil:
 		return fmt.Sprint(s.names[m.Reached.Signal], " reached ", m.Reached.Instances)
 	}

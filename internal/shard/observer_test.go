@@ -29,7 +29,7 @@ type observer struct {
 	// accepted has the first answer to each request that was not refused.
 	accepted map[string]acceptance
 	// holds has the keys whose replies wait, and queuedJobs what a leader would believe.
-	holds      map[uint64]bool
+	holds      map[holdOn]bool
 	queuedJobs map[JobChange]bool
 	signals    map[string]*seenSignal
 }
@@ -57,13 +57,19 @@ type seenSignal struct {
 	owed    []waitOf
 }
 
+// A signal's key can hold replies on several shards.
+type holdOn struct {
+	shard *replica
+	key   uint64
+}
+
 type waitOf struct{ instance, wait uint64 }
 
 func newObserver(t testing.TB) *observer {
 	o := &observer{
 		cluster: newCluster(t), judging: true, logs: map[*replica][]logged{},
 		processOf: map[uint64]string{}, journals: map[uint64][]seenEvent{}, sentAt: map[string]int{}, accepted: map[string]acceptance{},
-		holds: map[uint64]bool{}, queuedJobs: map[JobChange]bool{}, signals: map[string]*seenSignal{},
+		holds: map[holdOn]bool{}, queuedJobs: map[JobChange]bool{}, signals: map[string]*seenSignal{},
 	}
 	o.committed = o.observe
 	return o
@@ -131,16 +137,16 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 	}
 	for _, result := range results {
 		if result.Hold != 0 && r.Holds(result.Hold) {
-			o.holds[result.Hold] = true
+			o.holds[holdOn{r, result.Hold}] = true
 		}
 	}
 	for _, key := range effects.Released {
 		if !r.Holds(key) {
-			delete(o.holds, key)
+			delete(o.holds, holdOn{r, key})
 		}
 	}
 	for _, g := range o.signals {
-		if g.key != 0 && g.ackedAt == 0 && !o.holds[g.key] {
+		if g.key != 0 && g.ackedAt == 0 && !o.holds[holdOn{o.home(g.key), g.key}] {
 			g.ackedAt, g.owed = o.tick, slices.DeleteFunc(g.owed, func(w waitOf) bool { return !o.isOpen(w) })
 		}
 	}

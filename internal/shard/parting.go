@@ -44,6 +44,8 @@ var tableOwners = map[byte]owner{
 	tableInterest:     copied,
 	tableHeard:        copied,
 	tablePass:         copied,
+	tablePast:         copied,
+	tableOpening:      func(_ *Config, key, _ []byte) uint32 { return keys.Slot(keys.FromAge(key[9:])) },
 
 	tableOutbox: sender,
 }
@@ -77,7 +79,7 @@ func sender(c *Config, _, value []byte) uint32 {
 		return keys.Slot(m.Vacancy.Instance)
 	case m.Signal != nil:
 		return keys.Slot(m.Signal.Key)
-	case m.Interest != nil, m.Reached != nil:
+	case m.Interest != nil, m.Reached != nil, m.Announcement != nil:
 		return everywhere
 	default:
 		panic(fmt.Sprintf("shard: no rule says which part of a split sends %v", &m))

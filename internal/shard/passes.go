@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 type passList struct {
 	queue  []*pass
 	byName map[string][]*pass
+	// walked has the chained passes that only wait for instances to be released.
+	walked []*pass
 }
 
 type pass struct {
@@ -30,16 +33,34 @@ type pass struct {
 }
 
 func (l *passList) add(p *pass) {
+	if p.Walked {
+		// In the order that a restart would find them in.
+		at, _ := slices.BinarySearchFunc(l.walked, p, func(a, b *pass) int { return cmp.Compare(a.Serial, b.Serial) })
+		l.walked = slices.Insert(l.walked, at, p)
+		return
+	}
 	l.queue = append(l.queue, p)
 	l.byName[p.Name] = append(l.byName[p.Name], p)
 }
 
 func (l *passList) remove(p *pass) {
 	isP := func(q *pass) bool { return q == p }
-	l.queue = slices.DeleteFunc(l.queue, isP)
+	l.queue, l.walked = slices.DeleteFunc(l.queue, isP), slices.DeleteFunc(l.walked, isP)
 	if l.byName[p.Name] = slices.DeleteFunc(l.byName[p.Name], isP); len(l.byName[p.Name]) == 0 {
 		delete(l.byName, p.Name)
 	}
+}
+
+func (l *passList) all() []*pass {
+	if len(l.walked) == 0 {
+		return l.queue
+	}
+	return slices.Concat(l.queue, l.walked)
+}
+
+// chaining reports whether a signal has a chained pass that has not ended.
+func (l *passList) chaining(signal uint64) bool {
+	return slices.ContainsFunc(l.all(), func(p *pass) bool { return p.Chained && p.Signal.Key == signal })
 }
 
 func (s *Shard) loadPasses() {
@@ -53,7 +74,7 @@ func (s *Shard) loadPasses() {
 }
 
 func (s *Shard) savePasses() {
-	for _, p := range s.passes.queue {
+	for _, p := range s.passes.all() {
 		if p.changed {
 			s.rows.Put(in(tablePass).number(p.Serial), s.encode(p))
 			p.changed, p.stored = false, true
@@ -61,23 +82,45 @@ func (s *Shard) savePasses() {
 	}
 }
 
+func heardKey(name, requestID string) rowKey { return in(tableHeard).text(name).text(requestID) }
+
 func (s *Shard) hearSignal(m *record.Mail) {
-	heard := in(tableHeard).key(m.Signal.Key)
-	if s.rows.Get(heard) != nil {
+	signal := m.Signal
+	heard := load[record.Heard](s.rows, heardKey(signal.Name, signal.RequestId))
+	// An id that is used again, once it has been forgotten, gets a greater key.
+	if heard.GetKey() >= signal.Key {
 		return
 	}
-	s.rows.Insert(heard, []byte{})
-	if s.interest(m.Signal.Name) == nil {
-		// A late copy of an old registration may have put this shard back in the directory.
-		s.post(s.directoryMail(m.Signal.Name, s.nextSerial(), true))
+	if heard != nil && heard.Key == 0 {
+		s.rows.Delete(OutboxKey(s.announcement(signal, nil)))
+		if heard.Fingerprint == signal.Fingerprint {
+			s.adopt(signal, heard, m.Slot)
+			return
+		}
 	}
-	s.beginPass(&record.Pass{Name: m.Signal.Name, Signal: m.Signal, Variables: m.Variables, Slot: m.Slot})
+	if s.interest(signal.Name) == nil {
+		// A late copy of an old registration may have put this shard back in the directory.
+		s.post(s.directoryMail(signal.Name, s.nextSerial(), true))
+	}
+	s.beginSignal(m)
+}
+
+func (s *Shard) beginSignal(m *record.Mail) {
+	signal := m.Signal
+	s.rows.Put(heardKey(signal.Name, signal.RequestId), s.encode(&record.Heard{Key: signal.Key, Fingerprint: signal.Fingerprint}))
+	s.beginPass(&record.Pass{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: m.Slot, Chained: s.interest(signal.Name).GetChained()})
 }
 
 // reachConfirmed schedules the end of a signal's receipt. Its origin knows by now
 // that this shard has it.
 func (s *Shard) reachConfirmed(r *record.Reached) {
-	s.sweepAt(s.meta.Now+max(s.meta.Settings.DedupWindow, minHeardFor), sweepHeard, numberValue(r.Signal))
+	s.sweepAt(s.meta.Now+max(s.meta.Settings.DedupWindow, minHeardFor), sweepHeard, append(numberValue(r.Signal), heardKey(r.Name, r.RequestId)...))
+}
+
+func (s *Shard) forgetHeard(signal uint64, row rowKey) {
+	if heard := load[record.Heard](s.rows, row); heard != nil && heard.Key == signal {
+		s.rows.Delete(row)
+	}
 }
 
 func (s *Shard) beginPass(row *record.Pass) {
@@ -121,9 +164,16 @@ func (s *Shard) runPass(p *pass, limit, since int) {
 		s.instances.release()
 	}
 	p.changed = true
-	if finished {
-		s.endPass(p)
+	if !finished {
+		return
 	}
+	if !p.Chained || !s.any(openings(p)) {
+		s.endPass(p)
+		return
+	}
+	s.passes.remove(p)
+	p.Walked, p.Variables = true, nil
+	s.passes.add(p)
 }
 
 func (p *pass) owes(seen uint64) bool { return seen != 0 && seen < p.Serial }
@@ -133,11 +183,22 @@ func (s *Shard) endPass(p *pass) {
 	if p.stored {
 		s.rows.Delete(in(tablePass).number(p.Serial))
 	}
-	if p.Signal != nil {
-		s.post(&record.Mail{Slot: keys.Slot(p.Signal.Key), Reached: &record.Reached{
-			Signal: p.Signal.Key, FirstSlot: p.Slot, Instances: p.Reached,
-		}})
+	switch {
+	case p.Signal == nil:
+	case p.Signal.Key == 0:
+		s.endDetour(p)
+	default:
+		if p.Chained {
+			s.effects.Released = append(s.effects.Released, p.Signal.Key)
+		}
+		s.reportReach(p.Signal, p.Slot, p.Reached)
 	}
+}
+
+func (s *Shard) reportReach(signal *record.Signal, slot uint32, instances uint64) {
+	s.post(&record.Mail{Slot: keys.Slot(signal.Key), Reached: &record.Reached{
+		Signal: signal.Key, Name: signal.Name, RequestId: signal.RequestId, FirstSlot: slot, Instances: instances,
+	}})
 }
 
 // deliverOwed gives an instance the signals that it is owed, in the order they
@@ -162,6 +223,10 @@ func (s *Shard) deliverOwed(i *instance) {
 		s.rows.Put(subscriptionKey(i.Key, w), numberValue(p.Serial))
 		cause := process.Cause{Time: s.meta.Now, RequestID: p.Signal.RequestId}
 		s.record(i, s.runner.Signal(i.Instance, cause, w.ID, p.Signal.Key, p.Variables))
+		if p.Chained && i.held {
+			s.rows.Put(openings(p).key(i.Key), []byte{})
+			s.reviews = append(s.reviews, i.Key)
+		}
 	}
 }
 

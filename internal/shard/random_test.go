@@ -132,11 +132,14 @@ func (s *storm) enqueue(r *replica, cmd *record.Command) {
 func (s *storm) flush(r *replica) {
 	commands := s.queues[r]
 	s.queues[r], s.doubt = nil, s.Int64N(maxDoubt)
-	s.commit(r, commands...)
-	for _, cmd := range commands {
-		if cmd.Mail != nil {
-			from := s.past[slices.IndexFunc(s.past, func(p parcel) bool { return p.cmd == cmd })].from
-			s.dispatch(parcel{r, from, confirmation(cmd.Mail)})
+	for n, result := range s.commit(r, commands...) {
+		cmd := commands[n]
+		if cmd.Mail == nil {
+			continue
+		}
+		from := s.past[slices.IndexFunc(s.past, func(p parcel) bool { return p.cmd == cmd })].from
+		if confirmation := r.confirmation(cmd.Mail, result); confirmation != nil && from != nil {
+			s.dispatch(parcel{r, from, confirmation})
 		}
 	}
 	for _, m := range s.lastMail {
@@ -192,7 +195,14 @@ func (s *storm) act() {
 
 func (s *storm) repeat(requests []*record.Command) {
 	cmd := pick(s, requests...)
-	s.enqueue(s.owner(cmd.Slot), cmd)
+	if cmd.Request.GetBroadcast() == nil || s.IntN(2) == 0 {
+		s.enqueue(s.owner(cmd.Slot), cmd)
+		return
+	}
+	s.dispatch(parcel{nil, s.owner(cmd.Slot), cmd})
+	for _, r := range s.shards {
+		s.dispatch(parcel{nil, r, detour(cmd, r)})
+	}
 }
 
 // calm lets the network heal, and the instances that are parked finish.
@@ -201,6 +211,13 @@ func (s *storm) calm() {
 		s.flush(r)
 	}
 	s.now, s.doubt = s.now+maxDoubt, 0
+	s.settle()
+	// Those that went by a detour may not have been answered yet.
+	for _, cmd := range s.requests {
+		if cmd.Request.GetBroadcast() != nil {
+			s.submit(cmd)
+		}
+	}
 	s.settle()
 }
 

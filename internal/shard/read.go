@@ -111,7 +111,7 @@ func (s *Shard) messageStatus(key uint64, msg *record.Message, now int64) *api.M
 	}
 	if len(msg.Deliveries) > 0 {
 		status.State = api.MessageStatus_DELIVERED
-	} else if now > msg.ExpiresAt && !s.mailbox(keys.Slot(key), msg.Name, msg.CorrelationKey, msg.MessageId).offering(msg) {
+	} else if now > msg.ExpiresAt && !s.mailboxOf(key, msg).offering(msg) {
 		status.State = api.MessageStatus_EXPIRED
 	}
 	return status

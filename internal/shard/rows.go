@@ -19,9 +19,9 @@ const (
 	tableStart     = 3  // slot, kind, process, ids
 	tableMailbox   = 4  // slot, name, correlation key
 	tableMessageID = 5  // mailbox, message id
-	tableSignalID  = 6  // name, request id
+	tablePast      = 6  // name
 	tableInterest  = 7  // name
-	tableHeard     = 8  // signal
+	tableHeard     = 8  // name, request id
 	tableAlias     = 9  // block of keys
 	tableBroadcast = 10 // signal
 	tableMessage   = 11 // message
@@ -38,6 +38,8 @@ const (
 	tableTimer        = store.Ordered | 9  // due time, instance, wait
 	tableJob          = store.Ordered | 10 // type, time, job
 	tableOutbox       = store.Ordered | 11 // slot, kind, ...
+	tableSignalID     = store.Ordered | 12 // name, request id
+	tableOpening      = store.Ordered | 13 // pass, instance
 )
 
 // A rowKey is built part by part, each sorting as its value does.
@@ -129,6 +131,9 @@ func (s *Shard) firstKeys(from, to rowKey, limit int) []rowKey {
 	})
 	return found
 }
+
+// any reports whether the key of some row begins with prefix.
+func (s *Shard) any(prefix rowKey) bool { return len(s.firstKeys(prefix, prefix.end(), 1)) > 0 }
 
 // skipText returns where the text that begins at key[at] ends.
 func skipText(key []byte, at int) int {

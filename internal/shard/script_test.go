@@ -36,6 +36,7 @@ type script struct {
 	counts map[string]int
 	// shown is how much of each journal has been printed.
 	shown    map[uint64]uint64
+	held     map[uint64]bool
 	mail     []sentMail
 	requests int
 	// quiet keeps mail out of the output while the network is healthy.
@@ -46,11 +47,12 @@ type script struct {
 
 type sentMail struct {
 	*record.Mail
-	from *replica
+	from         *replica
+	confirmation *record.Command
 }
 
 func newScript(t *testing.T) *script {
-	s := &script{cluster: newCluster(t), names: map[uint64]string{}, keys: map[string]uint64{}, counts: map[string]int{}, shown: map[uint64]uint64{}}
+	s := &script{cluster: newCluster(t), names: map[uint64]string{}, keys: map[string]uint64{}, counts: map[string]int{}, shown: map[uint64]uint64{}, held: map[uint64]bool{}}
 	s.configure(time.Hour, 24*time.Hour)
 	s.committed = s.narrate
 	return s
@@ -126,6 +128,12 @@ func (s *script) do(verb string, args []datadriven.CmdArg) {
 		s.commit(s.shards[l.number(l.words[0])-1], work(batch, batch, batch))
 	case "deliver", "confirm", "carry":
 		s.move(verb, l)
+	case "detour":
+		cmd := s.command(l.take("id", ""), "", broadcast(l.words[0], l.variables()))
+		for _, number := range l.words[1:] {
+			r := s.shards[l.number(number)-1]
+			s.commit(r, detour(cmd, r))
+		}
 	case "settle":
 		s.quiet = true
 		s.settle()
@@ -150,12 +158,15 @@ func (s *script) do(verb string, args []datadriven.CmdArg) {
 
 func (s *script) move(verb string, l line) {
 	for _, number := range l.words {
-		m := s.mail[l.number(number)-1]
+		n := l.number(number) - 1
 		if verb != "confirm" {
-			s.commit(s.owner(m.Slot), &record.Command{Mail: m.Mail})
+			confirmation := s.deliver(s.mail[n].Mail)
+			s.mail[n].confirmation = confirmation
 		}
-		if verb != "deliver" {
-			s.commit(m.from, confirmation(m.Mail))
+		if m := s.mail[n]; m.confirmation == nil {
+			s.printf("the reply to mail %s is held", number)
+		} else if verb != "deliver" {
+			s.commit(m.from, m.confirmation)
 		}
 	}
 }

@@ -42,6 +42,8 @@ type Result struct {
 	// NeedsModel, if set, is a definition of the command's that the shard has not
 	// logged. Nothing was done.
 	NeedsModel uint64
+	// Receipt goes back to the sender of a mail.
+	Receipt *record.Receipt
 }
 
 // Effects are what the commands of one commit ask of the leader.
@@ -78,6 +80,8 @@ type Shard struct {
 	sweeps     []sweepRow
 	localMail  []*record.Mail
 	localQuota int
+	// reviews has the instances whose holds may have ended.
+	reviews []uint64
 	// answering is the offer whose wait is being run.
 	answering *record.Offer
 }
@@ -134,7 +138,7 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 		if news := cmd.Mail.Wait; news != nil {
 			s.suspectGhost(news)
 		}
-		s.receive(cmd.Mail)
+		result = s.receive(cmd.Mail)
 	case cmd.Work != nil:
 		s.fireTimers(int(cmd.Work.Timers))
 		s.runPasses(int(cmd.Work.Deliveries))
@@ -159,6 +163,7 @@ func (s *Shard) spent(since int) bool { return s.runner.Work()-since >= process.
 
 // Commit ends the commit. The effects are valid until the next one begins.
 func (s *Shard) Commit() *Effects {
+	s.reviewHolds()
 	s.saveChanges()
 	s.saveSweeps()
 	s.savePasses()
@@ -173,7 +178,9 @@ func (s *Shard) request(cmd *record.Command) Result {
 	case *api.Request_Publish:
 		return s.publish(cmd, op.Publish)
 	case *api.Request_Broadcast:
-		return s.broadcast(cmd, op.Broadcast)
+		return s.broadcast(cmd.Slot, &record.Announcement{
+			Name: op.Broadcast.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint, Variables: op.Broadcast.Variables,
+		})
 	default:
 		return s.instanceRequest(cmd)
 	}
@@ -236,10 +243,4 @@ func refuse(code api.Code, format string, args ...any) Result {
 func reused(requestID string) Result {
 	return refuse(api.Code_REQUEST_ID_REUSED,
 		"request id %q was used before with other content: repeat that request unchanged, or give this one a new id", requestID)
-}
-
-// Holds reports whether a Result.Hold still stands.
-func (s *Shard) Holds(key uint64) bool {
-	defer s.instances.release()
-	return s.broadcastRow(key).GetUnlogged() > 0 || s.instance(key).hold() != 0
 }

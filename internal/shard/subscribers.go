@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/record"
 )
@@ -47,10 +48,13 @@ func (s *Shard) subscribe(inst *process.Instance, w *process.Wait) {
 		seen = 0
 	}
 	s.rows.Insert(subscriptionKey(inst.Key, w), numberValue(seen))
-	if s.interest(w.Name) == nil {
+	if interest := s.interest(w.Name); interest == nil {
 		epoch := s.nextSerial()
-		s.saveInterest(w.Name, &record.Interest{Epoch: epoch})
+		s.saveInterest(w.Name, &record.Interest{Epoch: epoch, Chained: w.LeadsToSignal()})
 		s.post(s.directoryMail(w.Name, epoch, false))
+	} else if !interest.Chained && w.LeadsToSignal() {
+		interest.Chained = true
+		s.saveInterest(w.Name, interest)
 	}
 }
 
@@ -63,18 +67,25 @@ func (s *Shard) unsubscribe(inst *process.Instance, w *process.Wait) {
 	}
 }
 
-func (s *Shard) interestConfirmed(news *record.InterestNews) {
+func (s *Shard) interestConfirmed(news *record.InterestNews, past *record.Past) {
 	if interest := s.interest(news.Name); interest.GetEpoch() == news.Epoch {
 		interest.Listening = true
 		s.saveInterest(news.Name, interest)
+		if past != nil {
+			s.rows.Put(in(tablePast).text(news.Name), s.encode(past))
+		}
 		s.beginPass(&record.Pass{Name: news.Name})
 	}
 }
 
-// reviewInterest leaves a name's directory if no subscriber is left.
+// reviewInterest leaves a name's directory if no subscriber is left. A detour that is
+// still to be announced keeps it there, so that its deliveries are counted.
 func (s *Shard) reviewInterest(name string) {
-	subscribers := in(tableSubscription).text(name)
-	if len(s.firstKeys(subscribers, subscribers.end(), 1)) > 0 {
+	if s.any(in(tableOutbox).slot(keys.SlotOf(s.Salt, name)).kind(mailAnnouncement).text(name)) {
+		s.sweepAt(s.meta.Now+interestLinger, sweepInterest, []byte(name))
+		return
+	}
+	if s.any(in(tableSubscription).text(name)) {
 		interest := s.interest(name)
 		interest.ReviewDue, interest.Doublings = false, min(interest.Doublings+1, maxDoublings)
 		s.saveInterest(name, interest)
@@ -82,23 +93,8 @@ func (s *Shard) reviewInterest(name string) {
 	}
 	delete(s.interests, name)
 	s.rows.Delete(in(tableInterest).text(name))
+	if past := in(tablePast).text(name); s.rows.Get(past) != nil {
+		s.rows.Delete(past)
+	}
 	s.post(s.directoryMail(name, s.nextSerial(), true))
-}
-
-// awaitsDirectory reports whether the instance has a signal wait that is not open yet.
-func awaitsDirectory(inst *process.Instance) bool {
-	for w := range inst.Waits() {
-		if w.Pending {
-			return true
-		}
-	}
-	return false
-}
-
-// hold returns the key that a reply about this instance must wait for, or zero.
-func (i *instance) hold() uint64 {
-	if i != nil && i.held {
-		return i.Key
-	}
-	return 0
 }

@@ -18,7 +18,7 @@ const (
 	sweepIDs       = 'i' // instance, its row in the start table
 	sweepMessage   = 'm' // message
 	sweepBroadcast = 'b' // signal
-	sweepHeard     = 'h' // signal
+	sweepHeard     = 'h' // signal, its row
 	sweepInterest  = 'n' // name
 	sweepTaker     = 't' // the news of a wait's opening
 	sweepChanges   = 'c' // the last change to go
@@ -104,7 +104,7 @@ func (s *Shard) sweep(kind byte, argument []byte) (deleted int) {
 	case sweepBroadcast:
 		s.forgetBroadcast(number(argument))
 	case sweepHeard:
-		s.rows.Delete(in(tableHeard).key(number(argument)))
+		s.forgetHeard(number(argument), argument[8:])
 	case sweepInterest:
 		s.reviewInterest(string(argument))
 	case sweepTaker:

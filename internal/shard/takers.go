@@ -10,6 +10,9 @@ import (
 // The instance tells the mailbox how its wait stands whenever that changes, and
 // that news doubles as the answer to an offer.
 
+// maxEarlierNews bounds what the opening of one wait reads and carries.
+const maxEarlierNews = 64
+
 func (s *Shard) waitNews(inst *process.Instance, w *process.Wait) *record.Mail {
 	return &record.Mail{
 		Slot: keys.SlotOf(s.Salt, w.CorrelationKey),
@@ -17,7 +20,7 @@ func (s *Shard) waitNews(inst *process.Instance, w *process.Wait) *record.Mail {
 			Name:           w.Name,
 			CorrelationKey: w.CorrelationKey,
 			ProcessId:      inst.Model.ID,
-			Taker:          &record.Taker{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt},
+			Taker:          &record.Taker{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, Chained: w.LeadsToSignal()},
 		},
 	}
 }
@@ -25,8 +28,41 @@ func (s *Shard) waitNews(inst *process.Instance, w *process.Wait) *record.Mail {
 func (s *Shard) awaitMessage(inst *process.Instance, w *process.Wait) {
 	news := s.waitNews(inst, w)
 	news.Wait.Taker.Leeway = s.meta.Now - s.meta.Passed
+	if hasOtherMessageWait(inst, w) {
+		news.Before = s.earlierNews(news)
+	}
 	s.post(news)
 }
+
+func hasOtherMessageWait(inst *process.Instance, w *process.Wait) bool {
+	for other := range inst.Waits() {
+		if other.Kind == process.MessageWait && other.OpenedAt < w.OpenedAt {
+			return true
+		}
+	}
+	return false
+}
+
+// earlierNews returns the unconfirmed openings of an instance's earlier waits at the
+// mailbox of a new one. If one came after the new wait had taken a message, it could
+// claim an older message that had expired in between, and the instance would have
+// the two out of order.
+func (s *Shard) earlierNews(m *record.Mail) (earlier []*record.WaitNews) {
+	prefix, visited := in(tableOutbox).slot(m.Slot).kind(mailWait).number(m.Wait.Taker.Instance), 0
+	s.rows.Scan(prefix, prefix.end(), func(_, value []byte) bool {
+		var pending record.Mail
+		decode(value, &pending)
+		if w := pending.Wait; opens(w) && w.Name == m.Wait.Name && w.CorrelationKey == m.Wait.CorrelationKey && w.Taker.OpenedAt < m.Wait.Taker.OpenedAt {
+			earlier = append(earlier, w)
+		}
+		visited++
+		return visited < maxEarlierNews
+	})
+	return earlier
+}
+
+// opens reports whether news is that of a wait's opening.
+func opens(news *record.WaitNews) bool { return news != nil && !news.Closed && news.Took == 0 }
 
 func (s *Shard) stopAwaitingMessage(inst *process.Instance, w *process.Wait) {
 	if o := s.answering; o != nil && o.Taker.Instance == inst.Key && o.Taker.Wait == w.ID {

@@ -19,12 +19,12 @@ const (
 )
 
 // jobs leases a shard's queued jobs to workers. Leases are not logged: a job is
-// promised to one worker only until the shard changes leader.
+// promised to one worker only until the shard changes leader. The steward keeps them
+// from term to term, since an election may bring the same leader back.
 type jobs struct {
 	*lead
 	// queues has the types that may have a job without a lease.
 	queues map[string]*queue
-	leases map[uint64]lease
 	// nextExpiry is no later than the end of any lease.
 	nextExpiry time.Duration
 }
@@ -39,7 +39,7 @@ type lease struct {
 }
 
 func newJobs(l *lead) *jobs {
-	j := &jobs{lead: l, queues: map[string]*queue{}, leases: map[uint64]lease{}, nextExpiry: math.MaxInt64}
+	j := &jobs{lead: l, queues: map[string]*queue{}}
 	for _, jobType := range l.shard.JobTypes() {
 		j.offer(jobType, shard.JobPlace{})
 	}
@@ -62,15 +62,16 @@ func (j *jobs) offer(jobType string, place shard.JobPlace) {
 	}
 }
 
-func (j *jobs) changed(changes []shard.JobChange) {
+func (s *Steward) jobsChanged(changes []shard.JobChange) {
 	for _, c := range changes {
 		switch {
+		case c.Lease == nil && !c.Queued:
+			delete(s.leases, c.Place.Key)
+		case s.lead == nil:
 		case c.Lease != nil:
-			j.renew(c)
-		case c.Queued:
-			j.offer(c.Type, c.Place)
+			s.lead.jobs.renew(c)
 		default:
-			delete(j.leases, c.Place.Key)
+			s.lead.jobs.offer(c.Type, c.Place)
 		}
 	}
 }

@@ -112,7 +112,6 @@ func (l *lead) committed(at replica.Stamp, results []shard.Result, replies []rep
 		}
 	}
 	l.postman.send(effects.Mail)
-	l.jobs.changed(effects.Jobs)
 	l.endings.committed()
 	l.seat.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.Backlog().NextTimer)) * time.Millisecond)
 	l.work()
@@ -129,7 +128,7 @@ func replyTo(r shard.Result) *wire.Reply {
 	if r.Definition != nil {
 		response.Result = &api.Response_Definition{Definition: r.Definition}
 	}
-	return &wire.Reply{Response: response}
+	return &wire.Reply{Response: response, Receipt: r.Receipt}
 }
 
 func (l *lead) dropHeld(which func(heldReply) bool) {

@@ -80,10 +80,10 @@ func (p *postman) dispatch(r *round, m *record.Mail) {
 	sent := parcel{r, m.Serial, 1 + len(command)/1024}
 	r.load += sent.weight
 	p.underWay[m.Serial] = struct{}{}
-	p.Node.Deliver(m.Slot, m.Binding, command, func(ok bool) {
+	p.Node.Deliver(m.Slot, m.Binding, command, func(receipt *record.Receipt, ok bool) {
 		p.after(0, func() {
 			if ok {
-				p.confirm(sent, m)
+				p.confirm(sent, m, receipt)
 			} else {
 				p.settle(sent, false)
 			}
@@ -91,12 +91,12 @@ func (p *postman) dispatch(r *round, m *record.Mail) {
 	})
 }
 
-func (p *postman) confirm(sent parcel, m *record.Mail) {
+func (p *postman) confirm(sent parcel, m *record.Mail, receipt *record.Receipt) {
 	if len(p.confirming) == 0 {
 		p.after(0, p.logConfirmations)
 	}
 	p.confirming = append(p.confirming, sent)
-	p.confirmations = append(p.confirmations, &record.Confirmation{OutboxKey: shard.OutboxKey(m), Serial: m.Serial})
+	p.confirmations = append(p.confirmations, &record.Confirmation{OutboxKey: shard.OutboxKey(m), Serial: m.Serial, Receipt: receipt})
 }
 
 func (p *postman) logConfirmations() {

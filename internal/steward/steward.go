@@ -33,7 +33,7 @@ type Node interface {
 	Owner(slot uint32) keys.Range
 	// Deliver has the owner of a slot log a command, with what the binding names if
 	// there is one, and says on some loop whether it surely did.
-	Deliver(slot uint32, binding *record.Binding, command []byte, done func(ok bool))
+	Deliver(slot uint32, binding *record.Binding, command []byte, done func(receipt *record.Receipt, ok bool))
 	// Supply says whether a shard that this node leads has jobs of a type to hand out.
 	Supply(shard uint64, jobType string, available bool)
 }
@@ -59,6 +59,7 @@ type Steward struct {
 	viewBehindAt int64
 	results      []shard.Result
 
+	leases map[uint64]lease
 	// lead is nil on a follower.
 	lead *lead
 }
@@ -70,7 +71,7 @@ func Open(seat replica.Seat, config Config) (*Steward, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Steward{Config: config, seat: seat, loop: seat.Loop(), shard: state, view: view.Open(state, seat.Store())}
+	s := &Steward{Config: config, seat: seat, loop: seat.Loop(), shard: state, view: view.Open(state, seat.Store()), leases: map[uint64]lease{}}
 	s.followJournals(viewEvery)
 	return s, nil
 }
@@ -99,6 +100,7 @@ func (s *Steward) Apply(at replica.Stamp, commands [][]byte, replies []replica.R
 		}
 	}
 	effects := s.shard.Commit()
+	s.jobsChanged(effects.Jobs)
 	if s.lead != nil {
 		s.lead.committed(at, s.results, replies, effects)
 	}

@@ -318,7 +318,8 @@ type Reply struct {
 	// Answers a LEASE: the shard has more jobs of the type.
 	More bool `protobuf:"varint,8,opt,name=more,proto3" json:"more,omitempty"`
 	// The definition that the shard needs.
-	Model         uint64 `protobuf:"varint,10,opt,name=model,proto3" json:"model,omitempty"`
+	Model         uint64          `protobuf:"varint,10,opt,name=model,proto3" json:"model,omitempty"`
+	Receipt       *record.Receipt `protobuf:"bytes,11,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +422,13 @@ func (x *Reply) GetModel() uint64 {
 		return x.Model
 	}
 	return 0
+}
+
+func (x *Reply) GetReceipt() *record.Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 // Lease is the body of a LEASE call.
@@ -1115,7 +1123,7 @@ var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a millrace/record/v1/catalog.proto\x1a\x15millrace/v1/api.proto\"\x88\x02\n" +
+	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\x88\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12/\n" +
@@ -1130,7 +1138,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05START\x10\x01\x12\b\n" +
 	"\x04READ\x10\x02\x12\t\n" +
 	"\x05LEASE\x10\x03\x12\b\n" +
-	"\x04PING\x10\x04\"\xfe\x02\n" +
+	"\x04PING\x10\x04\"\xb5\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -1142,7 +1150,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x12\n" +
 	"\x04more\x18\b \x01(\bR\x04more\x12\x14\n" +
 	"\x05model\x18\n" +
-	" \x01(\x04R\x05model\"^\n" +
+	" \x01(\x04R\x05model\x125\n" +
+	"\areceipt\x18\v \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"^\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1240,26 +1249,28 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*Report)(nil),           // 13: millrace.wire.v1.Report
 	(*Leadership)(nil),       // 14: millrace.wire.v1.Leadership
 	(*api.Response)(nil),     // 15: millrace.v1.Response
-	(*api.ActivateJobs)(nil), // 16: millrace.v1.ActivateJobs
-	(*record.Change)(nil),    // 17: millrace.record.v1.Change
-	(*record.Member)(nil),    // 18: millrace.record.v1.Member
+	(*record.Receipt)(nil),   // 16: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil), // 17: millrace.v1.ActivateJobs
+	(*record.Change)(nil),    // 18: millrace.record.v1.Change
+	(*record.Member)(nil),    // 19: millrace.record.v1.Member
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
 	15, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	16, // 3: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	17, // 4: millrace.wire.v1.News.changes:type_name -> millrace.record.v1.Change
-	2,  // 5: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	18, // 6: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	8,  // 7: millrace.wire.v1.Greeting.news:type_name -> millrace.wire.v1.News
-	11, // 8: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	14, // 9: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	16, // 3: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	17, // 4: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	18, // 5: millrace.wire.v1.News.changes:type_name -> millrace.record.v1.Change
+	2,  // 6: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	19, // 7: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	8,  // 8: millrace.wire.v1.Greeting.news:type_name -> millrace.wire.v1.News
+	11, // 9: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	14, // 10: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }

@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// While the shard of a signal's name does not answer, the node that has the request
+// takes it to every shard itself, without a key. One with subscribers delivers it, and
+// announces it to the name's shard, which sends it round as usual when it is back.
+//
+// The request may be the repeat of one that was acknowledged long ago, which must not
+// reach waits that have opened since. So a shard in a name's directory knows all of
+// that name's request ids: the later ones from having been sent them, and the earlier
+// ones from the receipt for its registration.
+
+// maxPast bounds that receipt. A shard that cannot be told all waits for the name's shard.
+const maxPast = 16 << 10
+
+func (s *Shard) listPast(name string) *record.Receipt {
+	past, ids := new(record.Past), in(tableSignalID).text(name)
+	s.rows.Scan(ids, ids.end(), func(key, _ []byte) bool {
+		past.Ids = append(past.Ids, xxhash.Sum64String(textAt(key, len(ids))))
+		return len(past.Ids) <= maxPast
+	})
+	if len(past.Ids) == 0 {
+		return nil
+	} else if len(past.Ids) > maxPast {
+		past.Ids, past.UnlistedUntil = nil, s.meta.Now+s.meta.Settings.DedupWindow
+	}
+	return &record.Receipt{Past: past}
+}
+
+func (s *Shard) hearDetour(m *record.Mail) {
+	signal := m.Signal
+	if !s.interest(signal.Name).GetListening() || s.rows.Get(heardKey(signal.Name, signal.RequestId)) != nil {
+		return
+	}
+	past := load[record.Past](s.rows, in(tablePast).text(signal.Name))
+	if past.GetUnlistedUntil() > s.meta.Passed || slices.Contains(past.GetIds(), xxhash.Sum64String(signal.RequestId)) {
+		return
+	}
+	s.beginSignal(m)
+	s.post(s.announcement(signal, m.Variables))
+}
+
+func (s *Shard) announcement(signal *record.Signal, variables []byte) *record.Mail {
+	return &record.Mail{Slot: keys.SlotOf(s.Salt, signal.Name), Announcement: &record.Announcement{
+		Name: signal.Name, RequestId: signal.RequestId, Fingerprint: signal.Fingerprint, Variables: variables,
+	}}
+}
+
+// endDetour keeps the count of a pass until there is a key to report it under.
+func (s *Shard) endDetour(p *pass) {
+	row := heardKey(p.Name, p.Signal.RequestId)
+	if heard := load[record.Heard](s.rows, row); heard != nil && heard.Key == 0 {
+		heard.Reached = p.Reached
+		s.rows.Put(row, s.encode(heard))
+	}
+}
+
+// announced takes the key that the name's shard has for a signal. There is none if
+// the id has gone to another signal.
+func (s *Shard) announced(a *record.Announcement, key uint64) {
+	switch heard := load[record.Heard](s.rows, heardKey(a.Name, a.RequestId)); {
+	case heard == nil || heard.Key != 0:
+	case key == 0:
+		s.reachConfirmed(&record.Reached{Name: a.Name, RequestId: a.RequestId})
+	default:
+		s.adopt(&record.Signal{Key: key, Name: a.Name, RequestId: a.RequestId}, heard, s.Slots.First)
+	}
+}
+
+// adopt makes a detour count as this shard's delivery of a signal.
+func (s *Shard) adopt(signal *record.Signal, heard *record.Heard, slot uint32) {
+	heard.Key = signal.Key
+	s.rows.Put(heardKey(signal.Name, signal.RequestId), s.encode(heard))
+	for _, p := range s.passes.all() {
+		if p.Signal != nil && p.Signal.Key == 0 && p.Name == signal.Name && p.Signal.RequestId == signal.RequestId {
+			p.Signal, p.Slot, p.changed = signal, slot, true
+			return
+		}
+	}
+	s.reportReach(signal, slot, heard.Reached)
+}
