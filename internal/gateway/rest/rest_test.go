@@ -112,3 +112,11 @@ func TestKeysSurviveARoundTrip(t *testing.T) {
 		require.Equal(t, `"9223372036854775806"`, string(sent))
 	}
 }
+
+func TestAPageOfAnotherSiteCannotWrite(t *testing.T) {
+	for site, want := range map[string]int{"same-origin": 204, "same-site": 403, "cross-site": 403} {
+		r := newRequest("POST", "/v2/process-instances/7/cancellation", "")
+		r.Header.Set("Sec-Fetch-Site", site)
+		require.Equal(t, want, answer(New(new(gatewaytest.Script)), r).Code, site)
+	}
+}
