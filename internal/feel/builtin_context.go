@@ -9,6 +9,8 @@ var contextFunctions = []definition{
 	{"context put(context, keys, value)", takes3(contextPut)},
 	{"context merge(contexts...)", takesItems(contextMerge)},
 	// Models written for older releases of Camunda use these names.
+	{"get value(m, key)", takes2(getValue)},
+	{"get entries(m)", takes1(getEntries)},
 	{"put(context, key, value)", takes3(contextPut)},
 	{"put all(contexts...)", takesItems(contextMerge)},
 }

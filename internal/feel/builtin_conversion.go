@@ -20,6 +20,7 @@ var conversionFunctions = []definition{
 	{"years and months duration(from, to)", takes2(monthsBetween)},
 	{"to json(value)", takes1(func(m *machine, v Value) Value { return m.format(v, true) })},
 	{"from json(value)", takes1(fromJSONText)},
+	{"from json(json)", takes1(fromJSONText)},
 }
 
 func toString(m *machine, v Value) Value {
@@ -124,6 +125,7 @@ func toDateTime(_ *machine, v Value) Value {
 }
 
 // combineDateTime either sets the time of a day, or moves a date and time to another zone.
+// A local one keeps the reading of its clock.
 func combineDateTime(_ *machine, date, timeOrZone Value) Value {
 	if t, ok := timeOrZone.(Time); ok {
 		day, ok := calendarDay(date)
@@ -136,6 +138,9 @@ func combineDateTime(_ *machine, date, timeOrZone Value) Value {
 	}
 	if !ok || !known {
 		return nil
+	}
+	if d.zone == localZone {
+		return DateTime{atWallClock(d.t, zone), kind}
 	}
 	return orNull(DateTime{d.t.In(zone), kind}, inRange(d.t.In(zone)))
 }

@@ -10,12 +10,14 @@ var listFunctions = []definition{
 	{"min(list...)", takesItems(extreme(-1))},
 	{"max(list...)", takesItems(extreme(+1))},
 	{"sublist(list, start position, length?)", sublist},
+	{"sublist(list, start, length?)", sublist},
 	{"append(list, items...)", appendItems},
-	{"concatenate(lists...)", func(m *machine, lists []Value) Value { return m.concatenate(lists) }},
+	{"concatenate(lists...)", takesItems(func(m *machine, lists List) Value { return m.concatenate(lists) })},
 	{"insert before(list, position, newItem)", takes3(insertBefore)},
 	{"remove(list, position)", takes2(remove)},
 	{"reverse(list)", takes1(reverse)},
-	{"union(list...)", func(m *machine, lists []Value) Value { return distinctValues(m, m.concatenate(lists)) }},
+	{"union(list...)", takesItems(union)},
+	{"union(lists...)", takesItems(union)},
 	{"distinct values(list)", takes1(distinctValues)},
 	{"duplicate values(list)", takes1(duplicateValues)},
 	{"flatten(list)", takes1(func(m *machine, l List) Value { return m.flatten(List{}, l) })},
@@ -83,6 +85,8 @@ func (m *machine) concatenate(values []Value) List {
 	}
 	return m.splice(lists...)
 }
+
+func union(m *machine, lists List) Value { return distinctValues(m, m.concatenate(lists)) }
 
 func insertBefore(m *machine, list List, position Number, item Value) Value {
 	if i, ok := indexAt(position, len(list)); ok {

@@ -2,12 +2,14 @@ package feel
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 )
 
 var numericFunctions = []definition{
 	{"decimal(n, scale)", rounding(apd.RoundHalfEven)},
+	{"decimal(n, scale, mode)", roundByName},
 	{"floor(n, scale?)", rounding(apd.RoundFloor)},
 	{"ceiling(n, scale?)", rounding(apd.RoundCeiling)},
 	{"round up(n, scale?)", rounding(apd.RoundUp)},
@@ -42,6 +44,19 @@ func rounding(mode apd.Rounder) implementation {
 		n, ok = n.round(scale, mode)
 		return orNull(n.padded(scale), ok)
 	}
+}
+
+// roundByName takes the names of Java's rounding modes, which are apd's but for their case.
+func roundByName(m *machine, arguments []Value) Value {
+	name, _ := arguments[2].(string)
+	switch mode := apd.Rounder(strings.ToLower(name)); mode {
+	case apd.RoundUp, apd.RoundDown, apd.RoundCeiling, apd.RoundFloor, apd.RoundHalfUp, apd.RoundHalfDown, apd.RoundHalfEven:
+		return rounding(mode)(m, arguments)
+	case "unnecessary":
+		n := rounding(apd.RoundDown)(m, arguments)
+		return orNull(n, m.equal(n, arguments[0]))
+	}
+	return nil
 }
 
 func absolute(m *machine, v Value) Value {

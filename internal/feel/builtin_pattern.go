@@ -7,6 +7,7 @@ var patternFunctions = []definition{
 	{"replace(input, pattern, replacement, flags?)", takesPattern(3, replace)},
 	{"split(string, delimiter)", takesPattern(2, split)},
 	{"extract(string, pattern)", takesPattern(2, extract)},
+	{"extract(input, pattern)", takesPattern(2, extract)},
 }
 
 func takesPattern(flagsAt int, run func(m *machine, s string, p *pattern, rest []Value) Value) implementation {

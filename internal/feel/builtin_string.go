@@ -5,13 +5,16 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
 )
 
 var stringFunctions = []definition{
 	{"substring(string, start position, length?)", substring},
 	{"string length(string)", takes1(func(_ *machine, s string) Value { return integer(utf8.RuneCountInString(s)) })},
-	{"upper case(string)", takes1(rewrite(strings.ToUpper))},
-	{"lower case(string)", takes1(rewrite(strings.ToLower))},
+	{"upper case(string)", takes1(rewrite(func(s string) string { return cases.Upper(language.Und).String(s) }))},
+	{"lower case(string)", takes1(rewrite(func(s string) string { return cases.Lower(language.Und).String(s) }))},
 	{"trim(string)", takes1(func(_ *machine, s string) Value { return strings.TrimSpace(s) })},
 	{"is blank(string)", takes1(func(_ *machine, s string) Value { return strings.TrimSpace(s) == "" })},
 	{"substring before(string, match)", takes2(substringBefore)},

@@ -24,11 +24,18 @@ func (v *verdict) result() Value {
 	return orNull(!v.decisive, !v.unknown)
 }
 
-// equality is null between different types, except that anything can be compared with null.
+// equality is null between different types, and between a local time and one with a zone.
+// Anything can be compared with null.
 func equality(want bool) operator {
 	return func(m *machine, a, b Value) Value {
 		if a != nil && b != nil && TypeName(a) != TypeName(b) {
 			return nil
+		}
+		switch a.(type) {
+		case Time, DateTime:
+			if _, _, placed := instants(a, b); b != nil && !placed {
+				return nil
+			}
 		}
 		return m.equal(a, b) == want
 	}
@@ -110,6 +117,14 @@ func (m *machine) isIn(v, test Value) Value {
 		return m.contains(test, v) || TypeName(v) == TypeName(test) && m.equal(v, test)
 	}
 	return equality(true)(m, v, test)
+}
+
+// withinBounds keeps null from passing for a range whose bounds are missing.
+func withinBounds(m *machine, v, test Value) Value {
+	if r, ok := test.(Range); ok {
+		return m.within(v, r)
+	}
+	return nil
 }
 
 func (m *machine) within(v Value, r Range) Value {

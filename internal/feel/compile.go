@@ -152,10 +152,14 @@ func (c *compiler) unaryTest(t unaryTest) testCode {
 		}
 	}
 	test := (*machine).isIn
-	if _, isLiteral := t.operand.(literalNode); t.operator != "" {
-		test = operators[t.operator]
-	} else if isLiteral {
+	switch t.operand.(type) {
+	case literalNode:
 		test = operators["="]
+	case rangeNode:
+		test = withinBounds
+	}
+	if t.operator != "" {
+		test = operators[t.operator]
 	}
 	return func(m *machine, f *frame, input Value) Value { return test(m, input, operand(m, f)) }
 }

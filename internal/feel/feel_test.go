@@ -1,6 +1,7 @@
 package feel
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -35,7 +36,11 @@ var (
 	testNow = time.Date(2027, time.February, 28, 23, 30, 0, 0, time.FixedZone("", -3600))
 )
 
-const arrow = "  ->  "
+const (
+	arrow = "  ->  "
+	// passes stands between a value and unary tests.
+	passes = "  passes  "
+)
 
 // example is a line "expression  ->  outcome" of a file in testdata.
 type example struct{ place, source, want string }
@@ -61,11 +66,28 @@ func loadExamples(t testing.TB) (examples []example) {
 
 // outcome shows temporal values as @"..." and everything else as string() would.
 func outcome(source string, scope Scope) string {
+	if input, tests, isTest := strings.Cut(source, passes); isTest {
+		return testOutcome(input, tests, scope)
+	}
 	e, err := Compile(source)
 	if err != nil {
 		return "refused: " + err.Error()
 	}
 	return show(e.Eval(scope, testNow))
+}
+
+func testOutcome(input, tests string, scope Scope) string {
+	value, inputErr := Compile(input)
+	cell, err := CompileTests(tests)
+	if err = errors.Join(inputErr, err); err != nil {
+		return "refused: " + err.Error()
+	}
+	series := NewSeries(scope, testNow)
+	v, err := series.Eval(value)
+	if err == nil {
+		v, err = series.Apply(cell, v)
+	}
+	return show(v, 0, err)
 }
 
 func show(v Value, _ int, err error) string {

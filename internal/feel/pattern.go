@@ -25,17 +25,17 @@ type pattern struct {
 // instructionsPerStep is how many instructions of a pattern one step pays for.
 const instructionsPerStep = 8
 
-// pattern returns nil for an invalid source or flag. A loop pays for compiling only once. A cache
+// pattern returns nil for an invalid source. A loop pays for compiling only once. A cache
 // that outlived the evaluation would have to be charged for as if it missed.
 func (m *machine) pattern(source, flags string) *pattern {
-	if strings.Trim(flags, "smix") != "" {
-		return nil
-	}
 	if strings.Contains(flags, "x") {
-		source, flags = strings.Join(strings.Fields(source), ""), strings.ReplaceAll(flags, "x", "")
+		source = strings.Join(strings.Fields(source), "")
 	}
-	if flags != "" {
-		source = "(?" + flags + ")" + source
+	// Camunda passes over other letters, so "gi" works as it does in JavaScript.
+	for _, flag := range []string{"s", "m", "i"} {
+		if strings.Contains(flags, flag) {
+			source = "(?" + flag + ")" + source
+		}
 	}
 	p, seen := m.patterns[source]
 	if !seen {
