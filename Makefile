@@ -15,7 +15,7 @@ RACE_E2E      := KillingEachNode|Snapshot|EveryRoute
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
-.PHONY: build demo test test-unit test-race test-cluster test-disk lint generate soak fuzz bench
+.PHONY: build demo test test-unit test-race test-cluster test-disk lint generate soak test-feel fuzz bench
 .NOTPARALLEL:
 
 build:
@@ -44,8 +44,8 @@ test-disk:
 
 lint:
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l .) && [ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags mount ./...
-	$(STATICCHECK) -tags mount ./...
+	go vet -tags mount,oracle ./...
+	$(STATICCHECK) -tags mount,oracle ./...
 
 generate:
 	$(BUF) generate
@@ -53,7 +53,11 @@ generate:
 soak: build
 	bin/millrace verify --nodes 5 --duration 1h
 	go test ./internal/sim -timeout 0 -seeds 5000
-	$(MAKE) fuzz
+	$(MAKE) test-feel fuzz
+
+# Compares FEEL with Camunda's library, which Maven fetches. Needs Java 17.
+test-feel:
+	go test -count 1 -tags oracle -run Oracle -v ./internal/feel
 
 fuzz:
 	@grep -r --include '*_test.go' -o '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | while read -r package target; do \
