@@ -34,6 +34,25 @@ func (p Period) AddTo(t time.Time) (time.Time, bool) {
 	return t, inRange(t)
 }
 
+// Times returns n periods, for an n that is not negative, and whether that is within range.
+func (p Period) Times(n int64) (Period, bool) {
+	most := max(p.months, -p.months, p.days, -p.days, p.exact.seconds, -p.exact.seconds, 1)
+	if n > maxSeconds/most {
+		return Period{}, false
+	}
+	seconds := n*p.exact.seconds + n/nanosPerSecond*p.exact.nanos
+	exact, ok := newDayTime(seconds, n%nanosPerSecond*p.exact.nanos)
+	product := Period{n * p.months, n * p.days, exact}
+	return product, ok && max(product.months, -product.months, product.days, -product.days) <= maxMonths
+}
+
+// AtLeast reports whether no part of the period is negative, and it is never shorter
+// than least, which must be under a second.
+func (p Period) AtLeast(least time.Duration) bool {
+	return min(p.months, p.days, p.exact.seconds, p.exact.nanos) >= 0 &&
+		(max(p.months, p.days, p.exact.seconds) > 0 || p.exact.nanos >= int64(least))
+}
+
 func addMonths(wall time.Time, months int) time.Time {
 	year, month, day := wall.Date()
 	month += time.Month(months)
