@@ -20,6 +20,9 @@ func markChains(p *Process) {
 		if awaitsSignal(e) || !staysInItsScope(e) {
 			opens = append(opens, e)
 		}
+		if leadsBeyondItsFlows(e) {
+			e.LeadsToSignal, opens = true, append(opens, e)
+		}
 	}
 	for n := 0; n < len(opens); n++ {
 		for _, e := range sources[opens[n]] {
@@ -37,6 +40,12 @@ func markChains(p *Process) {
 
 func awaitsSignal(e *Element) bool {
 	return slices.ContainsFunc(e.Catches, func(c *Element) bool { return c.Trigger.Kind == Signal })
+}
+
+// leadsBeyondItsFlows reports whether the end of an element may end its scope or a
+// compensation, or leave an inclusive gateway nothing to wait for.
+func leadsBeyondItsFlows(e *Element) bool {
+	return e.Scope.Kind != Root || e.Entry != nil || len(e.Scope.Joins) > 0
 }
 
 // staysInItsScope reports whether all that follows from an element follows its flows.

@@ -10,20 +10,16 @@ import (
 
 // remedies says what to draw in place of what is not supported.
 var remedies = map[string]string{
-	"subProcess":                       "move its elements into the process",
-	"adHocSubProcess":                  "model its activities with gateways",
-	"transaction":                      "move its elements into the process and model the undoing with tasks",
-	"callActivity":                     "copy the called process's elements here, or start it from a worker",
-	"userTask":                         "use a service task, and complete its job from your application",
-	"businessRuleTask":                 "use a service task or a FEEL script task",
-	"inclusiveGateway":                 "use a parallel gateway followed by exclusive ones",
-	"complexGateway":                   "use exclusive and parallel gateways",
-	"multiInstanceLoopCharacteristics": "loop with an exclusive gateway",
-	"standardLoopCharacteristics":      "loop with an exclusive gateway",
-	"errorEventDefinition":             "complete the job with a variable, and branch on it with an exclusive gateway",
-	"linkEventDefinition":              "connect the two places with a sequence flow",
-	"timeCycle":                        "use a duration, and loop back to it",
-	"executionListeners":               "put a service task before or after the element",
+	"adHocSubProcess":             "model its activities with gateways",
+	"transaction":                 "use a subprocess with an error boundary event and compensation",
+	"callActivity":                "copy the called process's elements here, or start it from a worker",
+	"userTask":                    "use a service task, and complete its job from your application",
+	"businessRuleTask":            "use a service task or a FEEL script task",
+	"complexGateway":              "use exclusive, inclusive and parallel gateways",
+	"standardLoopCharacteristics": "loop with an exclusive gateway, or make the activity multi-instance",
+	"conditionalEventDefinition":  "send a message when the condition holds, and catch that",
+	"cancelEventDefinition":       "use an error event",
+	"executionListeners":          "put a service task before or after the element",
 }
 
 func (p *parser) refuseUnsupported(n *node) {
@@ -46,7 +42,10 @@ func isDrawing(tag string) bool {
 		"dataInput", "dataOutput", "inputSet", "outputSet", "dataInputAssociation", "dataOutputAssociation")
 }
 
-func isTask(tag string) bool { return tag == "task" || strings.HasSuffix(tag, "Task") }
+func isActivity(n *node) bool {
+	tag := n.Name.Local
+	return strings.HasSuffix(tag, "Task") || oneOf(tag, "task", "callActivity") || tag == "subProcess" && !isEventSubProcess(n)
+}
 
 // allowExtensions refuses the zeebe: extensions other than those named. Modelers
 // leave empty containers behind, which mean nothing.
@@ -76,6 +75,11 @@ func (p *parser) element(n *node) *Element {
 		p.gateway(e, n, ExclusiveGateway)
 	case "parallelGateway":
 		p.gateway(e, n, ParallelGateway)
+	case "inclusiveGateway":
+		p.gateway(e, n, InclusiveGateway)
+	case "subProcess":
+		p.subProcess(e, n)
+		return e // The graph reads what is inside.
 	case "eventBasedGateway":
 		p.gateway(e, n, EventGateway)
 	default:
@@ -85,7 +89,7 @@ func (p *parser) element(n *node) *Element {
 	for child := range n.in(bpmnSpace) {
 		tag := child.Name.Local
 		read := isEventDefinition(tag) && strings.HasSuffix(n.Name.Local, "Event") || tag == "script" && n.Name.Local == "scriptTask"
-		if !read && !isDrawing(tag) {
+		if !read && !isDrawing(tag) && child != loopOf(n) {
 			p.refuseUnsupported(child)
 		}
 	}
@@ -119,17 +123,20 @@ func (p *parser) task(e *Element, n *node) {
 	}
 	p.allowExtensions(n, allowed...)
 	p.mappings(e, n)
-	if n.flag("isForCompensation", false) {
-		p.refuse(n, "compensation is not supported: reach the task by a sequence flow")
-	}
 }
 
 func (p *parser) script(n *node) *Script {
-	result := p.name(n, "result variable", n.attr("resultVariable"))
-	if result.Expression != nil {
-		p.refuse(n, `the result variable cannot be an expression: remove the "="`)
+	result := p.variable(n, "result variable", n.attr("resultVariable"))
+	return &Script{Expression: p.expression(n, "script", n.attr("expression")), Result: result}
+}
+
+// variable reads the name of a variable.
+func (p *parser) variable(at *node, what, value string) string {
+	name := p.name(at, what, value)
+	if name.Expression != nil {
+		p.refuse(at, `the %s cannot be an expression: remove the "="`, what)
 	}
-	return &Script{Expression: p.expression(n, "script", n.attr("expression")), Result: result.Static}
+	return name.Static
 }
 
 func (p *parser) job(task *node) *Job {

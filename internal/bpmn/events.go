@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/cycle"
 	"github.com/millrace-io/millrace/internal/feel"
 )
 
@@ -14,15 +15,24 @@ func isEventDefinition(tag string) bool {
 
 func (p *parser) event(e *Element, n *node) {
 	definition := p.eventDefinition(n)
-	switch n.Name.Local {
-	case "startEvent":
+	switch tag := n.Name.Local; {
+	case tag == "startEvent" && n.parent.Name.Local == "subProcess":
+		p.innerStartEvent(e, n, definition)
+	case tag == "startEvent":
 		p.startEvent(e, definition)
-	case "intermediateCatchEvent":
+	case linkOf(n) != nil:
+		e.Kind = PassThrough
+	case tag == "intermediateCatchEvent":
 		e.Kind, e.Trigger = CatchEvent, p.awaited(n, definition)
-	case "boundaryEvent":
-		e.Kind, e.Trigger = BoundaryEvent, p.awaited(n, definition)
-		e.NonInterrupting = !n.flag("cancelActivity", true)
-	case "endEvent":
+		if e.Trigger != nil && e.Trigger.Kind == Cycle {
+			p.refuse(n, "an intermediate timer fires only once: give it a duration or a date")
+		}
+	case tag == "boundaryEvent" && definition.is("compensateEventDefinition"):
+		e.Kind, e.Trigger = BoundaryEvent, &Trigger{Kind: Compensation}
+	case tag == "boundaryEvent":
+		e.Kind = BoundaryEvent
+		p.interruption(e, n, definition, "cancelActivity")
+	case tag == "endEvent":
 		p.throwEvent(e, definition, EndEvent)
 	default:
 		p.throwEvent(e, definition, PassThrough)
@@ -88,11 +98,18 @@ type noVariables struct{}
 func (noVariables) Variable(string) ([]byte, bool) { return nil, false }
 
 func (p *parser) throwEvent(e *Element, definition *node, kind Kind) {
-	if definition != nil {
-		p.refuse(definition, "%.100s is not supported on an end or throw event: use a none event, after a service task that has the effect", definition.Name.Local)
-		return
+	switch {
+	case definition == nil:
+		e.Kind = kind
+	case definition.is("terminateEventDefinition") && kind == EndEvent:
+		e.Kind = TerminateEnd
+	case definition.is("errorEventDefinition") && kind == EndEvent, definition.is("escalationEventDefinition"):
+		e.Kind, e.Trigger = Throw, p.thrown(definition)
+	case definition.is("compensateEventDefinition"):
+		e.Kind = Compensate
+	default:
+		p.refuse(definition, "%.100s is not supported on this event: use a none event, after a service task that has the effect", definition.Name.Local)
 	}
-	e.Kind = kind
 }
 
 // awaited reads what a catch or boundary event waits for.
@@ -130,11 +147,8 @@ func (p *parser) correlatedMessage(referrer *node) *Trigger {
 
 // referredTrigger follows a messageRef or a signalRef.
 func (p *parser) referredTrigger(referrer *node, tag string) (*node, *Trigger) {
-	ref := referrer.attr(tag + "Ref")
-	// A reference is a qualified name, and some modelers do write the prefix.
-	n := p.byID[ref[strings.IndexByte(ref, ':')+1:]]
-	if n == nil || n.Name.Local != tag {
-		p.refuse(referrer, "%sRef %.256q is not a %[1]s of this file: choose or create one", tag, ref)
+	n := p.referredRoot(referrer, tag)
+	if n == nil {
 		return nil, nil
 	}
 	if p.named[n] == nil {
@@ -148,6 +162,20 @@ func (p *parser) referredTrigger(referrer *node, tag string) (*node, *Trigger) {
 	return n, p.named[n]
 }
 
+// referredRoot follows a reference to a message, signal, error or escalation.
+func (p *parser) referredRoot(referrer *node, tag string) *node {
+	ref := referrer.attr(tag + "Ref")
+	n := p.byID[unqualified(ref)]
+	if !n.is(tag) {
+		p.refuse(referrer, "%sRef %.256q names no %[1]s of this file: choose or create one", tag, ref)
+		return nil
+	}
+	return n
+}
+
+// unqualified drops the prefix that some modelers write before the id in a reference.
+func unqualified(ref string) string { return ref[strings.IndexByte(ref, ':')+1:] }
+
 func (p *parser) timer(definition *node) *Trigger {
 	var times []*node
 	for child := range definition.in(bpmnSpace) {
@@ -156,7 +184,7 @@ func (p *parser) timer(definition *node) *Trigger {
 		}
 	}
 	if len(times) != 1 {
-		p.refuse(definition, "a timer needs exactly one duration or date: enter one, such as PT48H")
+		p.refuse(definition, "a timer needs exactly one duration, date or cycle: enter one, such as PT48H")
 		return nil
 	}
 	n := times[0]
@@ -173,6 +201,12 @@ func (p *parser) timer(definition *node) *Trigger {
 			p.refuse(n, "the date %.60q is not ISO 8601: write it like 2030-01-31T00:00:00Z", text.Static)
 		}
 		return &Trigger{Kind: Date, Time: text}
+	case "timeCycle":
+		text := p.text(n, "cycle", n.content())
+		if _, err := cycle.Parse(text.Static); err != nil && text.Static != "" {
+			p.refuse(n, "%v", err)
+		}
+		return &Trigger{Kind: Cycle, Time: text}
 	}
 	p.refuseUnsupported(n)
 	return nil

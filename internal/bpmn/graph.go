@@ -1,32 +1,28 @@
 package bpmn
 
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
 // A graph is a process under construction.
 type graph struct {
 	*parser
 	*Process
 	// nodes runs parallel to Elements.
-	nodes    []*node
-	elements map[string]*Element
+	nodes []*node
+	flows []*node
+	// links has the link catch events.
+	links map[link]*Element
 }
 
 func (p *parser) process(n *node) *Process {
-	g := graph{parser: p, elements: map[string]*Element{}, nodes: []*node{n}}
-	g.Process = &Process{ID: p.identify(n), messageStarts: map[string]*Element{}}
-	g.Elements = []*Element{{ID: g.ID, Kind: Root}}
+	g := graph{parser: p, links: map[link]*Element{}}
+	g.Process = &Process{ID: p.identify(n), messageStarts: map[string]*Element{}, elements: map[string]*Element{}}
 	p.allowExtensions(n, "versionTag", "userTaskForm")
-
-	var flows []*node
-	for child := range n.in(bpmnSpace) {
-		switch tag := child.Name.Local; {
-		case tag == "sequenceFlow":
-			flows = append(flows, child)
-		case !isDrawing(tag):
-			e := p.element(child)
-			e.Index = len(g.Elements)
-			g.Elements, g.nodes, g.elements[e.ID] = append(g.Elements, e), append(g.nodes, child), e
-		}
-	}
-	for _, flow := range flows {
+	g.fill(g.add(&Element{ID: g.ID, Kind: Root}, n, nil), n)
+	for _, flow := range g.flows {
 		g.connect(flow)
 	}
 	for _, e := range g.Elements {
@@ -35,53 +31,121 @@ func (p *parser) process(n *node) *Process {
 	for _, e := range g.Elements {
 		g.finish(e, g.nodes[e.Index])
 	}
-	if n.child(bpmnSpace, "startEvent") == nil {
-		p.refuse(n, "the process has no start event: add one")
-	}
 	if len(p.problems) == 0 {
 		markChains(g.Process)
 	}
 	return g.Process
 }
 
+func (g *graph) add(e *Element, n *node, scope *Element) *Element {
+	e.Index, e.Scope = len(g.Elements), scope
+	g.Elements, g.nodes = append(g.Elements, e), append(g.nodes, n)
+	if scope != nil && scope.Kind != MultiInstance {
+		g.elements[e.ID] = e
+	}
+	return e
+}
+
+// fill reads what is drawn inside a process or subprocess.
+func (g *graph) fill(scope *Element, n *node) {
+	for child := range n.in(bpmnSpace) {
+		switch tag := child.Name.Local; {
+		case tag == "sequenceFlow":
+			g.flows = append(g.flows, child)
+		case !isDrawing(tag) && child != loopOf(n):
+			g.place(g.element(child), child, scope)
+		}
+	}
+	if n.child(bpmnSpace, "startEvent") == nil {
+		g.refuse(n, "the %s has no start event: add one", strings.ToLower(n.Name.Local))
+	}
+}
+
+func (g *graph) place(e *Element, n *node, scope *Element) {
+	if loop := loopOf(n); loop != nil && e.Kind != unsupported {
+		scope = g.add(&Element{ID: e.ID, Kind: MultiInstance, Loop: g.loop(loop, e)}, n, scope)
+	}
+	g.add(e, n, scope)
+	if e.IsScope() {
+		g.fill(e, n)
+	}
+	if linkOf(n) != nil && n.is("intermediateCatchEvent") {
+		g.addLinkCatch(e, n)
+	}
+}
+
 func (g *graph) connect(n *node) {
-	flow := &Flow{Index: len(g.Flows), ID: g.identify(n), Target: g.referred(n, "targetRef")}
+	id, target := g.identify(n), g.referred(n, "targetRef")
 	g.allowExtensions(n)
 	source := g.referred(n, "sourceRef")
-	if source == nil || flow.Target == nil {
+	if source == nil || target == nil {
 		return
 	}
-	if source.Kind == EndEvent {
-		g.refuse(n, "a flow cannot leave an end event: remove it")
+	if what := g.hasNoFlows(source, "endEvent", "intermediateThrowEvent"); what != "" {
+		g.refuse(n, "a flow cannot leave %s: remove it", what)
 	}
-	if flow.Target.Kind == StartEvent || flow.Target.Kind == BoundaryEvent {
-		g.refuse(n, "a flow cannot enter a start or boundary event: lead it to the element after %.256q", flow.Target.ID)
+	if target.Kind == StartEvent || target.Kind == BoundaryEvent {
+		g.refuse(n, "a flow cannot enter a start or boundary event: lead it to the element after %.256q", target.ID)
+	} else if what := g.hasNoFlows(target, "", "intermediateCatchEvent"); what != "" {
+		g.refuse(n, "a flow cannot enter %s: remove it", what)
 	}
-	g.condition(n, source, flow)
-	g.Flows = append(g.Flows, flow)
+	g.condition(n, source, g.join(id, source, target))
+}
+
+// hasNoFlows says what an element is if that rules out flows on one side of it. It
+// takes the tags of the plain event and of the link event that have none on that side.
+func (g *graph) hasNoFlows(e *Element, event, linkEvent string) string {
+	switch n := g.nodes[e.Index]; {
+	case n.is(event):
+		return "an end event"
+	case n.is(linkEvent) && linkOf(n) != nil:
+		return "this link event"
+	case e.Kind == EventSubProcess:
+		return "an event subprocess"
+	case n.flag("isForCompensation", false):
+		return "a compensation handler"
+	case e.Kind == BoundaryEvent && e.Trigger != nil && e.Trigger.Kind == Compensation:
+		return "a compensation boundary event"
+	}
+	return ""
+}
+
+func (g *graph) join(id string, source, target *Element) *Flow {
+	flow := g.newFlow(target)
+	flow.ID, flow.Source = id, source
 	source.Outgoing = append(source.Outgoing, flow)
-	flow.Target.Incoming = append(flow.Target.Incoming, flow)
+	target.Incoming = append(target.Incoming, flow)
+	return flow
+}
+
+func (g *graph) newFlow(target *Element) *Flow {
+	flow := &Flow{Index: len(g.Flows), Target: target}
+	g.Flows = append(g.Flows, flow)
+	return flow
 }
 
 func (g *graph) condition(n *node, source *Element, flow *Flow) {
 	condition := n.child(bpmnSpace, "conditionExpression")
 	isDefault := g.nodes[source.Index].attr("default") == flow.ID
+	chooses := source.Kind == ExclusiveGateway || source.Kind == InclusiveGateway
 	switch {
 	case source.Kind == unsupported:
-	case source.Kind == ExclusiveGateway && isDefault:
+	case chooses && isDefault:
 		source.Default = flow // BPMN says to ignore its condition.
 	case !isDefault && (condition == nil || condition.content() == ""):
-	case source.Kind == ExclusiveGateway:
+	case chooses:
 		flow.Condition = g.expression(condition, "condition", condition.content())
 	default:
-		g.refuse(n, "only an exclusive gateway can have conditional or default flows: add one after %.256q", source.ID)
+		g.refuse(n, "only an exclusive or inclusive gateway can have conditional or default flows: add one after %.256q", source.ID)
 	}
 }
 
+// referred follows a reference to an element that is drawn beside n.
 func (g *graph) referred(n *node, attr string) *Element {
 	e := g.elements[n.attr(attr)]
-	if e == nil {
-		g.refuse(n, "%s %.256q is not an element of this process: reconnect it", attr, n.attr(attr))
+	if e == nil || g.nodes[e.Index].parent != n.parent {
+		g.refuse(n, "%s %.256q is not an element of this %s: reconnect it", attr, n.attr(attr), strings.ToLower(n.parent.Name.Local))
+		return nil
 	}
 	return e
 }
@@ -90,13 +154,30 @@ func (g *graph) referred(n *node, attr string) *Element {
 func (g *graph) link(e *Element, n *node) {
 	switch e.Kind {
 	case StartEvent:
-		g.addStart(e, n)
+		if e.Scope.Kind == Root {
+			g.addStart(e, n)
+		} else {
+			g.addInnerStart(e, n)
+		}
 	case BoundaryEvent:
 		g.attach(e, n)
 	case ExclusiveGateway:
 		g.checkChoices(e, n)
+	case InclusiveGateway:
+		g.checkChoices(e, n)
+		if len(e.Incoming) > 1 {
+			e.Entry, e.Scope.Joins = g.newFlow(e), append(e.Scope.Joins, e)
+		}
 	case EventGateway:
 		g.addRace(e, n)
+	case MultiInstance:
+		e.Loop.Activity.Entry = g.newFlow(e.Loop.Activity)
+	case Compensate:
+		g.chooseUndone(e, n.child(bpmnSpace, "compensateEventDefinition"))
+	case PassThrough:
+		if linkOf(n) != nil && n.is("intermediateThrowEvent") {
+			g.followLink(e, n)
+		}
 	}
 }
 
@@ -115,14 +196,33 @@ func (g *graph) addStart(e *Element, n *node) {
 }
 
 func (g *graph) attach(e *Element, n *node) {
-	task := g.referred(n, "attachedToRef")
-	if task == nil || task.Kind == unsupported {
+	activity := g.referred(n, "attachedToRef")
+	if activity == nil || activity.Kind == unsupported {
 		return
 	}
-	if !isTask(g.nodes[task.Index].Name.Local) {
-		g.refuse(n, "%.256q is not a task: attach the event to one", task.ID)
+	e.AttachedTo = activity
+	switch at := g.nodes[activity.Index]; {
+	case !isActivity(at):
+		g.refuse(n, "%.256q is not a task or an embedded subprocess: attach the event to one", activity.ID)
+	case at.flag("isForCompensation", false):
+		g.refuse(n, "the compensation handler %.256q cannot have boundary events: make it a subprocess, and attach them inside", activity.ID)
+	case e.Trigger == nil:
+	case e.Trigger.Kind == Compensation:
+		g.addUndo(activity, n)
+	case e.Trigger.Kind == Escalation && !at.is("subProcess") && !at.is("callActivity"):
+		g.refuse(n, "a task cannot escalate: attach the event to a subprocess or a call activity")
+	default:
+		activity.await(e)
 	}
-	task.Catches = append(task.Catches, e)
+}
+
+// await lets a boundary event, or an event subprocess's start event, happen while e is active.
+func (e *Element) await(catch *Element) {
+	if kind := catch.Trigger.Kind; kind == Error || kind == Escalation {
+		e.Handlers = append(e.Handlers, catch)
+	} else {
+		e.Catches = append(e.Catches, catch)
+	}
 }
 
 func (g *graph) checkChoices(e *Element, n *node) {
@@ -135,7 +235,7 @@ func (g *graph) checkChoices(e *Element, n *node) {
 			continue
 		}
 		if condition := at.child(bpmnSpace, "conditionExpression"); condition == nil || condition.content() == "" {
-			g.refuse(at, "one of several flows out of an exclusive gateway has no condition: give it one or make it the default flow")
+			g.refuse(at, "one of several flows out of a gateway that chooses has no condition: give it one or make it the default flow")
 		}
 	}
 }
@@ -162,21 +262,35 @@ func (g *graph) finish(e *Element, n *node) {
 	if e.Kind == CatchEvent || e.Kind == ReceiveTask {
 		e.Catches = append(e.Catches, e)
 	}
-	if max(len(e.Incoming), len(e.Outgoing), len(e.Catches), len(e.Inputs), len(e.Outputs)) > maxFanOut {
-		g.refuse(n, "an element can have at most %d each of incoming flows, outgoing flows, events, inputs and outputs: split it", maxFanOut)
+	if max(len(e.Incoming), len(e.Outgoing), len(e.Catches)+len(e.Handlers), len(e.Inputs), len(e.Outputs), len(e.Joins)) > maxFanOut {
+		g.refuse(n, "an element can have at most %d each of incoming flows, outgoing flows, events, inputs, outputs and inclusive joins: split it", maxFanOut)
 	}
+	if e.Undoes != nil && e.Undoes.Undo == nil && !g.nodes[e.Undoes.Index].is("subProcess") {
+		g.refuse(n, "%.256q has nothing to compensate it: give it a compensation boundary event", e.Undoes.ID)
+	}
+	// Event subprocesses are further in than boundary events, and a code beats none.
+	slices.SortStableFunc(e.Handlers, func(a, b *Element) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(len(b.StaticName()), len(a.StaticName())))
+	})
+	g.checkDistinct(e, n)
+}
+
+// checkDistinct refuses two events of one element that nothing could choose between.
+func (g *graph) checkDistinct(e *Element, n *node) {
 	type event struct {
-		kind TriggerKind
-		name string
+		kind   TriggerKind
+		name   string
+		inside bool
 	}
 	first := map[event]*Element{}
-	for _, catch := range e.Catches {
-		if catch.Trigger == nil || catch.Trigger.Name.Static == "" {
+	for i, catch := range slices.Concat(e.Catches, e.Handlers) {
+		handles := i >= len(e.Catches)
+		if catch.Trigger == nil || catch.StaticName() == "" && !handles {
 			continue
 		}
-		awaited := event{catch.Trigger.Kind, catch.Trigger.Name.Static}
+		awaited := event{catch.Trigger.Kind, catch.StaticName(), handles && catch.Kind == StartEvent}
 		if other := first[awaited]; other != nil {
-			g.refuse(n, "%.256q and %.256q both wait for %q here: rename or remove one", other.ID, catch.ID, awaited.name)
+			g.refuse(n, "%.256q and %.256q both wait for %q here: rename or remove one", other.ID, catch.ID, cmp.Or(awaited.name, "any code"))
 		}
 		first[awaited] = catch
 	}

@@ -9,7 +9,8 @@ import "github.com/millrace-io/millrace/internal/feel"
 //
 // Journals name elements and flows by index, and the same XML is parsed again
 // after every restart and upgrade. The numbering is therefore a stored format:
-// both follow document order.
+// both follow document order. A multi-instance body comes just before its activity,
+// and the flows that are not drawn come after those that are.
 type Process struct {
 	ID string
 	// Elements starts with the process itself, as the outermost scope.
@@ -21,7 +22,12 @@ type Process struct {
 	MessageStarts []string
 
 	messageStarts map[string]*Element
+	elements      map[string]*Element
 }
+
+// Element returns the element with an id, or nil. Of a multi-instance activity it
+// returns the body.
+func (p *Process) Element(id string) *Element { return p.elements[id] }
 
 // MessageStart returns the start event for a message name, or nil.
 func (p *Process) MessageStart(name string) *Element { return p.messageStarts[name] }
@@ -41,11 +47,22 @@ const (
 	JobTask
 	ScriptTask
 	ReceiveTask
-	// PassThrough is a manual or undefined task, or a none throw event.
+	// PassThrough is a manual or undefined task, a none throw event or a link event.
 	PassThrough
 	ExclusiveGateway
 	ParallelGateway
 	EventGateway
+	InclusiveGateway
+	SubProcess
+	EventSubProcess
+	// MultiInstance is the body around the instances of an activity. It has the
+	// activity's id, flows and boundary events.
+	MultiInstance
+	TerminateEnd
+	// Throw is an error end event, or an escalation end or throw event.
+	Throw
+	// Compensate is a compensation end or throw event.
+	Compensate
 )
 
 // An Element is a node of the process graph.
@@ -55,29 +72,88 @@ type Element struct {
 	Kind               Kind
 	Incoming, Outgoing []*Flow
 	Inputs, Outputs    []Mapping
+	// Scope is the process, subprocess or multi-instance body around the element.
+	Scope *Element
 
-	// Trigger is what a start, catch or boundary event or a receive task reacts to.
+	// Trigger is what a start, catch or boundary event or a receive task reacts to,
+	// or what a Throw throws.
 	Trigger *Trigger
 	// Catches are the elements whose triggers are awaited while this one is
-	// active: its boundary events and then itself, or an event gateway's targets.
+	// active: its boundary events, the start events of its event subprocesses and
+	// then itself, or an event gateway's targets.
 	Catches []*Element
-	// NonInterrupting marks a boundary event that leaves its task running.
+	// Handlers are the error and escalation events of the same kinds of place, in
+	// the order in which they get their chance.
+	Handlers []*Element
+	// AttachedTo is a boundary event's activity.
+	AttachedTo *Element
+	// NonInterrupting marks a boundary or start event that leaves its activity or
+	// scope running.
 	NonInterrupting bool
 	// LeadsToSignal marks a catch after which the same step may open a wait for a signal.
 	LeadsToSignal bool
 
+	// Start is a subprocess's start event.
+	Start *Element
+	// Joins are the inclusive gateways in this scope that have several incoming flows.
+	Joins []*Element
+	Loop  *Loop
+	// Entry is a flow that is not drawn. It leads to an activity from its body, to a
+	// compensation handler from whatever invokes it, and to one of Joins once it may go on.
+	Entry *Flow
+	// Undo is an activity's compensation handler.
+	Undo *Element
+	// Undoes is the only activity that a Compensate compensates, or nil for all.
+	Undoes *Element
+
 	Job    *Job
 	Script *Script
-	// Default is the flow that an exclusive gateway takes if no condition holds.
+	// Default is the flow that a gateway takes if no condition holds.
 	Default *Flow
 }
 
-// A Flow is a sequence flow.
+// IsScope reports whether other elements are drawn inside e, or repeated by it.
+func (e *Element) IsScope() bool {
+	return e.Kind == Root || e.Kind == SubProcess || e.Kind == EventSubProcess || e.Kind == MultiInstance
+}
+
+// Within reports whether e is outer, or at any depth inside it.
+func (e *Element) Within(outer *Element) bool {
+	for e != nil && e != outer {
+		e = e.Scope
+	}
+	return e != nil
+}
+
+// StartsEventSubProcess reports whether e is the start event of an event subprocess.
+func (e *Element) StartsEventSubProcess() bool {
+	return e.Kind == StartEvent && e.Scope.Kind == EventSubProcess
+}
+
+// A Flow is a sequence flow. One without an ID is not drawn: it is an element's
+// Entry, or joins two link events.
 type Flow struct {
-	Index     int
-	ID        string
-	Target    *Element
-	Condition *feel.Expression
+	Index          int
+	ID             string
+	Source, Target *Element
+	Condition      *feel.Expression
+}
+
+// A Loop says how a multi-instance body repeats its activity.
+type Loop struct {
+	Activity   *Element
+	Sequential bool
+	// Items gives a list, each of whose items is the variable Item of one instance.
+	Items *feel.Expression
+	Item  string
+	// Result gives what each instance adds to the list in the variable Results.
+	Result  *feel.Expression
+	Results string
+	// Until ends the loop early.
+	Until *feel.Expression
+
+	// These are set if Items or Result only names a variable or a property of one.
+	ItemsPath, ResultPath []string
 }
 
 // Text is an attribute that is either static or, after a "=", an expression.
@@ -114,15 +190,20 @@ const (
 	Signal
 	Duration
 	Date
+	Cycle
+	Error
+	Escalation
+	Compensation
 )
 
 // A Trigger is an event definition.
 type Trigger struct {
 	Kind TriggerKind
-	// Name is a message's or a signal's. It is static on a start event.
+	// Name is a message's or a signal's, and static if it starts a process. It is also
+	// the code of an error or escalation, without which a catch takes any.
 	Name           Text
 	CorrelationKey Text
-	// Time is a timer's duration or date.
+	// Time is a timer's duration, date or cycle.
 	Time Text
 }
 

@@ -35,7 +35,9 @@ func Parse(resourceName string, xml []byte) ([]*Process, error) {
 		named:      map[*node]*Trigger{},
 		keyed:      map[*node]bool{},
 		startNames: map[*feel.Expression]string{},
+		associated: map[string][]string{},
 	}
+	p.findAssociations(root)
 	processes := p.definitions(root)
 	if len(p.problems) > 0 {
 		return nil, p.refusal(resourceName)
@@ -52,6 +54,8 @@ type parser struct {
 	named      map[*node]*Trigger
 	keyed      map[*node]bool
 	startNames map[*feel.Expression]string
+	// associated has, by id, the ids that associations lead to.
+	associated map[string][]string
 }
 
 type problem struct {
@@ -86,7 +90,7 @@ func (p *parser) definitions(root *node) (processes []*Process) {
 	var executable []*node
 	for n := range root.in(bpmnSpace) {
 		switch tag := n.Name.Local; {
-		case tag == "message", tag == "signal":
+		case oneOf(tag, "message", "signal", "error", "escalation"):
 			p.identify(n)
 		case tag == "process" && n.flag("isExecutable", false):
 			executable = append(executable, n)

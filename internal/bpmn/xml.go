@@ -69,6 +69,9 @@ func (n *node) attr(name string) string {
 	return ""
 }
 
+// is reports whether there is a node, and it has a tag.
+func (n *node) is(tag string) bool { return n != nil && n.Name.Local == tag }
+
 // flag reads an xsd:boolean.
 func (n *node) flag(name string, otherwise bool) bool {
 	value := strings.TrimSpace(n.attr(name))

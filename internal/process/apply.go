@@ -1,6 +1,8 @@
 package process
 
 import (
+	"strings"
+
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/bpmn"
 )
@@ -20,21 +22,32 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		inst.end(api.State_COMPLETED, now)
 	case instanceTerminated:
 		inst.end(api.State_TERMINATED, now)
-	case elementActivated, joinReached:
+	case elementActivated, joinReached, activationDeferred:
 		return inst.applyArrival(e)
 	case messageReceived, messageConsumed:
 		return inst.applyMessage(e)
 	case timerFired, signalReceived:
 		return inst.applyTrigger(e, e.variables)
-	case signalWaitConfirmed:
-		w := inst.Wait(e.subject)
-		if w == nil {
-			return false
-		}
-		w.Pending = false
+	case signalWaitConfirmed, timerSkipped:
+		return inst.applyToWait(inst.Wait(e.subject), e)
+	case executionResumed:
+		return inst.applyToWait(inst.pause, e)
 	default:
 		t := inst.token(e.subject)
 		return t != nil && inst.applyToScope(t, e, now)
+	}
+	return true
+}
+
+func (inst *Instance) applyToWait(w *Wait, e *event) bool {
+	switch {
+	case w == nil:
+		return false
+	case e.kind != signalWaitConfirmed:
+		inst.closeWait(w)
+	case w.Pending:
+		w.Pending = false
+		inst.nearingSignal--
 	}
 	return true
 }
@@ -44,13 +57,21 @@ func (inst *Instance) applyToScope(t *token, e *event, now int64) bool {
 	switch e.kind {
 	case variablesSet, variablesUpdated:
 		inst.put(t, e.destination, e.variables)
-	case executionPaused:
+	case timerScheduled, executionPaused:
 		inst.openWait(t, TimerWait, e, now)
-	case executionResumed:
-		if t.waits == nil {
-			return false
-		}
-		inst.closeWait(t.waits)
+	case messageWaitOpened:
+		inst.openWait(t, MessageWait, e, now)
+	case signalWaitOpened, signalWaitRequested:
+		inst.openWait(t, SignalWait, e, now)
+	case elementPlaced:
+		inst.applyActivation(t, e)
+		return e.element.Scope == t.element && !t.spawns()
+	case errorCaught, escalationCaught:
+		return inst.applyCatch(t, e.element, e.destination, e.variables)
+	case flowsDiscarded:
+		inst.applyDiscard(t)
+	case joinOpened:
+		return inst.applyJoin(t, e.element)
 	default:
 		return t != &inst.root && inst.applyToToken(t, e, now)
 	}
@@ -60,22 +81,24 @@ func (inst *Instance) applyToScope(t *token, e *event, now int64) bool {
 func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 	switch e.kind {
 	case elementCompleted:
-		return inst.applyCompletion(t, e.number)
+		return inst.applyCompletion(t, e)
 	case elementTerminated:
-		inst.removeToken(t)
+		return inst.removeToken(t)
 	case scriptEvaluated, jobCompleted:
 		inst.applyResult(t, e.destination, e.variables)
-	case timerScheduled:
-		inst.openWait(t, TimerWait, e, now)
-	case messageWaitOpened:
-		inst.openWait(t, MessageWait, e, now)
-	case signalWaitOpened, signalWaitRequested:
-		inst.openWait(t, SignalWait, e, now).Pending = e.kind == signalWaitRequested
 	case incidentRaised:
-		inst.takeKeys(t, e)
-		inst.setIncident(t, &incident{key: e.key, raisedAt: now, failure: failure{e.name, e.text}})
+		inst.applyIncident(t, e, now)
 	case incidentResolved:
 		inst.setIncident(t, nil)
+	case loopStarted:
+		return inst.applyLoopStart(t, e.variables)
+	case loopCut:
+		return inst.applyLoopCut(t)
+	case itemCollected:
+		return inst.applyResultOfItem(t, e.variables)
+	case compensationThrown:
+		inst.applyCompensation(t)
+	case errorThrown, escalationThrown:
 	default:
 		return t.element.Job != nil && inst.applyToJob(t, e, now)
 	}
@@ -90,20 +113,32 @@ func (inst *Instance) applyArrival(e *event) bool {
 	if a.mustJoin() != (e.kind == joinReached) {
 		return false
 	}
-	if e.kind == joinReached {
+	switch e.kind {
+	case joinReached:
 		a.scope.addJoined(a.flow.Index, 1)
-		return true
+	case elementActivated:
+		a.consumeJoined()
+		if t := inst.applyActivation(a.scope, e); a.scope.spawns() {
+			inst.applySpawn(t)
+		}
 	}
-	a.consumeJoined()
-	inst.addToken(inst.Version, e.element, a.scope)
 	return true
 }
 
+func (inst *Instance) applyActivation(scope *token, e *event) *token {
+	t := inst.addToken(inst.Version, e.element, scope)
+	if e.key != 0 {
+		t.key, inst.lastKey = e.key, e.key
+		inst.index(t)
+	}
+	return t
+}
+
 // applyCompletion takes the outgoing flows. They follow from the model, so the
-// journal holds only what an exclusive gateway chose.
-func (inst *Instance) applyCompletion(t *token, choice uint64) bool {
-	flows := t.element.Outgoing
-	switch {
+// journal holds only what a gateway chose.
+func (inst *Instance) applyCompletion(t *token, e *event) bool {
+	scope, flows := t.parent, t.element.Outgoing
+	switch choice := e.number; {
 	case choice > uint64(len(flows)):
 		return false
 	case choice > 0:
@@ -111,10 +146,23 @@ func (inst *Instance) applyCompletion(t *token, choice uint64) bool {
 	case t.element.Kind == bpmn.EventGateway:
 		flows = nil // The event that won has its token already.
 	}
-	for _, flow := range flows {
-		inst.addArrival(t.parent, flow)
+	for i, flow := range flows {
+		if e.text == "" || strings.IndexByte(e.text, byte(i)) >= 0 {
+			inst.addArrival(scope, flow)
+		}
 	}
-	inst.removeToken(t)
+	if t.undo != nil || t.element.Undo != nil {
+		t.noteUndoable()
+	}
+	if !inst.removeToken(t) {
+		return false
+	}
+	if scope.loop != nil {
+		scope.loop.completed++
+	}
+	if scope.spawns() {
+		inst.queueChild(scope)
+	}
 	return true
 }
 
@@ -125,19 +173,36 @@ func (inst *Instance) applyResult(t *token, to destination, doc []byte) {
 
 func (inst *Instance) applyTrigger(e *event, doc []byte) bool {
 	w := inst.Wait(e.subject)
-	if w == nil || w.token == &inst.root {
+	if w == nil || w == inst.pause {
 		return false
 	}
-	t := w.token
-	if !w.element.NonInterrupting {
-		inst.finish(t)
-	} else if w.Kind == TimerWait {
+	if w.Kind == TimerWait {
 		inst.closeWait(w)
 	}
-	if w.element != t.element {
-		t = inst.addToken(inst.Version, w.element, t.parent)
+	return inst.applyCatch(w.token, w.element, e.destination, doc)
+}
+
+// applyCatch folds the happening of an event that t had, or was.
+func (inst *Instance) applyCatch(t *token, catch *bpmn.Element, to destination, doc []byte) bool {
+	scope := t.parent
+	switch {
+	case catch.Kind == bpmn.StartEvent:
+		// The event before this one activated its subprocess.
+		if scope = t.newestChild; scope == nil || scope.element != catch.Scope {
+			return false
+		}
+		if !catch.NonInterrupting {
+			inst.interrupt(t)
+		}
+	case scope == nil:
+		return false
+	case !catch.NonInterrupting:
+		inst.finish(t)
 	}
-	inst.applyResult(t, e.destination, doc)
+	if catch != t.element {
+		t = inst.addToken(inst.Version, catch, scope)
+	}
+	inst.applyResult(t, to, doc)
 	return true
 }
 
@@ -160,8 +225,8 @@ func (inst *Instance) applyMessage(e *event) bool {
 func (inst *Instance) applyToJob(t *token, e *event, now int64) bool {
 	switch e.kind {
 	case jobCreated:
-		inst.takeKeys(t, e)
 		t.job = job{key: e.key, kind: e.name, retries: e.retries}
+		inst.takeKeys(t, e)
 		inst.offerJob(t, e, now)
 	case jobRetried:
 		inst.withdrawJob(t)
@@ -202,7 +267,7 @@ func (inst *Instance) openWait(t *token, kind WaitKind, e *event, now int64) *Wa
 	w := cut(&inst.room.waits)
 	*w = Wait{
 		ID: inst.Version, Kind: kind, OpenedAt: now, DueAt: e.dueAt, Name: e.name, CorrelationKey: e.correlationKey,
-		token: t, element: e.element,
+		Pending: e.kind == signalWaitRequested, token: t, element: e.element,
 	}
 	inst.addWait(w)
 	return w
@@ -213,4 +278,5 @@ func (inst *Instance) takeKeys(t *token, e *event) {
 		t.key = e.tokenKey
 	}
 	inst.lastKey = e.key
+	inst.index(t)
 }

@@ -25,6 +25,10 @@ func (r *Runner) stageCatches(t *token) (f *failure) {
 			f = r.awaitMessage(e, trigger)
 		case bpmn.Signal:
 			f = r.awaitSignal(e, trigger)
+		case bpmn.Cycle:
+			if f = r.awaitCycle(e, trigger); e.dueAt == 0 {
+				r.staged = r.staged[:len(r.staged)-1]
+			}
 		default:
 			f = r.awaitTime(e, trigger)
 		}
@@ -35,30 +39,41 @@ func (r *Runner) stageCatches(t *token) (f *failure) {
 // trigger emits the event that w waited for, and moves on from its element. The
 // size freed is that of a message which leaves the inbox.
 func (r *Runner) trigger(w *Wait, e *event, doc []byte, freed int) {
+	e.subject = w.ID
+	r.react(w.token, w.element, e, doc, freed)
+}
+
+// react emits e, by which a catch of t's happens, and moves on from there.
+func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, freed int) {
 	r.work += elementWork
-	waiting := w.token
-	e.element, e.subject = w.element, w.ID
-	e.destination, _ = r.route(w.element, w.scope(), doc, freed)
+	if catch.Kind == bpmn.StartEvent {
+		r.activate(t, catch.Scope)
+	}
+	e.element = catch
+	e.destination, _ = r.route(catch, t.scopeFor(catch), doc, freed)
 	r.emit(e)
-	if w.element == waiting.element {
-		r.completeWith(waiting, e.destination)
+	if catch == t.element {
+		r.completeWith(t, e.destination)
 		return
 	}
 	caught := r.inst.newestToken()
 	switch {
-	case waiting.element.Kind == bpmn.EventGateway:
-		r.emitAbout(waiting, &event{kind: elementCompleted})
-	case !w.element.NonInterrupting:
-		r.emitAbout(waiting, &event{kind: elementTerminated})
+	case t.element.Kind == bpmn.EventGateway:
+		r.emitAbout(t, &event{kind: elementCompleted})
+	case catch.NonInterrupting:
+	case catch.Kind == bpmn.StartEvent:
+		r.empty(t, caught.parent)
+	default:
+		r.terminate(t)
 	}
 	r.completeWith(caught, e.destination)
 }
 
-// scope returns the innermost scope that the variables for w can go to. Those of
-// a boundary event pass its task by.
-func (w *Wait) scope() *token {
-	if w.element == w.token.element {
-		return w.token
+// scopeFor returns the innermost scope that the variables of a catch can go to.
+// Those of a boundary event pass its activity by.
+func (t *token) scopeFor(catch *bpmn.Element) *token {
+	if catch == t.element || catch.Kind == bpmn.StartEvent {
+		return t
 	}
-	return w.token.parent
+	return t.parent
 }

@@ -47,6 +47,10 @@ func (t *token) visible() []byte {
 	var merged store
 	merged.set(t.parent.visible())
 	merged.set(t.variables.document())
+	if t.loop != nil && t.element.Loop.Results != "" {
+		name := t.element.Loop.Results
+		merged.set(variables.Append(nil, []byte(name), t.lookup(name)))
+	}
 	return merged.document()
 }
 
@@ -64,7 +68,7 @@ func (inst *Instance) Summary() Summary {
 	return Summary{
 		Version: inst.Version, DefinitionKey: inst.DefinitionKey, State: inst.State, BusinessID: inst.BusinessID,
 		StartedAt: inst.StartedAt, EndedAt: inst.EndedAt,
-		HasIncident: inst.findToken(func(t *token) bool { return t.incident != nil }) != nil,
+		HasIncident: inst.incidents > 0,
 	}
 }
 

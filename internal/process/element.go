@@ -4,24 +4,37 @@ import "github.com/millrace-io/millrace/internal/bpmn"
 
 // maxLoad bounds an instance's tokens, waits and arrivals together. It is checked
 // only where one token turns into several, so that a full instance can drain.
-const maxLoad = 10_000
+// It has room for a multi-instance of 10,000 subprocesses, each with a task and a boundary event.
+const maxLoad = 50_000
+
+// eventLoad is the most that a non-interrupting event adds by happening.
+const eventLoad = 2
 
 func (r *Runner) arrive(a arrival) {
 	r.work += elementWork
-	if a.mustJoin() {
-		r.emit(&event{kind: joinReached, element: a.flow.Target})
-		return
+	switch target := a.flow.Target; {
+	case a.mustJoin():
+		r.emit(&event{kind: joinReached, element: target})
+		r.openJoins(a.scope)
+	case r.inst.mustDefer(a):
+		r.emit(&event{kind: activationDeferred, element: target})
+	default:
+		r.emit(&event{kind: elementActivated, element: target, key: r.scopeKey(target)})
+		r.enter(r.inst.newestToken())
 	}
-	r.emit(&event{kind: elementActivated, element: a.flow.Target})
-	r.enter(r.inst.newestToken())
+}
+
+// prepare begins what is all or nothing in entering an element.
+func (r *Runner) prepare(t *token) *failure {
+	r.scope.reset(t)
+	r.staged = r.staged[:0]
+	return r.stageInputs(t)
 }
 
 // enter starts an element's work. Everything that can fail comes before the
 // first event, so resolving an incident simply enters again.
 func (r *Runner) enter(t *token) {
-	r.scope.reset(t)
-	r.staged = r.staged[:0]
-	f := r.stageInputs(t)
+	f := r.prepare(t)
 	if f == nil {
 		switch t.element.Kind {
 		case bpmn.JobTask:
@@ -30,6 +43,16 @@ func (r *Runner) enter(t *token) {
 			f = r.enterScriptTask(t)
 		case bpmn.ReceiveTask, bpmn.CatchEvent, bpmn.EventGateway:
 			f = r.enterCatch(t)
+		case bpmn.SubProcess:
+			f = r.enterSubProcess(t)
+		case bpmn.MultiInstance:
+			f = r.enterLoop(t)
+		case bpmn.Throw:
+			f = r.enterThrow(t)
+		case bpmn.TerminateEnd:
+			r.enterTerminateEnd(t)
+		case bpmn.Compensate:
+			r.enterCompensate(t)
 		default:
 			r.emitStaged()
 			r.complete(t)
@@ -62,31 +85,58 @@ func (r *Runner) completeWith(t *token, result destination) {
 	}
 }
 
-// complete leaves an element. Like enter, it does all or nothing.
+// complete moves on from an element that has its result.
 func (r *Runner) complete(t *token) {
+	// A process or event subprocess is opened this late so that it sees its trigger's variables.
+	if t.element.Kind == bpmn.StartEvent && t.parent.element.Kind != bpmn.SubProcess {
+		if f := r.open(t.parent); f != nil {
+			r.raise(t, f)
+			return
+		}
+	}
+	r.depart(t)
+}
+
+// depart leaves an element, and the scopes that end with it.
+func (r *Runner) depart(t *token) {
+	scope := t.parent
 	if f := r.leave(t); f != nil {
-		r.raise(t, f)
+		r.emitAbout(t, r.withKeys(t, f.raised(true)))
+	} else {
+		r.settle(scope)
 	}
 }
 
+// leave does all or nothing, like enter.
 func (r *Runner) leave(t *token) (f *failure) {
 	e := event{kind: elementCompleted}
-	if t.element.Kind == bpmn.ExclusiveGateway {
+	switch element := t.element; {
+	case element.Kind == bpmn.ExclusiveGateway:
 		e.number, f = r.chooseFlow(t)
-	} else if len(t.element.Outgoing) > 1 || t.element.NonInterrupting {
-		f = r.inst.admit(len(t.element.Outgoing))
+	case element.Kind == bpmn.InclusiveGateway:
+		e.text, f = r.chooseFlows(t)
+	case len(element.Outgoing) > 1 || element.NonInterrupting:
+		f = r.inst.admit(len(element.Outgoing))
 	}
-	if f == nil {
-		f = r.writeResult(t)
+	if f != nil {
+		return f
 	}
-	if f == nil {
-		r.emitAbout(t, &e)
+	writes, f := r.resultWrites(t)
+	if f != nil {
+		return f
 	}
-	return f
+	if t.item > 0 {
+		return r.leaveItem(t, writes)
+	}
+	r.write(writes)
+	r.emitAbout(t, &e)
+	return nil
 }
 
+func (inst *Instance) load() int { return len(inst.tokens) + len(inst.waits) + len(inst.arrivals) }
+
 func (inst *Instance) admit(more int) *failure {
-	if len(inst.tokens)+len(inst.waits)+len(inst.arrivals)+more <= maxLoad {
+	if inst.load()+more <= maxLoad {
 		return nil
 	}
 	return fail(tooManyTokens, "the instance would have more than %d active elements and waits: "+

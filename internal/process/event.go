@@ -2,6 +2,7 @@ package process
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/bpmn"
@@ -41,6 +42,19 @@ const (
 	incidentResolved
 	executionPaused
 	executionResumed
+	elementPlaced
+	flowsDiscarded
+	joinOpened
+	loopStarted
+	loopCut
+	itemCollected
+	activationDeferred
+	errorThrown
+	errorCaught
+	escalationThrown
+	escalationCaught
+	compensationThrown
+	timerSkipped
 )
 
 var eventKinds = [...]struct {
@@ -81,6 +95,19 @@ var eventKinds = [...]struct {
 	incidentResolved:    {name: "INCIDENT_RESOLVED", request: true},
 	executionPaused:     {name: "EXECUTION_PAUSED"},
 	executionResumed:    {name: "EXECUTION_RESUMED"},
+	elementPlaced:       {name: "ELEMENT_ACTIVATED"},
+	flowsDiscarded:      {name: "FLOWS_DISCARDED"},
+	joinOpened:          {name: "JOIN_OPENED"},
+	loopStarted:         {name: "MULTI_INSTANCE_STARTED"},
+	loopCut:             {name: "COMPLETION_CONDITION_MET"},
+	itemCollected:       {name: "OUTPUT_COLLECTED"},
+	activationDeferred:  {name: "ACTIVATION_DEFERRED"},
+	errorThrown:         {name: "ERROR_THROWN", named: true},
+	errorCaught:         {name: "ERROR_CAUGHT", named: true},
+	escalationThrown:    {name: "ESCALATION_THROWN", named: true},
+	escalationCaught:    {name: "ESCALATION_CAUGHT", named: true},
+	compensationThrown:  {name: "COMPENSATION_THROWN"},
+	timerSkipped:        {name: "TIMER_SKIPPED"},
 }
 
 // An event holds what a reader is shown without needing the state before it,
@@ -91,17 +118,17 @@ type event struct {
 	element *bpmn.Element
 	// subject is the ID of the token or wait that the event is about.
 	subject uint64
-	// key is a job's, an incident's, a message's or a signal's.
+	// key is a job's, an incident's, a message's, a signal's or a new scope's.
 	key uint64
 	// tokenKey is set by the event that gives the subject its key.
 	tokenKey uint64
-	// number is a start's definition key, or the position from 1 of the flow
-	// that an exclusive gateway took.
+	// number is a start's definition key, the position from 1 of the flow that an
+	// exclusive gateway took, or 1 for an incident in leaving an element.
 	number               uint64
 	dueAt                int64
 	retries              int32
 	name, correlationKey string
-	// text is a start's business id, or an error message.
+	// text is a start's business id, an error message, or an inclusive gateway's flows.
 	text        string
 	variables   []byte
 	destination destination
@@ -234,9 +261,13 @@ func (e *event) shown(at position, requestID []byte) *api.Event {
 		Variables: e.variables,
 		Local:     e.destination != toInstance && (len(e.variables) > 0 || e.kind == messageConsumed),
 	}
-	if e.kind != instanceStarted {
+	if what, ok := strings.CutPrefix(shown.Type, "ELEMENT_"); ok && e.element.Kind == bpmn.MultiInstance {
+		shown.Type = "MULTI_INSTANCE_" + what // Its activity has the same id.
+	}
+	if e.kind != instanceStarted && e.kind != elementCompleted {
 		shown.ErrorMessage = e.text
-	} else if e.element.Trigger != nil {
+	}
+	if e.kind == instanceStarted && e.element.Trigger != nil {
 		return shown // The request is the message, which comes next.
 	}
 	if eventKinds[e.kind].request {

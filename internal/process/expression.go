@@ -14,6 +14,8 @@ type expressionScope struct {
 	token *token
 	// mapped holds the results of the mappings so far.
 	mapped store
+	// result is what the token is about to add to its body's output collection.
+	result []byte
 }
 
 func (s *expressionScope) reset(t *token) { *s = expressionScope{token: t} }
@@ -21,8 +23,11 @@ func (s *expressionScope) reset(t *token) { *s = expressionScope{token: t} }
 // Variable implements feel.Scope.
 func (s *expressionScope) Variable(name string) ([]byte, bool) {
 	value := s.mapped.get(name)
-	if value == nil {
-		value = s.token.lookup(name)
+	switch t := s.token; {
+	case s.result != nil && t.parent.collects(name):
+		value = t.parent.loop.collection(t.item, s.result)
+	case value == nil:
+		value = t.lookup(name)
 	}
 	return value, value != nil
 }
@@ -52,6 +57,15 @@ func (r *Runner) evaluateJSON(expression *feel.Expression) ([]byte, *failure) {
 	}
 	r.work += len(json) / bytesPerWork
 	return json, nil
+}
+
+func (r *Runner) evaluateCondition(what string, condition *feel.Expression) (bool, *failure) {
+	value, f := r.evaluate(condition)
+	holds, ok := value.(bool)
+	if f == nil && !ok {
+		f = wrongType(what, condition, value, "true or false")
+	}
+	return holds, f
 }
 
 func (r *Runner) evaluateText(text bpmn.Text) (feel.Value, *failure) {

@@ -13,29 +13,25 @@ func (r *Runner) chooseFlow(t *token) (uint64, *failure) {
 			fallback = uint64(i + 1)
 			continue
 		}
-		value, f := r.evaluate(flow.Condition)
-		if f != nil {
-			return 0, f
-		}
-		holds, ok := value.(bool)
-		if !ok {
-			return 0, wrongType("condition", flow.Condition, value, "true or false")
-		}
-		if holds {
-			return uint64(i + 1), nil
+		if holds, f := r.evaluateCondition("condition", flow.Condition); holds || f != nil {
+			return uint64(i + 1), f
 		}
 	}
 	if fallback == 0 && len(t.element.Outgoing) > 0 {
-		return 0, fail(conditionError, "no condition holds and there is no default flow: change the variables so that one does")
+		return 0, noFlow()
 	}
 	return fallback, nil
 }
 
+func noFlow() *failure {
+	return fail(conditionError, "no condition holds and there is no default flow: change the variables so that one does")
+}
+
 // mustJoin reports whether a reaches a parallel gateway that still lacks a
-// token on another flow.
+// token on another flow, or an inclusive one that joins.
 func (a arrival) mustJoin() bool {
-	if a.flow.Target.Kind != bpmn.ParallelGateway {
-		return false
+	if target := a.flow.Target; target.Kind != bpmn.ParallelGateway {
+		return target.Kind == bpmn.InclusiveGateway && target.Entry != nil && a.flow != target.Entry
 	}
 	for _, flow := range a.flow.Target.Incoming {
 		if flow != a.flow && a.scope.joined[flow.Index] == 0 {

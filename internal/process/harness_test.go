@@ -163,7 +163,8 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 			shown++
 		}
 	}
-	unrequested := slices.Contains([]string{"TIMER_FIRED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED"}, events[0].Type)
+	cause := events[bit(events[0].Type == "ELEMENT_ACTIVATED")] // An event subprocess comes before its start event.
+	unrequested := slices.Contains([]string{"TIMER_FIRED", "TIMER_SKIPPED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED"}, cause.Type)
 	require.Equal(h.t, int(bit(!unrequested)), shown, "events that show the request id")
 	last := events[len(events)-1]
 	require.Equal(h.t, h.live.Version, last.Version)

@@ -27,6 +27,8 @@ type failure struct{ kind, message string }
 type incident struct {
 	key      uint64
 	raisedAt int64
+	// leaving says that only leaving the element is to be tried again.
+	leaving bool
 	failure
 }
 
@@ -38,15 +40,28 @@ func clip(text string, limit int) string {
 	return strings.ToValidUTF8(text[:min(len(text), limit)], "")
 }
 
-func (r *Runner) raise(t *token, f *failure) {
-	r.emitAbout(t, r.withKeys(t, &event{kind: incidentRaised, name: f.kind, text: clip(f.message, maxErrorMessage)}))
+func (r *Runner) raise(t *token, f *failure) { r.emitAbout(t, r.withKeys(t, f.raised(false))) }
+
+func (f *failure) raised(leaving bool) *event {
+	return &event{kind: incidentRaised, name: f.kind, text: clip(f.message, maxErrorMessage), number: bit(leaving)}
+}
+
+func (inst *Instance) applyIncident(t *token, e *event, now int64) {
+	leaving := e.number != 0
+	if leaving {
+		inst.finish(t)
+	}
+	inst.setIncident(t, &incident{e.key, now, leaving, failure{e.name, e.text}})
+	inst.takeKeys(t, e)
 }
 
 func (inst *Instance) setIncident(t *token, next *incident) {
 	if t.incident != nil {
+		inst.incidents--
 		inst.incidentBytes -= len(t.incident.message)
 	}
 	if t.incident = next; next != nil {
+		inst.incidents++
 		inst.incidentBytes += len(next.message)
 	}
 }
@@ -54,18 +69,21 @@ func (inst *Instance) setIncident(t *token, next *incident) {
 // ResolveIncident tries again what failed. If that fails again, there is a new
 // incident.
 func (r *Runner) ResolveIncident(inst *Instance, c Cause, req *api.ResolveIncident) ([]byte, *Refusal) {
-	t := inst.findToken(func(t *token) bool { return t.incident != nil && t.incident.key == req.IncidentKey })
-	if t == nil {
+	t := inst.tokenWith(req.IncidentKey)
+	if t == nil || t.incident == nil || t.incident.key != req.IncidentKey {
 		return nil, refuse(api.Code_NOT_FOUND, "there is no incident %d: it may have been resolved, or have ended with its element", req.IncidentKey)
 	}
 	if t.incident.kind == jobNoRetries && t.job.retries == 0 {
 		return nil, refuse(api.Code_INVALID_STATE, "job %d has no retries left: update its retries, then resolve the incident", t.job.key)
 	}
+	leaving := t.incident.leaving
 	r.begin(inst, &c)
 	r.emitAbout(t, &event{kind: incidentResolved, key: req.IncidentKey})
 	switch {
 	case t.job.key != 0:
 		r.retryJob(t)
+	case leaving:
+		r.depart(t)
 	case t.finished:
 		r.complete(t)
 	default:

@@ -12,9 +12,6 @@
 package process
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/bpmn"
 )
@@ -38,6 +35,8 @@ type Instance struct {
 	root token
 	execution
 	room room
+	// closings is set while a step runs.
+	closings *closings
 }
 
 // room is memory that Reset keeps. An instance that is folded for every step would
@@ -69,8 +68,14 @@ type execution struct {
 	inbox    inbox
 	// kept is the exact size of all variables outside the root scope.
 	kept int
-	// incidentBytes is the size of the incidents' messages.
-	incidentBytes int
+	// These spare a step from looking at every token and wait.
+	incidents, incidentBytes int
+	waiting                  [len(waitKindNames)]int
+	nearingSignal            int
+	// byKey has the IDs of tokens, once there are too many to search.
+	byKey map[uint64]uint64
+	// pause is the timer after which a step that was cut short goes on.
+	pause *Wait
 
 	// spare is the last token removed, which the next element will use.
 	spare *token
@@ -80,35 +85,6 @@ type execution struct {
 		waits    [2]*Wait
 		arrivals [1]arrival
 	}
-}
-
-// A token is an instance of an element, and the scope of its local variables.
-type token struct {
-	// id is the version of the event that created the token; the root's is zero.
-	id uint64
-	// key is zero until a job or an incident lets clients address the token.
-	key     uint64
-	element *bpmn.Element
-	parent  *token
-	// children counts the tokens, arrivals and joined arrivals in this scope.
-	children int
-	// joined counts, by flow index, the arrivals that wait at parallel gateways.
-	joined map[int]int
-
-	variables store
-	waits     *Wait
-	job       job
-	incident  *incident
-
-	// finished is set once the element has its result and only has to be left.
-	finished bool
-	// held is a result that could not go straight to the instance's variables.
-	held []byte
-}
-
-type arrival struct {
-	scope *token
-	flow  *bpmn.Flow
 }
 
 // New returns an instance without history, to replay a journal into.
@@ -141,83 +117,16 @@ func (inst *Instance) init(key uint64, model *bpmn.Process) {
 // Size estimates the instance's memory in bytes. Equal states can differ in it,
 // so replicas must not decide anything by it.
 func (inst *Instance) Size() int {
-	const instanceSize, tokenSize, waitSize, arrivalSize = 600, 180, 160, 16
+	const instanceSize, tokenSize, waitSize, arrivalSize = 700, 260, 160, 16
 	return instanceSize + inst.root.variables.bound + inst.kept + inst.incidentBytes +
 		len(inst.tokens)*tokenSize + len(inst.waits)*waitSize + len(inst.arrivals)*arrivalSize
 }
 
-func (inst *Instance) tokenIndex(id uint64) (int, bool) {
-	return slices.BinarySearchFunc(inst.tokens, id, func(t *token, id uint64) int { return cmp.Compare(t.id, id) })
-}
-
-func (inst *Instance) token(id uint64) *token {
-	if id == 0 {
-		return &inst.root
-	}
-	if i, ok := inst.tokenIndex(id); ok {
-		return inst.tokens[i]
-	}
-	return nil
-}
-
-func (inst *Instance) findToken(match func(*token) bool) *token {
-	if i := slices.IndexFunc(inst.tokens, match); i >= 0 {
-		return inst.tokens[i]
-	}
-	return nil
-}
-
-func (inst *Instance) newestToken() *token { return inst.tokens[len(inst.tokens)-1] }
-
-func (inst *Instance) addToken(id uint64, element *bpmn.Element, parent *token) *token {
-	t := inst.spare
-	if t == nil {
-		t = cut(&inst.room.tokens)
-	}
-	t.id, t.element, t.parent, inst.spare = id, element, parent, nil
-	parent.children++
-	inst.tokens = append(inst.tokens, t)
-	return t
-}
-
-// finish ends everything that t waits for.
-func (inst *Instance) finish(t *token) {
-	for t.waits != nil {
-		inst.closeWait(t.waits)
-	}
-	inst.setIncident(t, nil)
-	t.job, t.finished = job{}, true
-}
-
-func (inst *Instance) removeToken(t *token) {
-	inst.finish(t)
-	inst.kept -= t.keeps()
-	t.parent.children--
-	i, _ := inst.tokenIndex(t.id)
-	inst.tokens = slices.Delete(inst.tokens, i, i+1)
-	*t, inst.spare = token{}, t
-}
-
-func (t *token) keeps() int { return t.variables.size() + len(t.held) }
-
-func (inst *Instance) addArrival(scope *token, flow *bpmn.Flow) {
-	scope.children++
-	inst.arrivals = append(inst.arrivals, arrival{scope, flow})
-}
-
-func (inst *Instance) takeArrival() arrival {
-	a := inst.arrivals[0]
-	a.scope.children--
-	if len(inst.arrivals) == 1 {
-		inst.arrivals = inst.arrivals[:0] // Keeps the array for the next flow.
-	} else {
-		inst.arrivals = inst.arrivals[1:]
-	}
-	return a
-}
-
 func (inst *Instance) end(state api.State, now int64) {
+	for len(inst.waits) > 0 {
+		inst.closeWait(inst.waits[len(inst.waits)-1])
+	}
 	inst.State, inst.EndedAt = state, now
 	inst.execution = execution{}
-	inst.root.children, inst.root.joined, inst.root.waits = 0, nil, nil
+	inst.root = token{key: inst.Key, element: inst.root.element, variables: inst.root.variables}
 }

@@ -47,7 +47,7 @@ func (r *Runner) evaluateRetries(text bpmn.Text) (int32, *failure) {
 }
 
 func (inst *Instance) jobToken(jobKey uint64) (*token, *Refusal) {
-	if t := inst.findToken(func(t *token) bool { return t.job.key != 0 && t.job.key == jobKey }); t != nil {
+	if t := inst.tokenWith(jobKey); t != nil && t.job.key == jobKey {
 		return t, nil
 	}
 	return nil, refuse(api.Code_NOT_FOUND, "there is no job %d: it may have been completed, or cancelled with its task", jobKey)
@@ -109,8 +109,8 @@ func (r *Runner) retryJob(t *token) {
 	r.emitAbout(t, &event{kind: jobRetried, key: t.job.key, retries: t.job.retries})
 }
 
-// ThrowError raises an incident, since no supported model can catch an error.
-// Resolving it offers the job again.
+// ThrowError passes an error to the event that catches it. If none does, it raises
+// an incident, resolving which offers the job again.
 func (r *Runner) ThrowError(inst *Instance, c Cause, req *api.ThrowError) ([]byte, *Refusal) {
 	t, refusal := inst.workedOn(req.JobKey)
 	if refusal != nil {
@@ -118,8 +118,19 @@ func (r *Runner) ThrowError(inst *Instance, c Cause, req *api.ThrowError) ([]byt
 	}
 	r.begin(inst, &c)
 	code, message := clip(req.ErrorCode, api.MaxName), clip(req.ErrorMessage, maxErrorMessage)
+	th := thrown{bpmn.Error, code, req.Variables}
+	catcher := t.catcher(th)
+	if catcher != nil {
+		if _, fits := r.route(catcher.event, catcher.owner.scopeFor(catcher.event), req.Variables, 0); !fits {
+			return nil, tooLarge()
+		}
+	}
 	r.emitAbout(t, &event{kind: jobErrorThrown, key: req.JobKey, name: code, text: message, variables: req.Variables, destination: nowhere})
-	r.raise(t, fail(unhandledError, "no error event catches the code %q, thrown with the message %q: resolve this to run the job again", code, message))
+	if catcher != nil {
+		r.catch(catcher, th)
+	} else {
+		r.raise(t, fail(unhandledError, "no error event catches the code %q, thrown with the message %q: resolve this to run the job again", code, message))
+	}
 	return r.finish(), nil
 }
 

@@ -38,9 +38,7 @@ func (r *Runner) Cancel(inst *Instance, c Cause) ([]byte, *Refusal) {
 		return nil, inst.hasEnded()
 	}
 	r.begin(inst, &c)
-	for len(inst.tokens) > 0 {
-		r.emitAbout(inst.newestToken(), &event{kind: elementTerminated})
-	}
+	r.empty(&inst.root, nil)
 	r.emitAbout(&inst.root, &event{kind: instanceTerminated})
 	return r.finish(), nil
 }
@@ -57,9 +55,9 @@ func (r *Runner) SetVariables(inst *Instance, c Cause, req *api.SetVariables) ([
 	}
 	t := &inst.root
 	if req.ScopeKey != inst.Key {
-		t = inst.findToken(func(t *token) bool { return t.key != 0 && t.key == req.ScopeKey })
+		t = inst.tokenWith(req.ScopeKey)
 	}
-	if t == nil {
+	if t == nil || t.key != req.ScopeKey {
 		return nil, refuse(api.Code_NOT_FOUND, "instance %d has no active element with key %d", inst.Key, req.ScopeKey)
 	}
 	r.begin(inst, &c)

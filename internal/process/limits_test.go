@@ -42,7 +42,7 @@ func (h *harness) fill() {
 	}
 }
 
-func (h *harness) resume() []*api.Event { return h.must(end(h.live.root.waits, nil)) }
+func (h *harness) resume() []*api.Event { return h.must(end(h.live.pause, nil)) }
 
 func (h *harness) refuses(in input, code api.Code) {
 	h.t.Helper()
@@ -66,7 +66,7 @@ func TestEndlessLoopRunsInBoundedSteps(t *testing.T) {
 	for range 3 {
 		require.InDelta(t, 950, count(events, "ELEMENT_ACTIVATED"), 50)
 		require.Equal(t, "EXECUTION_PAUSED", events[len(events)-1].Type)
-		require.Equal(t, h.now, h.live.root.waits.DueAt)
+		require.Equal(t, h.now, h.live.pause.DueAt)
 		events = h.resume()
 	}
 	h.must(h.set([]byte(`{"a":1}`)))

@@ -24,28 +24,35 @@ func (r *Runner) stageInputs(t *token) *failure {
 	return nil
 }
 
-// writeResult hands on what an element leaves behind, unless that has gone
-// straight to the instance.
-func (r *Runner) writeResult(t *token) *failure {
-	var writes []write
+// resultWrites returns what an element leaves behind, unless that has gone straight
+// to the instance. For an item of a multi-instance, r.scope then sees it.
+func (r *Runner) resultWrites(t *token) ([]write, *failure) {
+	if len(t.element.Outputs) == 0 && t.held == nil && t.item == 0 && t.loop == nil {
+		return nil, nil
+	}
+	r.scope.reset(t)
+	from, doc := t.parent, t.held
+	var f *failure
 	switch {
 	case len(t.element.Outputs) > 0:
-		r.scope.reset(t)
-		doc, f := r.mapVariables(t.element.Outputs, t.parent)
-		if f != nil {
-			return f
+		if t.item > 0 {
+			from = t // They may set its output element.
 		}
-		writes = r.spread(t.parent, doc)
-	case t.held != nil:
-		writes = r.spread(t, t.held)
+		doc, f = r.mapVariables(t.element.Outputs, from)
+	case t.loop != nil && t.element.Loop.Results != "":
+		doc = variables.Append(nil, []byte(t.element.Loop.Results), t.loop.collection(0, nil))
 	default:
-		return nil
+		from = t
+		r.scope.mapped.set(doc)
 	}
-	if !r.inst.fits(writes, t.keeps()) {
-		return noRoom()
+	if f != nil {
+		return nil, f
 	}
-	r.write(writes)
-	return nil
+	writes := r.spread(from, doc)
+	if len(writes) > 0 && !r.inst.fits(writes, t.keeps()) {
+		return nil, noRoom()
+	}
+	return writes, nil
 }
 
 // mapVariables evaluates mappings in order, each seeing the ones before it. A

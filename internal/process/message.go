@@ -55,7 +55,7 @@ func (r *Runner) Send(inst *Instance, c Cause, req *api.SendMessage) ([]byte, *R
 		return r.finish(), nil
 	}
 	w := inst.waits[i]
-	if _, fits := r.route(w.element, w.scope(), req.Variables, 0); !fits {
+	if _, fits := r.route(w.element, w.token.scopeFor(w.element), req.Variables, 0); !fits {
 		return nil, tooLarge()
 	}
 	r.trigger(w, &e, req.Variables, 0)
@@ -66,7 +66,7 @@ func (r *Runner) Send(inst *Instance, c Cause, req *api.SendMessage) ([]byte, *R
 // one, so that each message's path runs before the next overwrites its variables.
 func (r *Runner) takeMail() {
 	r.mailDue = false
-	if len(r.inst.inbox) == 0 {
+	if len(r.inst.inbox) == 0 || !r.inst.Awaits(MessageWait) {
 		return
 	}
 	r.work += len(r.inst.waits)

@@ -1,7 +1,9 @@
 package process
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/api"
 )
@@ -21,6 +23,7 @@ const (
 
 	elementWork    = 100
 	expressionWork = 100
+	cycleWork      = 500
 	feelStepWork   = 10
 	eventWork      = 2
 	bytesPerWork   = 8
@@ -58,13 +61,11 @@ type Runner struct {
 	// earlierWork is all the work that work no longer counts.
 	earlierWork int
 
-	inst *Instance
-	now  int64
-	work int
-	step []byte
-	// waitsBefore is compared with the waits after the step, so that the fold
-	// need not know of the host.
-	waitsBefore []*Wait
+	inst     *Instance
+	now      int64
+	work     int
+	step     []byte
+	closings closings
 	// mailDue is set while a message in the inbox may have a wait to take it.
 	mailDue bool
 
@@ -84,7 +85,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.earlierWork += r.work
 	r.inst, r.now, r.work, r.mailDue = inst, c.Time, 0, inst.paused()
 	r.step = beginStep(r.step, inst.Key, c)
-	r.waitsBefore = append(r.waitsBefore[:0], inst.waits...)
+	r.closings.before, inst.closings = inst.Version, &r.closings
 }
 
 func (r *Runner) emit(e *event) {
@@ -138,23 +139,20 @@ func (r *Runner) pause() {
 	}
 }
 
-func (inst *Instance) paused() bool { return inst.root.waits != nil }
+func (inst *Instance) paused() bool { return inst.pause != nil }
 
-// reportWaits relies on the order of waits: those that survived the step come
-// first, as they were, and the new ones follow.
 func (r *Runner) reportWaits() {
-	after := r.inst.waits
-	for _, w := range r.waitsBefore {
-		if len(after) > 0 && after[0] == w {
-			after = after[1:]
-		} else {
-			r.host.WaitClosed(r.inst, w)
-		}
+	inst, closed := r.inst, r.closings.waits
+	inst.closings, r.closings.waits = nil, closed[:0]
+	slices.SortFunc(closed, func(a, b *Wait) int { return cmp.Compare(a.ID, b.ID) })
+	for _, w := range closed {
+		r.host.WaitClosed(inst, w)
 	}
-	for _, w := range after {
-		r.host.WaitOpened(r.inst, w)
+	clear(closed)
+	firstNew, _ := inst.waitIndex(r.closings.before + 1)
+	for _, w := range inst.waits[firstNew:] {
+		r.host.WaitOpened(inst, w)
 	}
-	clear(r.waitsBefore)
 }
 
 // withKeys gives a job's or an incident's event its key, and the token one too

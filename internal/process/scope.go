@@ -37,6 +37,9 @@ func (inst *Instance) put(t *token, to destination, doc []byte) {
 // lookup returns the raw value of the variable that t sees under a name, or nil.
 func (t *token) lookup(name string) []byte {
 	for ; t != nil; t = t.parent {
+		if t.collects(name) {
+			return t.loop.collection(0, nil)
+		}
 		if value := t.variables.get(name); value != nil {
 			return value
 		}
@@ -108,7 +111,9 @@ func (r *Runner) route(element *bpmn.Element, scope *token, doc []byte, freed in
 	default:
 		writes := r.spread(scope, doc)
 		to, fits = toHeld, r.inst.fits(writes, freed)
-		if fits && writes[0].destination() == toInstance {
+		// The inputs of an event subprocess are yet to say what is local to it.
+		unmapped := element.Kind == bpmn.StartEvent && len(element.Scope.Inputs) > 0
+		if fits && writes[0].destination() == toInstance && !unmapped {
 			return toInstance, true
 		}
 	}

@@ -39,6 +39,30 @@ func (inst *Instance) Snapshot() []byte {
 			b = appendBytes(appendNumbers(b, l.version), l.variables)
 		}
 	}
+	b = inst.root.appendRest(b)
+	for _, t := range inst.tokens {
+		b = t.appendRest(b)
+	}
+	return b
+}
+
+// appendRest appends the state that few tokens have, and nothing for the others.
+func (t *token) appendRest(b []byte) []byte {
+	leaving := t.incident != nil && t.incident.leaving
+	if !leaving && !t.interrupted && t.item == 0 && t.loop == nil && len(t.undo) == 0 {
+		return b
+	}
+	b = appendNumbers(b, t.id, bit(leaving), bit(t.interrupted), uint64(t.item), uint64(len(t.undo)))
+	for _, u := range t.undo {
+		b = appendNumbers(b, uint64(u.activity.Index), uint64(u.count))
+	}
+	if b = appendNumbers(b, bit(t.loop != nil)); t.loop != nil {
+		l := t.loop
+		b = appendNumbers(appendBytes(b, l.items), uint64(l.total), uint64(l.begun), uint64(l.completed), uint64(len(l.results)))
+		for _, result := range l.results {
+			b = appendBytes(b, result)
+		}
+	}
 	return b
 }
 
@@ -78,7 +102,10 @@ func Restore(key uint64, model *bpmn.Process, snapshot []byte) (*Instance, error
 	r.repeat(r.wait)
 	r.repeat(r.arrival)
 	r.repeat(r.letters)
-	if r.failed || r.more() {
+	for r.more() {
+		r.rest(r.knownToken())
+	}
+	if r.failed {
 		return nil, fmt.Errorf("snapshot of instance %d: %w", key, errCorrupt)
 	}
 	return inst, nil
@@ -127,6 +154,28 @@ func (r *restorer) token() {
 	}
 	if r.uint() != 0 {
 		r.inst.setIncident(t, &incident{key: r.uint(), raisedAt: int64(r.uint()), failure: failure{r.string(), r.string()}})
+	}
+}
+
+func (r *restorer) rest(t *token) {
+	if r.uint() != 0 && t.incident != nil {
+		t.incident.leaving = true
+	}
+	t.interrupted, t.item = r.uint() != 0, int32(r.below(maxItems+1))
+	r.repeat(func() {
+		activity := r.element()
+		if t.undo.add(undoable{activity, r.below(math.MaxInt)}); activity.Undo == nil {
+			r.fail()
+		}
+	})
+	if r.uint() == 0 {
+		return
+	}
+	l := &loop{items: r.bytes(), total: r.below(maxItems + 1), begun: r.below(maxItems + 1), completed: r.below(maxItems + 1)}
+	t.loop, r.inst.kept = l, r.inst.kept+l.size()
+	r.repeat(func() { r.inst.collect(l, len(l.results)+1, r.bytes()) })
+	if t.element.Loop == nil {
+		r.fail()
 	}
 }
 

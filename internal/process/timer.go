@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/cycle"
 	"github.com/millrace-io/millrace/internal/feel"
 )
 
@@ -35,6 +36,38 @@ func (r *Runner) awaitTime(e *event, trigger *bpmn.Trigger) *failure {
 	return nil
 }
 
+// awaitCycle leaves e without a due time if the cycle has none.
+func (r *Runner) awaitCycle(e *event, trigger *bpmn.Trigger) *failure {
+	value, f := r.evaluateText(trigger.Time)
+	if f != nil {
+		return f
+	}
+	c, err := cycle.Parse(textOf(value))
+	if err != nil {
+		return wrongType("timer's cycle", trigger.Time.Expression, value, "a cycle such as R5/PT10M or 0 0 9 * * MON-FRI")
+	}
+	r.work += cycleWork
+	if due, ok := c.First(r.now); ok {
+		e.kind, e.name, e.dueAt = timerScheduled, c.String(), due
+	}
+	return nil
+}
+
+// fireCycle fires a timer that repeats. Nobody asks for its turns, so those that
+// find the instance full are skipped: each would leave one more incident behind.
+func (r *Runner) fireCycle(w *Wait) {
+	if r.inst.admit(eventLoad) == nil {
+		r.trigger(w, &event{kind: timerFired, dueAt: w.DueAt}, nil, 0)
+	} else {
+		r.emit(&event{kind: timerSkipped, element: w.element, subject: w.ID, dueAt: w.DueAt})
+	}
+	r.work += cycleWork
+	c, _ := cycle.Parse(w.Name) // It wrote that text itself.
+	if rest, due, ok := c.Next(w.DueAt, r.now); ok {
+		r.emit(&event{kind: timerScheduled, element: w.element, subject: w.token.id, name: rest.String(), dueAt: due})
+	}
+}
+
 func instant(value feel.Value) (time.Time, bool) {
 	switch value := value.(type) {
 	case feel.DateTime:
@@ -63,11 +96,13 @@ func after(now time.Time, value feel.Value) (time.Time, bool) {
 func (r *Runner) FireTimer(inst *Instance, c Cause, waitID uint64) []byte {
 	w := inst.Wait(waitID)
 	r.begin(inst, &c)
-	switch w.element.Kind {
-	case bpmn.Root:
+	switch {
+	case w.element.Kind == bpmn.Root:
 		r.emitAbout(w.token, &event{kind: executionResumed})
-	case bpmn.JobTask:
+	case w.element.Job != nil:
 		r.retryJob(w.token)
+	case w.element.NonInterrupting && w.Name != "":
+		r.fireCycle(w)
 	default:
 		r.trigger(w, &event{kind: timerFired, dueAt: w.DueAt}, nil, 0)
 	}

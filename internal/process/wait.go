@@ -34,13 +34,13 @@ type Wait struct {
 	// Pending marks a signal wait that the journal does not yet show as open.
 	Pending         bool
 	OpenedAt, DueAt int64
-	// Name is a job's type, or a message's or a signal's name.
+	// Name is a job's type, a message's or a signal's name, or a timer's cycle.
 	Name           string
 	CorrelationKey string
 	JobKey         uint64
 
-	// token ends the wait by ending. For a boundary event or an event gateway's
-	// target, element is not the token's own.
+	// token ends the wait by ending. For a boundary event, an event subprocess's
+	// start event or an event gateway's target, element is not the token's own.
 	token   *token
 	element *bpmn.Element
 	// next is the token's next older wait.
@@ -71,12 +71,24 @@ func (inst *Instance) Waits() iter.Seq[*Wait] {
 
 // JobWait returns a job's wait, or nil if the job cannot be activated.
 func (inst *Instance) JobWait(jobKey uint64) *Wait {
-	for _, w := range inst.waits {
-		if w.Kind == JobWait && w.JobKey == jobKey {
-			return w
+	if t := inst.tokenWith(jobKey); t != nil {
+		for w := t.waits; w != nil; w = w.next {
+			if w.Kind == JobWait && w.JobKey == jobKey {
+				return w
+			}
 		}
 	}
 	return nil
+}
+
+// Awaits reports whether the instance has a wait of some kind.
+func (inst *Instance) Awaits(kind WaitKind) bool { return inst.waiting[kind] > 0 }
+
+// NearsSignal reports whether any wait is Pending, or is for a message and LeadsToSignal.
+func (inst *Instance) NearsSignal() bool { return inst.nearingSignal > 0 }
+
+func (w *Wait) nearsSignal() int {
+	return int(bit(w.Pending || w.Kind == MessageWait && w.LeadsToSignal()))
 }
 
 func (inst *Instance) waitIndex(id uint64) (int, bool) {
@@ -86,6 +98,11 @@ func (inst *Instance) waitIndex(id uint64) (int, bool) {
 func (inst *Instance) addWait(w *Wait) {
 	w.next, w.token.waits = w.token.waits, w
 	inst.waits = append(inst.waits, w)
+	inst.waiting[w.Kind]++
+	inst.nearingSignal += w.nearsSignal()
+	if w.element.Kind == bpmn.Root {
+		inst.pause = w
+	}
 }
 
 func (inst *Instance) closeWait(w *Wait) {
@@ -95,5 +112,20 @@ func (inst *Instance) closeWait(w *Wait) {
 	}
 	*link = w.next
 	i, _ := inst.waitIndex(w.ID)
-	inst.waits = slices.Delete(inst.waits, i, i+1)
+	inst.waits = without(inst.waits, i)
+	inst.waiting[w.Kind]--
+	inst.nearingSignal -= w.nearsSignal()
+	if w == inst.pause {
+		inst.pause = nil
+	}
+	if c := inst.closings; c != nil && w.ID <= c.before {
+		c.waits = append(c.waits, w)
+	}
+}
+
+// closings collects the waits that a step closes, so that the fold need not know of the host.
+type closings struct {
+	// before is the version before the step. The host has not heard of later waits.
+	before uint64
+	waits  []*Wait
 }

@@ -24,15 +24,6 @@ func (s *Shard) Holds(key uint64) bool {
 	return s.held(s.instance(key)) || s.broadcastRow(key).GetUnlogged() > 0 || s.passes.chaining(key) || s.messageHeld(key)
 }
 
-func mayBeHeld(inst *process.Instance) bool {
-	for w := range inst.Waits() {
-		if w.Pending || w.Kind == process.MessageWait && w.LeadsToSignal() {
-			return true
-		}
-	}
-	return false
-}
-
 // hold returns the key that a reply about this instance may have to wait for, or zero.
 func (i *instance) hold() uint64 {
 	if i != nil && i.held {

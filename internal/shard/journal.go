@@ -91,7 +91,7 @@ func (s *Shard) instance(key uint64) *instance {
 		*f, i.tailAt = value, i.tailAt+n
 	}
 	s.fold(i, key)
-	i.held = mayBeHeld(i.Instance)
+	i.held = i.NearsSignal()
 	s.instances.add(i)
 	return i
 }
@@ -154,7 +154,7 @@ func (s *Shard) record(i *instance, step []byte) {
 	if i.held {
 		s.reviews = append(s.reviews, i.Key)
 	}
-	i.held = mayBeHeld(i.Instance)
+	i.held = i.NearsSignal()
 	if i.State != api.State_ACTIVE {
 		s.sweepAt(s.meta.Now+s.meta.Settings.Retention, sweepJournal, numberValue(i.Key))
 		s.vacate(i)

@@ -79,6 +79,12 @@ func SetPath(old []byte, path []string, value []byte) []byte {
 	return Append(without(old, path[0]), []byte(path[0]), inner)
 }
 
+// CutItem splits the first item off what stands between the brackets of a list.
+func CutItem(items []byte) (item, rest []byte) {
+	end := valueEnd(items, 0)
+	return items[:end:end], items[min(end+1, len(items)):]
+}
+
 func without(doc []byte, name string) (rest []byte) {
 	for n, value := range All(doc) {
 		if string(n) == name {

@@ -4,6 +4,7 @@ package bpmntest
 import (
 	"fmt"
 	"html"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -16,35 +17,48 @@ import (
 //	choice -> end if =box = "large"
 //	choice -> pack by default
 //
-// "start" and "end" need no declaration.
+// What is inside a subProcess or an eventSubProcess follows it, indented. An id that
+// ends in "start" or "end" needs no declaration.
 func Sketch(processID, text string) []byte {
 	s := sketcher{defaults: map[string]string{}}
-	var declarations []string
-	for line := range strings.Lines(text) {
-		if id, _, _ := strings.Cut(line, " "); strings.HasSuffix(id, ":") {
-			declarations = append(declarations, strings.TrimSpace(line))
-		} else {
-			s.chain(strings.TrimSpace(line))
-		}
-	}
-	for _, id := range []string{"start", "end"} {
-		declared := slices.ContainsFunc(declarations, func(d string) bool { return strings.HasPrefix(d, id+":") })
-		if !declared && strings.Contains(s.process, `Ref="`+id+`"`) {
-			declarations = append(declarations, id+": "+id+"Event")
-		}
-	}
-	for _, declaration := range declarations {
-		s.element(declaration)
-	}
+	process := s.scope(text)
 	return fmt.Appendf(nil,
 		`<definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL" xmlns:z="http://camunda.org/schema/zeebe/1.0">
-		<process id=%q isExecutable="true">%s</process>%s</definitions>`, processID, s.process, s.roots)
+		<process id=%q isExecutable="true">%s</process>%s</definitions>`, processID, process, s.roots)
 }
 
+func (s *sketcher) scope(text string) (xml string) {
+	var declarations, inner []string
+	for line := range strings.Lines(text) {
+		if indented, ok := strings.CutPrefix(line, "  "); ok {
+			inner[len(inner)-1] += indented
+		} else if id, _, _ := strings.Cut(line, " "); strings.HasSuffix(id, ":") {
+			declarations, inner = append(declarations, strings.TrimSpace(line)), append(inner, "")
+		} else {
+			xml += s.chain(strings.TrimSpace(line))
+		}
+	}
+	for _, kind := range []string{"start", "end"} {
+		for _, ref := range references.FindAllStringSubmatch(xml, -1) {
+			id := ref[1]
+			declared := slices.ContainsFunc(declarations, func(d string) bool { return strings.HasPrefix(d, id+":") })
+			if !declared && strings.HasSuffix(id, kind) {
+				declarations, inner = append(declarations, id+": "+kind+"Event"), append(inner, "")
+			}
+		}
+	}
+	for i, declaration := range declarations {
+		xml += s.element(declaration, inner[i])
+	}
+	return xml
+}
+
+var references = regexp.MustCompile(`Ref="(.*?)"`)
+
 type sketcher struct {
-	process, roots string
-	flows          int
-	defaults       map[string]string
+	roots    string
+	flows    int
+	defaults map[string]string
 }
 
 func tag(name, content string, attrs ...string) string {
@@ -55,26 +69,28 @@ func tag(name, content string, attrs ...string) string {
 	return "<" + open + ">" + content + "</" + name + ">"
 }
 
-func (s *sketcher) chain(line string) {
+func (s *sketcher) chain(line string) (xml string) {
 	line, isDefault := strings.CutSuffix(line, " by default")
 	line, condition, _ := strings.Cut(line, " if ")
 	ids := strings.Split(line, " -> ")
 	for i, target := range ids[1:] {
 		s.flows++
 		flow := fmt.Sprint("flow", s.flows)
-		s.process += tag("sequenceFlow", tag("conditionExpression", html.EscapeString(condition)), "id", flow, "sourceRef", ids[i], "targetRef", target)
+		xml += tag("sequenceFlow", tag("conditionExpression", html.EscapeString(condition)), "id", flow, "sourceRef", ids[i], "targetRef", target)
 		if isDefault {
 			s.defaults[ids[i]] = flow
 		}
 		condition, isDefault = "", false
 	}
+	return xml
 }
 
-func (s *sketcher) element(declaration string) {
+func (s *sketcher) element(declaration, inner string) string {
 	id, rest, _ := strings.Cut(declaration, ": ")
 	properties := strings.Split(rest, "; ")
 	attrs := []string{"id", id, "default", s.defaults[id]}
-	var extensions, mappings, headers, definition string
+	var extensions, mappings, headers, definition, beside string
+	var loop loop
 	for _, property := range properties[1:] {
 		name, value, _ := strings.Cut(property, " ")
 		first, second, _ := strings.Cut(value, " ")
@@ -90,11 +106,35 @@ func (s *sketcher) element(declaration string) {
 		case "on":
 			attrs = append(attrs, "attachedToRef", value)
 		case "non-interrupting":
-			attrs = append(attrs, "cancelActivity", "false")
+			attrs = append(attrs, "cancelActivity", "false", "isInterrupting", "false")
 		case "duration":
 			definition = tag("timerEventDefinition", tag("timeDuration", html.EscapeString(value)))
 		case "date":
 			definition = tag("timerEventDefinition", tag("timeDate", html.EscapeString(value)))
+		case "cycle":
+			definition = tag("timerEventDefinition", tag("timeCycle", html.EscapeString(value)))
+		case "error", "escalation":
+			s.roots += tag(name, "", "id", id+"-code", name+"Code", value)
+			definition = tag(name+"EventDefinition", "", name+"Ref", id+"-code")
+		case "terminate":
+			definition = tag("terminateEventDefinition", "")
+		case "link":
+			definition = tag("linkEventDefinition", "", "name", value)
+		case "compensate":
+			definition = tag("compensateEventDefinition", "", "activityRef", value)
+		case "undo":
+			beside = tag("boundaryEvent", tag("compensateEventDefinition", ""), "id", id+"-undo", "attachedToRef", id) +
+				tag("association", "", "sourceRef", id+"-undo", "targetRef", value)
+		case "handler":
+			attrs = append(attrs, "isForCompensation", "true")
+		case "each":
+			loop.settings = append(loop.settings, "inputElement", first, "inputCollection", second)
+		case "collect":
+			loop.settings = append(loop.settings, "outputCollection", first, "outputElement", second)
+		case "sequential":
+			loop.sequential = true
+		case "until":
+			loop.until = value
 		case "signal":
 			s.roots += tag("signal", "", "id", id+"-signal", "name", value)
 			definition = tag("signalEventDefinition", "", "signalRef", id+"-signal")
@@ -108,5 +148,23 @@ func (s *sketcher) element(declaration string) {
 		}
 	}
 	extensions += tag("z:ioMapping", mappings) + tag("z:taskHeaders", headers)
-	s.process += tag(properties[0], tag("extensionElements", extensions)+definition, attrs...)
+	if properties[0] == "eventSubProcess" {
+		properties[0], attrs = "subProcess", append(attrs, "triggeredByEvent", "true")
+	}
+	return tag(properties[0], tag("extensionElements", extensions)+definition+loop.xml()+s.scope(inner), attrs...) + beside
+}
+
+type loop struct {
+	settings   []string
+	sequential bool
+	until      string
+}
+
+func (l loop) xml() string {
+	if l.settings == nil {
+		return ""
+	}
+	return tag("multiInstanceLoopCharacteristics",
+		tag("extensionElements", tag("z:loopCharacteristics", "", l.settings...))+tag("completionCondition", html.EscapeString(l.until)),
+		"isSequential", fmt.Sprint(l.sequential))
 }

@@ -1,0 +1,114 @@
+package process
+
+import "github.com/millrace-io/millrace/internal/bpmn"
+
+// chooseFlows returns the positions of the flows that an inclusive gateway takes, a
+// byte for each. It returns none if the gateway has none.
+func (r *Runner) chooseFlows(t *token) (string, *failure) {
+	r.scope.reset(t)
+	var chosen, fallback []byte
+	for i, flow := range t.element.Outgoing {
+		if flow.Condition == nil {
+			fallback = []byte{byte(i)}
+			continue
+		}
+		holds, f := r.evaluateCondition("condition", flow.Condition)
+		if f != nil {
+			return "", f
+		}
+		if holds {
+			chosen = append(chosen, byte(i))
+		}
+	}
+	switch {
+	case len(chosen) > 1:
+		return string(chosen), r.inst.admit(len(chosen))
+	case chosen != nil:
+		return string(chosen), nil
+	case fallback == nil && len(t.element.Outgoing) > 0:
+		return "", noFlow()
+	}
+	return string(fallback), nil
+}
+
+// openJoins lets go on each inclusive gateway of a scope that has nothing more to
+// wait for. If more tokens wait there, their turn comes when it completes.
+func (r *Runner) openJoins(scope *token) {
+	for _, gateway := range scope.element.Joins {
+		if r.mayJoin(scope, gateway) {
+			r.emit(&event{kind: joinOpened, element: gateway, subject: scope.id})
+		}
+	}
+}
+
+// mayJoin reports whether a token waits at a gateway, and no other in the scope
+// can still reach a flow into it on which none does.
+func (r *Runner) mayJoin(scope *token, gateway *bpmn.Element) bool {
+	var empty []*bpmn.Flow
+	for _, flow := range gateway.Incoming {
+		if scope.joined[flow.Index] == 0 {
+			empty = append(empty, flow)
+		}
+	}
+	r.work += len(gateway.Incoming)
+	if len(empty) == 0 || len(empty) == len(gateway.Incoming) {
+		return len(empty) == 0
+	}
+	upstream := upstreamOf(empty)
+	r.work += feelStepWork*len(upstream) + scope.children
+	for t := scope.newestChild; t != nil; t = t.older {
+		if upstream[t.element] {
+			return false
+		}
+	}
+	for flow := range scope.joined {
+		if upstream[r.inst.Model.Flows[flow].Target] {
+			return false
+		}
+	}
+	for i, left := 0, scope.arrivals; left > 0; i++ {
+		r.work++
+		if a := r.inst.arrivals[i]; a.scope == scope {
+			if upstream[a.flow.Target] || a.flow.Target == gateway && a.flow != gateway.Entry && scope.joined[a.flow.Index] == 0 {
+				return false
+			}
+			left--
+		}
+	}
+	return true
+}
+
+// upstreamOf returns the elements from which some flows into one gateway can be
+// reached without passing that gateway.
+func upstreamOf(flows []*bpmn.Flow) map[*bpmn.Element]bool {
+	gateway, found := flows[0].Target, map[*bpmn.Element]bool{}
+	var todo []*bpmn.Element
+	reach := func(e *bpmn.Element) {
+		if e != nil && e != gateway && !found[e] {
+			found[e], todo = true, append(todo, e)
+		}
+	}
+	for _, flow := range flows {
+		reach(flow.Source)
+	}
+	for i := 0; i < len(todo); i++ {
+		reach(todo[i].AttachedTo)
+		for _, flow := range todo[i].Incoming {
+			reach(flow.Source)
+		}
+	}
+	return found
+}
+
+func (inst *Instance) applyJoin(scope *token, gateway *bpmn.Element) bool {
+	if gateway.Kind != bpmn.InclusiveGateway || gateway.Entry == nil || gateway.Scope != scope.element {
+		return false
+	}
+	for _, flow := range gateway.Incoming {
+		if scope.joined[flow.Index] > 0 {
+			scope.addJoined(flow.Index, -1)
+		}
+	}
+	inst.addArrival(scope, gateway.Entry)
+	return true
+}

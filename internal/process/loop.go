@@ -1,0 +1,242 @@
+package process
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/feel"
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+const (
+	maxItems    = 100_000
+	loopCounter = "loopCounter"
+	// These name the variable that carries a list or an item in the journal.
+	inputCollection, outputElement = "inputCollection", "outputElement"
+)
+
+var null = []byte("null")
+
+// A loop is the state of a multi-instance body.
+type loop struct {
+	// items are those yet to begin, as they stand in a JSON list.
+	items                   []byte
+	total, begun, completed int
+	// results are the output collection. Kept as one variable, it would be written
+	// whole for every item.
+	results     [][]byte
+	resultBytes int
+}
+
+func (l *loop) size() int {
+	if l == nil {
+		return 0
+	}
+	return len(l.items) + l.resultBytes
+}
+
+// collection returns the results as a list, with null for those to come. If item
+// is not zero, result stands in that one's place.
+func (l *loop) collection(item int32, result []byte) []byte {
+	list := append(make([]byte, 0, l.resultBytes+len("null,")*l.total+2), '[')
+	for i := range l.total {
+		if i > 0 {
+			list = append(list, ',')
+		}
+		switch {
+		case i+1 == int(item):
+			list = append(list, result...)
+		case i < len(l.results) && l.results[i] != nil:
+			list = append(list, l.results[i]...)
+		default:
+			list = append(list, null...)
+		}
+	}
+	return append(list, ']')
+}
+
+// collects reports whether t is a body whose output collection has this name.
+func (t *token) collects(name string) bool { return t.loop != nil && name == t.element.Loop.Results }
+
+func (r *Runner) enterLoop(t *token) *failure {
+	model := t.element.Loop
+	list, f := r.evaluatePath(model.Items, model.ItemsPath)
+	if f != nil {
+		return f
+	}
+	if list[0] != '[' {
+		return fail(extractValueError, "the input collection %.200q is %.60s, but must be a list", model.Items, list)
+	}
+	doc, f := document(inputCollection, list)
+	switch total := countItems(list); {
+	case f != nil:
+		return f
+	case total > maxItems:
+		return fail(tooManyTokens, "the input collection has %d items and the limit is %d: split it into a list of lists", total, maxItems)
+	case !r.inst.hasRoom(len(list)):
+		return noRoom()
+	}
+	if f := r.awaitEvents(t); f != nil {
+		return f
+	}
+	r.emitAbout(t, &event{kind: loopStarted, variables: doc, destination: nowhere})
+	r.settle(t)
+	return nil
+}
+
+// evaluatePath takes a variable that is only named as it is, so that its size is
+// no matter for FEEL's budget.
+func (r *Runner) evaluatePath(expression *feel.Expression, path []string) ([]byte, *failure) {
+	if path == nil {
+		return r.evaluateJSON(expression)
+	}
+	value, _ := r.scope.Variable(path[0])
+	for _, name := range path[1:] {
+		if len(value) == 0 || value[0] != '{' {
+			return r.evaluateJSON(expression)
+		}
+		value = variables.Get(value, name)
+	}
+	if value == nil {
+		return null, nil
+	}
+	r.work += len(value) / bytesPerWork
+	return value, nil
+}
+
+func itemsOf(list []byte) []byte {
+	if len(list) < len("[]") {
+		return nil
+	}
+	return list[1 : len(list)-1]
+}
+
+func countItems(list []byte) (n int) {
+	for items := itemsOf(list); len(items) > 0; n++ {
+		_, items = variables.CutItem(items)
+	}
+	return n
+}
+
+func (inst *Instance) applyLoopStart(t *token, doc []byte) bool {
+	if t.element.Loop == nil || t.loop != nil {
+		return false
+	}
+	list := variables.Get(doc, inputCollection)
+	t.loop = &loop{items: itemsOf(list), total: countItems(list)}
+	inst.kept += t.loop.size()
+	if name := t.element.Loop.Results; name != "" {
+		// This only catches writes to the name, as from a worker that returns all it was given.
+		inst.put(t, toLocals, variables.Append(nil, []byte(name), null))
+	}
+	inst.queueChild(t)
+	return true
+}
+
+// beginItem gives an instance of the activity its local variables.
+func (inst *Instance) beginItem(t *token) {
+	l, model := t.parent.loop, t.parent.element.Loop
+	item, rest := variables.CutItem(l.items)
+	inst.kept -= len(l.items) - len(rest)
+	l.items = rest
+	l.begun++
+	t.item = int32(l.begun)
+
+	var doc []byte
+	declare := func(name string, value []byte) {
+		if name != "" && variables.Get(doc, name) == nil {
+			doc = variables.Append(doc, []byte(name), value)
+		}
+	}
+	declare(model.Item, item)
+	declare(loopCounter, strconv.AppendInt(nil, int64(l.begun), 10))
+	if model.ResultPath != nil {
+		declare(model.ResultPath[0], null)
+	}
+	inst.put(t, toLocals, doc)
+}
+
+// leaveItem is leave for an instance of a multi-instance activity. The expressions
+// see the writes, which are not made until nothing can fail.
+func (r *Runner) leaveItem(t *token, writes []write) (f *failure) {
+	body, model := t.parent, t.parent.element.Loop
+	var result, doc []byte
+	if model.Result != nil {
+		if result, f = r.evaluatePath(model.Result, model.ResultPath); f != nil {
+			return f
+		}
+		// Checked at the depth that it will have, since the collection could not be mended.
+		if _, f = document(model.Results, fmt.Appendf(nil, "[%s]", result)); f != nil {
+			return f
+		}
+		if growth := len(result) - t.keeps(); growth > 0 && !r.inst.hasRoom(growth) {
+			return noRoom()
+		}
+		doc = variables.Append(nil, []byte(outputElement), result)
+	}
+	done, f := r.loopIsDone(t, result)
+	if f != nil {
+		return f
+	}
+	r.write(writes)
+	if doc != nil {
+		r.emitAbout(t, &event{kind: itemCollected, variables: doc, destination: nowhere})
+	}
+	if done {
+		r.emitAbout(body, &event{kind: loopCut})
+	}
+	r.emitAbout(t, &event{kind: elementCompleted})
+	if done {
+		r.empty(body, nil)
+	}
+	return nil
+}
+
+// loopIsDone evaluates the completion condition as if t had completed.
+func (r *Runner) loopIsDone(t *token, result []byte) (bool, *failure) {
+	body := t.parent
+	if body.element.Loop.Until == nil {
+		return false, nil
+	}
+	l, active := body.loop, body.children-body.arrivals
+	r.scope.result = result
+	r.scope.mapped.set(fmt.Appendf(nil,
+		`{"numberOfInstances":%d,"numberOfActiveInstances":%d,"numberOfCompletedInstances":%d,"numberOfTerminatedInstances":%d}`,
+		l.created(body.element.Loop), l.created(body.element.Loop)-l.begun+active-1, l.completed+1, l.begun-l.completed-active))
+	return r.evaluateCondition("completion condition", body.element.Loop.Until)
+}
+
+// created counts as Camunda does, where a parallel body creates all its instances at once.
+func (l *loop) created(model *bpmn.Loop) int {
+	if model.Sequential {
+		return l.begun
+	}
+	return l.total
+}
+
+func (inst *Instance) applyResultOfItem(t *token, doc []byte) bool {
+	l := t.parent.loop
+	if l == nil || t.item < 1 {
+		return false
+	}
+	inst.collect(l, int(t.item), variables.Get(doc, outputElement))
+	return true
+}
+
+func (inst *Instance) collect(l *loop, item int, result []byte) {
+	for len(l.results) < item {
+		l.results = append(l.results, nil)
+	}
+	growth := len(result) - len(l.results[item-1])
+	l.results[item-1], l.resultBytes, inst.kept = result, l.resultBytes+growth, inst.kept+growth
+}
+
+func (inst *Instance) applyLoopCut(t *token) bool {
+	if t.loop == nil {
+		return false
+	}
+	inst.kept -= len(t.loop.items)
+	t.loop.items = nil
+	return true
+}

@@ -1,0 +1,130 @@
+package process
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+// activate makes a token that did not arrive by a flow. The caller enters it.
+func (r *Runner) activate(scope *token, element *bpmn.Element) *token {
+	r.work += elementWork
+	r.emit(&event{kind: elementPlaced, element: element, subject: scope.id, key: r.scopeKey(element)})
+	return r.inst.newestToken()
+}
+
+// scopeKey returns a new key if an element is a scope, so that clients can set its variables.
+func (r *Runner) scopeKey(element *bpmn.Element) uint64 {
+	if !element.IsScope() {
+		return 0
+	}
+	return r.host.NextKey(r.inst.Key, r.inst.lastKey)
+}
+
+// open maps a scope's inputs and begins to wait for its events, or does neither.
+func (r *Runner) open(scope *token) *failure {
+	if len(scope.element.Inputs)+len(scope.element.Catches) == 0 {
+		return nil
+	}
+	if f := r.prepare(scope); f != nil {
+		return f
+	}
+	return r.awaitEvents(scope)
+}
+
+// awaitEvents leaves the inbox for later, so that the scope is running before a
+// message can interrupt it.
+func (r *Runner) awaitEvents(scope *token) *failure {
+	if f := r.stageCatches(scope); f != nil {
+		return f
+	}
+	r.emitStaged()
+	r.mailDue = r.mailDue || len(r.inst.inbox) > 0
+	return nil
+}
+
+func (r *Runner) enterSubProcess(t *token) *failure {
+	f := r.awaitEvents(t)
+	if f == nil {
+		r.enter(r.activate(t, t.element.Start))
+	}
+	return f
+}
+
+// settle follows the end of a token in a scope. The instance itself is completed by run.
+func (r *Runner) settle(scope *token) {
+	switch {
+	case len(scope.joined) > 0:
+		r.openJoins(scope)
+	case scope.children == 0 && scope.parent != nil:
+		r.depart(scope)
+	}
+}
+
+func (r *Runner) enterTerminateEnd(t *token) {
+	r.emitStaged()
+	r.empty(t.parent, t)
+	r.complete(t)
+}
+
+// terminate ends t and all inside it. That is never spread over steps, or what is
+// left could still take a message; maxLoad is what bounds it.
+func (r *Runner) terminate(t *token) {
+	if t.children > 0 {
+		r.discardFlows(t)
+	}
+	r.terminateTree(t)
+}
+
+// empty terminates everything in a scope, except for one child if that is not nil.
+func (r *Runner) empty(scope, except *token) {
+	r.discardFlows(scope)
+	for child := scope.newestChild; child != nil; {
+		older := child.older
+		if child != except {
+			r.terminateTree(child)
+		}
+		child = older
+	}
+}
+
+func (r *Runner) terminateTree(t *token) {
+	for t.newestChild != nil {
+		r.terminateTree(t.newestChild)
+	}
+	r.work += elementWork
+	r.emitAbout(t, &event{kind: elementTerminated})
+}
+
+func (r *Runner) discardFlows(scope *token) {
+	r.work += len(r.inst.arrivals)
+	if len(scope.joined) > 0 || slices.ContainsFunc(r.inst.arrivals, func(a arrival) bool { return a.scope.within(scope) }) {
+		r.emitAbout(scope, &event{kind: flowsDiscarded})
+	}
+}
+
+// applyDiscard drops the tokens that are between elements.
+func (inst *Instance) applyDiscard(scope *token) {
+	inst.arrivals = slices.DeleteFunc(inst.arrivals, func(a arrival) bool {
+		inside := a.scope.within(scope)
+		if inside {
+			a.uncount()
+		}
+		return inside
+	})
+	for _, count := range scope.joined {
+		scope.children -= count
+	}
+	scope.joined = nil
+}
+
+// interrupt keeps any further event subprocess of a scope from starting. Its
+// boundary events can still happen.
+func (inst *Instance) interrupt(scope *token) {
+	scope.interrupted = true
+	for w := scope.waits; w != nil; w = w.next {
+		if w.element.Kind == bpmn.StartEvent {
+			inst.closeWait(w)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package process
+
+import "github.com/millrace-io/millrace/internal/bpmn"
+
+// A thrown is an error or an escalation on its way outwards.
+type thrown struct {
+	kind      bpmn.TriggerKind
+	code      string
+	variables []byte
+}
+
+// A catcher is the event that takes a thrown, and the activity or scope that has it.
+type catcher struct {
+	owner *token
+	event *bpmn.Element
+}
+
+// catcher returns the innermost event around t, or on it, that takes th, or nil.
+func (t *token) catcher(th thrown) *catcher {
+	for from := t; t != nil; from, t = t, t.parent {
+		for _, e := range t.element.Handlers {
+			// An event subprocess does not start itself again.
+			barred := e.Kind == bpmn.StartEvent && (t.interrupted || e.Scope == from.element)
+			if code := e.StaticName(); e.Trigger.Kind == th.kind && (code == "" || code == th.code) && !barred {
+				return &catcher{t, e}
+			}
+		}
+	}
+	return nil
+}
+
+// catch moves on from a catcher. Unless that is non-interrupting, the thrower's token is gone afterwards.
+func (r *Runner) catch(c *catcher, th thrown) {
+	e := event{kind: errorCaught, subject: c.owner.id, name: th.code, variables: th.variables}
+	if th.kind == bpmn.Escalation {
+		e.kind = escalationCaught
+	}
+	r.react(c.owner, c.event, &e, th.variables, 0)
+}
+
+func (r *Runner) enterThrow(t *token) *failure {
+	code, f := r.evaluateName("code", t.element.Trigger.Name)
+	if f != nil {
+		return f
+	}
+	th := thrown{kind: t.element.Trigger.Kind, code: code}
+	c, e := t.catcher(th), event{kind: escalationThrown, name: code}
+	if th.kind == bpmn.Error {
+		e.kind = errorThrown
+	}
+	goesOn := c == nil || c.event.NonInterrupting
+	switch {
+	case c == nil && th.kind == bpmn.Error:
+		f = fail(unhandledError, "no error event catches the code %q: migrate to a model with one that does, or modify or cancel the instance", code)
+	case c != nil && goesOn:
+		f = r.inst.admit(eventLoad)
+	}
+	if f != nil {
+		return f
+	}
+	r.emitStaged()
+	r.emitAbout(t, &e)
+	if c != nil {
+		r.catch(c, th)
+	}
+	if goesOn {
+		r.complete(t)
+	}
+	return nil
+}

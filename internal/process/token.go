@@ -1,0 +1,206 @@
+package process
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+// A token is an instance of an element, and the scope of its local variables.
+// Tokens form a tree: a subprocess, a multi-instance body and an event that throws
+// compensation are the parents of what runs inside them.
+type token struct {
+	// id is the version of the event that created the token; the root's is zero.
+	id uint64
+	// key is zero until clients can address the token: because it is a scope, or has
+	// a job or an incident.
+	key     uint64
+	element *bpmn.Element
+
+	parent *token
+	// newestChild begins the list of the tokens in this scope, which older and newer link.
+	newestChild, older, newer *token
+	// children counts the tokens, arrivals and joined arrivals in this scope.
+	children, arrivals int
+	// joined counts, by flow index, the arrivals that wait at gateways.
+	joined map[int]int
+
+	variables store
+	waits     *Wait
+	job       job
+	incident  *incident
+
+	// finished is set once the element has its result and only has to be left.
+	finished bool
+	// interrupted marks a scope that an event subprocess has taken over.
+	interrupted bool
+	// item counts from 1 the instances of a multi-instance activity.
+	item int32
+	// held is a result that could not go straight to the instance's variables.
+	held []byte
+
+	loop *loop
+	// undo is what a scope could compensate, or what a throw event has yet to.
+	undo undoList
+}
+
+// An arrival is a token on its way along a flow.
+type arrival struct {
+	scope *token
+	flow  *bpmn.Flow
+}
+
+func (t *token) within(scope *token) bool {
+	for t != nil && t != scope {
+		t = t.parent
+	}
+	return t != nil
+}
+
+func (t *token) keeps() int { return t.variables.size() + len(t.held) + t.loop.size() }
+
+func (inst *Instance) tokenIndex(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(inst.tokens, id, func(t *token, id uint64) int { return cmp.Compare(t.id, id) })
+}
+
+func (inst *Instance) token(id uint64) *token {
+	if id == 0 {
+		return &inst.root
+	}
+	if i, ok := inst.tokenIndex(id); ok {
+		return inst.tokens[i]
+	}
+	return nil
+}
+
+// fewTokens are quicker to search than to index.
+const fewTokens = 16
+
+func (t *token) keys() [3]uint64 {
+	if t.incident != nil {
+		return [3]uint64{t.key, t.job.key, t.incident.key}
+	}
+	return [3]uint64{t.key, t.job.key}
+}
+
+func (t *token) has(key uint64) bool {
+	keys := t.keys()
+	return key != 0 && slices.Contains(keys[:], key)
+}
+
+// tokenWith returns the token that has a key, or whose job or incident has, or nil.
+func (inst *Instance) tokenWith(key uint64) *token {
+	if len(inst.tokens) <= fewTokens {
+		for _, t := range inst.tokens {
+			if t.has(key) {
+				return t
+			}
+		}
+		return nil
+	}
+	if inst.byKey == nil {
+		inst.byKey = make(map[uint64]uint64, 2*len(inst.tokens))
+		for _, t := range inst.tokens {
+			inst.index(t)
+		}
+	}
+	if t := inst.token(inst.byKey[key]); t != nil && t != &inst.root && t.has(key) {
+		return t
+	}
+	return nil
+}
+
+// index notes the keys that t has now. Nothing is ever removed: an index that is
+// mostly stale is dropped, and built again when it is needed.
+func (inst *Instance) index(t *token) {
+	if len(inst.byKey) > 6*len(inst.tokens) {
+		inst.byKey = nil
+	}
+	if inst.byKey != nil {
+		for _, key := range t.keys() {
+			inst.byKey[key] = t.id
+		}
+	}
+}
+
+func (inst *Instance) newestToken() *token { return inst.tokens[len(inst.tokens)-1] }
+
+func (inst *Instance) addToken(id uint64, element *bpmn.Element, parent *token) *token {
+	t := inst.spare
+	if t == nil {
+		t = cut(&inst.room.tokens)
+	}
+	t.id, t.element, t.parent, inst.spare = id, element, parent, nil
+	if older := parent.newestChild; older != nil {
+		t.older, older.newer = older, t
+	}
+	parent.newestChild = t
+	parent.children++
+	inst.tokens = append(inst.tokens, t)
+	return t
+}
+
+// finish ends everything that t waits for.
+func (inst *Instance) finish(t *token) {
+	for t.waits != nil {
+		inst.closeWait(t.waits)
+	}
+	inst.setIncident(t, nil)
+	t.job, t.finished = job{}, true
+}
+
+// removeToken reports false if something is still running inside t.
+func (inst *Instance) removeToken(t *token) bool {
+	if t.newestChild != nil || t.arrivals > 0 {
+		return false
+	}
+	inst.finish(t)
+	inst.kept -= t.keeps()
+	if t.older != nil {
+		t.older.newer = t.newer
+	}
+	if t.newer != nil {
+		t.newer.older = t.older
+	} else {
+		t.parent.newestChild = t.older
+	}
+	t.parent.children--
+	i, _ := inst.tokenIndex(t.id)
+	inst.tokens = without(inst.tokens, i)
+	*t, inst.spare = token{}, t
+	return true
+}
+
+// without closes the gap from the nearer end. The items of a large multi-instance
+// end about in the order in which they began, and so move next to nothing.
+func without[T any](list []*T, i int) []*T {
+	if len(list) <= fewTokens || i > len(list)/2 {
+		return slices.Delete(list, i, i+1)
+	}
+	copy(list[1:], list[:i])
+	list[0] = nil
+	return list[1:]
+}
+
+func (inst *Instance) addArrival(scope *token, flow *bpmn.Flow) {
+	scope.children++
+	scope.arrivals++
+	inst.arrivals = append(inst.arrivals, arrival{scope, flow})
+}
+
+func (a arrival) uncount() {
+	a.scope.children--
+	a.scope.arrivals--
+}
+
+func (inst *Instance) takeArrival() arrival {
+	a := inst.arrivals[0]
+	a.uncount()
+	if len(inst.arrivals) == 1 {
+		inst.arrivals = inst.arrivals[:0] // Keeps the array for the next flow.
+	} else {
+		inst.arrivals = inst.arrivals[1:]
+	}
+	return a
+}
