@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"api", "certs", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest", "dmn/dmntest"},
 	{"cycle"},
 	{"record", "auth", "gateway/serve", "bpmn", "dmn", "mesh", "loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
-	{"wire", "deployment", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
+	{"wire", "backup", "deployment", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
 	{"shard", "replica", "login"},
 	{"view", "router"},
 	{"steward", "catalog"},

@@ -233,6 +233,8 @@ func (v *view) row(last byte) (key, value []byte, err error) {
 	return key, value, v.disk.failure()
 }
 
+func (v *view) next() { v.it.Next() }
+
 func (v *view) close() {
 	v.disk.inUse.RLock()
 	defer v.disk.inUse.RUnlock()

@@ -6,10 +6,21 @@ import "errors"
 // from one other goroutine, and keeps its files on the disk until it is closed.
 type Export struct {
 	view   *view
+	rows   sequence
 	at     Position
 	chunks uint32
 	ended  bool
 }
+
+// A sequence yields rows in order, and then a nil key.
+type sequence interface {
+	row() (key, value []byte, err error)
+	next()
+}
+
+type wholeDisk struct{ *view }
+
+func (d wholeDisk) row() (key, value []byte, err error) { return d.view.row(lastTable) }
 
 // Export captures what is durable. That is ahead of Durable if a checkpoint has
 // been written and not yet finished.
@@ -26,7 +37,7 @@ func (s *Store) Export() (*Export, error) {
 		return nil, err
 	}
 	v.it.First()
-	return &Export{view: v, at: at}, nil
+	return &Export{view: v, rows: wholeDisk{v}, at: at}, nil
 }
 
 // Position returns the position whose state the export holds.
@@ -51,8 +62,8 @@ func (e *Export) Next(maxBytes int) (chunk []byte, last bool, err error) {
 }
 
 func (e *Export) gather(maxBytes int) (chunk []byte, last bool, err error) {
-	for chunk = make([]byte, chunkHeaderBytes); ; e.view.it.Next() {
-		key, value, err := e.view.row(lastTable)
+	for chunk = make([]byte, chunkHeaderBytes); ; e.rows.next() {
+		key, value, err := e.rows.row()
 		if key == nil || err != nil {
 			return chunk, true, err
 		}

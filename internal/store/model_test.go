@@ -143,6 +143,7 @@ func (w *walk) step() {
 		w.store.Idle()
 	case n < 1995:
 		w.digest()
+		w.capture()
 	case n < 1997:
 		w.export()
 	case n < 1999:
@@ -238,16 +239,33 @@ func (w *walk) digest() {
 	})
 }
 
+func (w *walk) capture() {
+	dropped, want := string(w.key()), maps.Clone(w.model)
+	maps.DeleteFunc(want, func(key, _ string) bool { return key[0]&Local != 0 || key == dropped })
+	e, err := w.store.Capture(Position{1, 1}, func(key, value []byte) []byte {
+		if string(key) == dropped {
+			return nil
+		}
+		return value
+	})
+	require.NoError(w, err)
+	w.expect(e, want)
+}
+
 func (w *walk) export() {
 	e, err := w.store.Export()
 	require.NoError(w, err)
 	require.GreaterOrEqual(w, e.Position().Index, w.store.Durable().Index)
+	w.expect(e, w.history[e.Position()])
+}
+
+func (w *walk) expect(e *Export, want rows) {
 	w.deferred = append(w.deferred, func() {
 		fs := vfs.NewMem()
 		require.NoError(w, install(fs, chunksOf(w.T, e, w.rng.IntN(500)), e.Position()))
 		copied := open(w, fs)
 		require.Equal(w, e.Position(), copied.Durable())
-		require.Equal(w, w.history[e.Position()], contents(copied))
+		require.Equal(w, want, contents(copied))
 	})
 }
 

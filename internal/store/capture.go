@@ -1,0 +1,84 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Capture is Export for the rows as they are now, in memory too, and without the
+// Local ones. It costs a copy of the memory, and never waits for the disk.
+//
+// edit is given each row, on the export's goroutine, and returns the value to export
+// or nil for none. It must not change its arguments.
+func (s *Store) Capture(at Position, edit func(key, value []byte) []byte) (*Export, error) {
+	v, err := s.disk.view()
+	if err != nil {
+		return nil, err
+	}
+	v.it.First()
+	rows := &merger{disk: v, layers: []*layer{s.active.snapshot(Local), s.frozen}, confined: s.confined, edit: edit}
+	return &Export{view: v, rows: rows, at: at}, nil
+}
+
+// A merger reads layers and the disk below them as one sequence.
+type merger struct {
+	disk     *view
+	layers   []*layer
+	confined confinement
+	edit     func(key, value []byte) []byte
+
+	// memory has the layers' rows that are yet to come, of the tables below sortedTables.
+	memory       []cell
+	sortedTables int
+	// fromMemory says where the current row is.
+	fromMemory bool
+}
+
+func (m *merger) row() (key, value []byte, err error) {
+	for ; ; m.next() {
+		if key, value, err = m.least(); key == nil || err != nil {
+			return nil, nil, err
+		}
+		if !m.fromMemory && (hides(m.layers, key) || m.confined.hides(key, value)) {
+			continue
+		}
+		if value = m.edit(key, present(value)); value != nil {
+			return key, value, nil
+		}
+	}
+}
+
+func (m *merger) least() (key, value []byte, err error) {
+	for len(m.memory) == 0 && m.sortedTables < Local {
+		m.sortTable(m.sortedTables)
+		m.sortedTables++
+	}
+	if key, value, err = m.disk.row(Local - 1); err != nil {
+		return nil, nil, err
+	}
+	if m.fromMemory = len(m.memory) > 0 && (key == nil || bytes.Compare(m.memory[0].key(), key) < 0); m.fromMemory {
+		return m.memory[0].key(), m.memory[0].value(), nil
+	}
+	return key, value, nil
+}
+
+func (m *merger) next() {
+	if m.fromMemory {
+		m.memory = m.memory[1:]
+	} else {
+		m.disk.next()
+	}
+}
+
+func (m *merger) sortTable(number int) {
+	for i, l := range m.layers {
+		if t := l.tables[number]; t != nil {
+			for _, c := range t.all() {
+				if c.value() != nil && !hides(m.layers[:i], c.key()) {
+					m.memory = append(m.memory, c)
+				}
+			}
+		}
+	}
+	slices.SortFunc(m.memory, func(a, b cell) int { return bytes.Compare(a.key(), b.key()) })
+}
