@@ -85,6 +85,9 @@ func (s *stream) exchange(ctx context.Context, body exchange.Raw, timeout time.D
 }
 
 func (s *stream) broke(a *attempt) (resp *api.Response, answered bool) {
+	if context.Cause(s.alive) == io.EOF {
+		return api.Failure(api.Code_UNAVAILABLE, "%s is stopping, and did not take this", s.address), false
+	}
 	if refusal := turnedAway(context.Cause(s.alive)); refusal != nil {
 		return refusal, true
 	}

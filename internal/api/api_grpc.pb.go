@@ -34,7 +34,8 @@ const (
 type MillraceClient interface {
 	// Exchange carries many requests at once. Responses come in any order, one
 	// for each request, matched by tag. When the stream breaks, the outcome of
-	// every unanswered write is unknown.
+	// every unanswered write is unknown. When the node ends it with OK, as it does
+	// before it stops, every unanswered request is refused.
 	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error)
 }
 
@@ -65,7 +66,8 @@ type Millrace_ExchangeClient = grpc.BidiStreamingClient[RequestBatch, ResponseBa
 type MillraceServer interface {
 	// Exchange carries many requests at once. Responses come in any order, one
 	// for each request, matched by tag. When the stream breaks, the outcome of
-	// every unanswered write is unknown.
+	// every unanswered write is unknown. When the node ends it with OK, as it does
+	// before it stops, every unanswered request is refused.
 	Exchange(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error
 	mustEmbedUnimplementedMillraceServer()
 }

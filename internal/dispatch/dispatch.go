@@ -48,6 +48,7 @@ type Dispatcher struct {
 	markets map[string]*market
 	all     []*market
 	polls   int
+	closed  bool
 	ticking bool
 	gossip
 }
@@ -112,6 +113,10 @@ func (d *Dispatcher) market(jobType string) *market {
 
 // Activate answers a worker's poll with jobs, or with none once it has waited enough.
 func (d *Dispatcher) Activate(ctx context.Context, ask *api.ActivateJobs, done func(*api.Response)) {
+	if d.closed {
+		done(api.Failure(api.Code_UNAVAILABLE, "this node is stopping: ask another for jobs"))
+		return
+	}
 	if d.polls >= maxPolls {
 		done(api.Failure(api.Code_RESOURCE_EXHAUSTED, "too many workers are waiting on this node: use another, or poll for more jobs at once"))
 		return
@@ -124,6 +129,14 @@ func (d *Dispatcher) Activate(ctx context.Context, ask *api.ActivateJobs, done f
 	m := d.market(ask.Type)
 	m.polls = append(m.polls, &poll{ctx, ask, d.Runtime.Now() + wait, done})
 	d.match(m)
+}
+
+// Close answers the polls that wait, and takes no more.
+func (d *Dispatcher) Close() {
+	d.closed = true
+	for _, m := range d.all {
+		d.expire(m)
+	}
 }
 
 func (d *Dispatcher) answer(p *poll, jobs *api.Jobs) {
@@ -215,7 +228,7 @@ func (d *Dispatcher) call(shard uint64, lease *wire.Lease, done func(*wire.Reply
 func (d *Dispatcher) expire(m *market) {
 	now := d.Runtime.Now()
 	m.polls = slices.DeleteFunc(m.polls, func(p *poll) bool {
-		over := now >= p.deadline || p.ctx.Err() != nil
+		over := now >= p.deadline || p.ctx.Err() != nil || d.closed
 		if over {
 			d.answer(p, new(api.Jobs))
 		}

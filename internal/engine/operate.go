@@ -53,3 +53,11 @@ func (e *Engine) AcceptLoss(group uint64, done func(silent []uint64, err error))
 		}
 	})
 }
+
+// EndPolls answers the workers that wait for jobs, so that the node can stop without
+// cutting them off.
+func (e *Engine) EndPolls() {
+	if e.member.Load() {
+		e.loop.Post(e.dispatcher.Close)
+	}
+}

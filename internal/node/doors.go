@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/serve"
 	"github.com/millrace-io/millrace/internal/gateway/stream"
 	"github.com/millrace-io/millrace/internal/gateway/zeebe"
+	"github.com/millrace-io/millrace/internal/router"
 )
 
 // doors are the two sockets that clients use, and what is served on them.
@@ -21,6 +24,8 @@ type doors struct {
 	routes *rest.Mux
 	http   serve.HTTP
 	grpc   *grpc.Server
+	// endWaits ends what would otherwise stay open for as long as a client likes.
+	endWaits []func()
 }
 
 func (c *Config) listen() (d *doors, err error) {
@@ -39,12 +44,34 @@ func (c *Config) listen() (d *doors, err error) {
 func (d *doors) open(e *engine.Engine, meter *metrics, rules serve.Rules, stop func(error)) {
 	backend := meter.measure(e)
 	d.grpc = grpc.NewServer(slices.Concat(stream.ServerOptions(), rules.GRPC(callRoles), []grpc.ServerOption{zeebe.ServerOption()})...)
-	stream.Register(d.grpc, backend)
+	d.endWaits = []func(){stream.Register(d.grpc, backend), e.EndPolls}
 	zeebe.Register(d.grpc, backend)
 	d.routes = routes(e, backend, meter)
 	d.http = rules.HTTP(d.routes)
 	go func() { stop(d.grpc.Serve(d.grpcListener)) }()
 	go func() { stop(d.http.Serve(d.httpListener)) }()
+}
+
+// drainPatience outlasts any request but one that waits on purpose.
+const drainPatience = router.Patience + time.Second
+
+// drain lets no more clients in, and waits for the answers to those that are.
+func (d *doors) drain() {
+	ctx, cancel := context.WithTimeout(context.Background(), drainPatience)
+	defer cancel()
+	drained := make(chan struct{})
+	go func() {
+		d.grpc.GracefulStop()
+		close(drained)
+	}()
+	for _, end := range d.endWaits {
+		end()
+	}
+	_ = d.http.Shutdown(ctx) // What is late is cut off by close.
+	select {
+	case <-drained:
+	case <-ctx.Done():
+	}
 }
 
 // close cuts off the clients.

@@ -98,6 +98,9 @@ func run(ctx context.Context, c Config, opened func(*doors)) error {
 	opened(doors)
 
 	<-ctx.Done()
+	if failure(ctx) == nil {
+		doors.drain()
+	}
 	doors.close()
 	system.Stop()
 	return errors.Join(failure(ctx), e.Close())

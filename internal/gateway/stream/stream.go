@@ -41,20 +41,24 @@ func ServerOptions() []grpc.ServerOption {
 
 // Register serves Exchange on s. Requests are checked before backend sees them.
 //
-// Clients keep their streams open, so s.GracefulStop would wait for ever: use s.Stop.
-func Register(s *grpc.Server, backend api.Backend) {
-	api.RegisterMillraceServer(s, &server{backend: gateway.Checked(backend)})
+// Clients keep their streams open, so s.GracefulStop would wait for ever. After windUp
+// each stream takes no more requests, answers those that it has taken, and ends with OK.
+func Register(s *grpc.Server, backend api.Backend) (windUp func()) {
+	open, windUp := context.WithCancel(context.Background())
+	api.RegisterMillraceServer(s, &server{backend: gateway.Checked(backend), open: open})
+	return windUp
 }
 
 type server struct {
 	api.UnimplementedMillraceServer
 	backend api.Backend
+	open    context.Context
 }
 
 // A conversation is one stream: a goroutine that reads, and one that writes.
 type conversation struct {
-	backend api.Backend
-	outbox  *exchange.Outbox[answer]
+	*server
+	outbox *exchange.Outbox[answer]
 
 	// requests and bytes count what has been read and whose answer is not yet sent.
 	requests, bytes atomic.Int64
@@ -70,10 +74,16 @@ type answer struct {
 }
 
 func (s *server) Exchange(rpc api.Millrace_ExchangeServer) error {
-	c := &conversation{backend: s.backend, outbox: exchange.NewOutbox[answer](), sent: make(chan struct{}, 1)}
+	c := &conversation{server: s, outbox: exchange.NewOutbox[answer](), sent: make(chan struct{}, 1)}
 	ctx, end := context.WithCancelCause(rpc.Context())
 	defer end(nil)
 	go func() { end(c.read(ctx, rpc)) }()
+	defer context.AfterFunc(s.open, func() {
+		for c.requests.Load() > 0 && ctx.Err() == nil {
+			time.Sleep(exchange.Linger)
+		}
+		end(io.EOF)
+	})()
 
 	w := &exchange.Writer{Stream: rpc}
 	err := c.outbox.Drain(ctx, exchange.Linger, func(answers []answer) error { return c.write(w, answers) })
@@ -113,7 +123,12 @@ func (c *conversation) submit(ctx context.Context, item []byte) error {
 		return errors.Join(exchange.ErrMalformed, err)
 	}
 	tag, in := req.Tag, int64(len(item))
-	c.requests.Add(1)
+	// It is counted first, so that a stream that winds up either waits for it or never takes it.
+	if c.requests.Add(1); c.open.Err() != nil {
+		c.requests.Add(-1)
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	c.bytes.Add(in)
 	c.backend.Submit(ctx, req, func(resp *api.Response) {
 		out := int64(resp.SizeVT())
