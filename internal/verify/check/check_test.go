@@ -17,7 +17,25 @@ func fireLate(s script) { s.read(12_500, 10, record.FromJournal, 4) }
 
 func hedge(s script) { s.call("conflict").Status = 504 }
 
-func stampAhead(s script) { s.event(10, 1).Time = at(1050) }
+// stampAhead stamps an event later than it was acknowledged.
+func stampAhead(ms int) func(script) {
+	return func(s script) { s.event(10, 1).Time = at(1010 + ms) }
+}
+
+// failJob adds a failure of the job of instance 10, which its journal has if it was acknowledged.
+func failJob(sent, status int) func(script) {
+	return func(s script) {
+		s.send(sent, "failure", record.Request{Op: record.Fail, Target: 11}, status, 0)
+		if status == 204 {
+			s.Reads = slices.DeleteFunc(s.Reads, func(read *record.Read) bool { return read.Key == 10 })
+			s.Leases = slices.DeleteFunc(s.Leases, func(lease *record.Lease) bool { return lease.Sent == at(4400) })
+			s.truncate(10, 3)
+			s.log(sent+5, 10, record.JobFailed, "work", "failure").Key = 11
+		}
+	}
+}
+
+func asItIs(script) {}
 
 func leaseAgain(s script) { s.lease(2000, 10, 11) }
 
@@ -31,6 +49,17 @@ func loseSignal(s script) {
 	s.status(69).Delivered = 0
 }
 
+// holdUp has every live shard wait for the dead one, so that they keep pace with each other.
+func holdUp(s script) { s.event(62, 3).Time, s.event(63, 3).Time = at(70_100), at(70_100) }
+
+func refuseInTheDark(s script) { s.repeat(63_000, "in the dark", 503, 0).Title = unavailable }
+
+func shedMessage(s script) { s.repeat(90_000, "through", 503, 0).Title = exhausted }
+
+func missAfterMessage(s script) { s.truncate(64, 5) }
+
+func missAfterSignal(s script) { s.truncate(64, 7) }
+
 // plants holds, for each rule, a change to the clean record that breaks it.
 var plants = map[string]func(script){
 	"outcome-well-formed":     func(s script) { s.call("shed").RetryAfter = false },
@@ -38,6 +67,7 @@ var plants = map[string]func(script){
 	"nothing-made-up":         func(s script) { s.create(95_000, 90, "blip", "nobody's") },
 	"active-instance-answers": func(s script) { s.send(20_500, "denied", record.Request{Op: record.Cancel, Target: 31}, 404, 0) },
 	"failover-ridden-out":     func(s script) { s.repeat(15_000, "start10", 504, 0) },
+	"only-starts-shed":        shedMessage,
 	"answer-within-7s":        func(s script) { s.call("in the dark").Done = at(71_000) },
 	"comes-to-rest":           func(s script) { s.Recoveries[0].Done = at(auditAt - 120_000) },
 
@@ -73,11 +103,13 @@ var plants = map[string]func(script){
 		s.log(50_160, 1060, record.SignalReceived, record.Aside, "hasty")
 		s.log(50_170, 1060, record.SignalReceived, record.Aside, "signal")
 	},
-	"signal-spares-latecomers": func(s script) { s.log(50_310, 1061, record.SignalReceived, "listen", "signal") },
-	"signal-within-5s":         func(s script) { s.read(55_200, 1060, record.FromJournal, 2) },
-	"dead-shard-means-unknown": func(s script) { s.call("in the dark").Status = 200 },
-	"live-shards-deliver":      func(s script) { s.event(63, 3).Time = at(70_100) },
-	"signal-status":            func(s script) { s.status(69).Complete = false },
+	"signal-spares-latecomers":   func(s script) { s.log(50_310, 1061, record.SignalReceived, "listen", "signal") },
+	"signal-within-5s":           func(s script) { s.read(55_200, 1060, record.FromJournal, 2) },
+	"dead-shard-means-unknown":   func(s script) { s.call("in the dark").Status = 200 },
+	"dead-shard-refuses-nothing": refuseInTheDark,
+	"live-shards-deliver":        holdUp,
+	"live-shards-keep-pace":      func(s script) { s.event(63, 3).Time = at(70_100) },
+	"signal-status":              func(s script) { s.status(69).Complete = false },
 
 	"versions-contiguous":  func(s script) { s.event(10, 6).Version = 7 },
 	"entries-never-change": func(s script) { s.event(10, 2).Digest++ },
@@ -194,14 +226,38 @@ func TestWhatTheContractExcuses(t *testing.T) {
 			s.fault(6000, 20_000, record.Kill, "a")
 			s.fault(6000, 8000, record.Clock, "b")
 		}, true},
-		{"a stamp 40 ms ahead, with right clocks", "time-not-dragged", stampAhead, func(s script) { s.fault(500, 2000, record.Clock, "e") }, true},
-		{"a stamp 40 ms ahead, with a wrong clock", "time-not-dragged", stampAhead, func(s script) { s.fault(500, 2000, record.Clock, "a") }, false},
-		{"a prompt unknown, for a conflict", "failover-ridden-out", hedge, func(script) {}, false},
+		{"a stamp 2 ms ahead, with right clocks", "time-not-dragged", stampAhead(2), func(s script) { s.fault(500, 2000, record.Clock, "e") }, true},
+		{"a stamp 3 ms ahead, with right clocks", "time-not-dragged", stampAhead(3), asItIs, false},
+		{"a timer due 3 ms late", "timer-due-as-asked", func(s script) { s.event(10, 4).DueAt = at(8013) }, asItIs, false},
+		{"a stamp 2 ms ahead, with a wrong clock", "time-not-dragged", stampAhead(2), func(s script) { s.fault(500, 2000, record.Clock, "a") }, false},
+		{"a prompt unknown, for a conflict", "failover-ridden-out", hedge, asItIs, false},
 		{"an unknown, with a majority paused", "failover-ridden-out", hedge, func(s script) { s.fault(8000, 9000, record.Pause, "b", "c") }, true},
 		{"a second lease, after a fault", "lease-exclusive", leaseAgain, func(s script) { s.fault(1400, 1900, record.Pause, "a") }, true},
-		{"a second lease, after a failure", "lease-exclusive", leaseAgain, func(s script) {
-			s.send(1700, "failure", record.Request{Op: record.Fail, Target: 11}, 504, 0)
-		}, true},
+		{"a second lease, after a failure", "lease-exclusive", leaseAgain, failJob(1700, 204), true},
+		{"a second lease, after a failure without effect", "lease-exclusive", leaseAgain, failJob(1700, 504), false},
+		{"two leases, both after a failure", "lease-exclusive", leaseAgain, failJob(1200, 204), false},
+		{"a second lease, with a follower wiped", "lease-exclusive", leaseAgain, func(s script) { s.fault(1400, 1900, record.Wipe, "b") }, false},
+		{"a second lease, with a stranger cut off", "lease-exclusive", leaseAgain, func(s script) { s.fault(1400, 1900, record.Partition, "e").Peers = []string{"a"} }, false},
+		{"a second lease, with both followers paused", "lease-exclusive", leaseAgain, func(s script) { s.fault(1400, 1900, record.Pause, "b", "c") }, true},
+		{"a message shed, after a majority's pause", "only-starts-shed", shedMessage, func(s script) { s.fault(86_000, 89_000, record.Pause, "a", "b") }, true},
+		{"a held signal, through a node cut off", "live-shards-deliver", holdUp, func(s script) { s.fault(61_000, 63_000, record.Partition, "a") }, true},
+		{"a held signal, through a node cut off from the dead", "live-shards-deliver", holdUp, func(s script) { s.fault(61_000, 63_000, record.Partition, "a").Peers = []string{"d"} }, false},
+		{"a held signal, with its subscribers' shard down too", "live-shards-deliver", holdUp, func(s script) { s.fault(66_000, 66_500, record.Pause, "b", "c") }, true},
+		{"a held signal, with slow links", "live-shards-deliver", holdUp, func(s script) { s.fault(61_000, 63_000, record.Delay, "d") }, true},
+		{"a held signal, whose sender hung up", "live-shards-deliver", holdUp, func(s script) { s.call("in the dark").Status = record.NoAnswer }, true},
+		{"an unknown signal that never came", "live-shards-deliver", func(s script) { s.truncate(62, 3) }, asItIs, false},
+		{"an unknown signal that never came, with a used id", "live-shards-deliver", func(s script) { s.truncate(62, 3) }, func(s script) { s.call("in the dark").ID = "signal" }, true},
+		{"a refused signal, through a node cut off", "dead-shard-refuses-nothing", refuseInTheDark, func(s script) { s.fault(62_500, 64_000, record.Partition, "a") }, true},
+		{"a signal acknowledged late, and delivered then", "signal-within-5s", func(s script) { s.event(64, 7).Time = at(60_200) }, func(s script) {
+			s.call(record.Encore).Done = at(60_210)
+			s.Faults = nil
+		}, false},
+		{"a wait that a message opens late", "wait-open-when-acknowledged", func(s script) { s.read(55_115, 64, record.FromJournal, 2) }, asItIs, false},
+		{"a wait that a signal opens late", "wait-open-when-acknowledged", func(s script) { s.read(55_135, 64, record.FromJournal, 4) }, asItIs, false},
+		{"a missed signal, after a message", "signal-reaches-owed", missAfterMessage, asItIs, false},
+		{"a missed signal, after a message that may have been buffered", "signal-reaches-owed", missAfterMessage, func(s script) { s.readAt(55_050, 64).Done = at(55_105) }, true},
+		{"a missed signal, after a signal", "signal-reaches-owed", missAfterSignal, asItIs, false},
+		{"a missed signal, sent during a signal", "signal-reaches-owed", missAfterSignal, func(s script) { s.call("listen").Done = at(55_145) }, true},
 		{"an old version, through an unreached node", "start-gets-latest", startOldVersion, func(s script) { s.call("deploy2").Unreached = []int{1} }, true},
 		{"an old version, through a reached node", "start-gets-latest", startOldVersion, func(s script) { s.call("deploy2").Unreached = []int{2} }, false},
 		{"a missed signal, cancelled meanwhile", "signal-reaches-owed", loseSignal, func(s script) { s.call("dismiss").Sent = at(50_105) }, true},

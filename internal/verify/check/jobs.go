@@ -30,15 +30,11 @@ func leasedJobsAreCommitted(h *history, t *tally) {
 // leasesAreExclusive knows only that a lease began while its poll was under way,
 // so two certainly overlap if each poll ended before the other's lease can have.
 func leasesAreExclusive(h *history, t *tally) {
-	failed := map[record.Key]record.Time{}
-	for _, r := range slices.Backward(h.requestsOf(record.Fail)) {
-		failed[r.Target] = r.sent
-	}
 	for _, leases := range groupBy(h.Leases, func(l *record.Lease) record.Key { return l.Job }) {
 		for i, a := range leases {
 			for _, b := range leases[i+1:] {
 				from, until := min(a.Sent, b.Sent), max(a.Done, b.Done)
-				if at, ok := failed[a.Job]; ok && at < until || h.mayHaveChangedLeader(a.Instance, from, until) {
+				if h.mayHaveFailed(a, from, until) || h.mayHaveChangedLeader(a.Instance, from, until) {
 					continue
 				}
 				t.expect(until >= from.Add(a.Timeout-h.slack), until, "job %d of instance %d, leased for %s, was handed out by %s and by %s",
@@ -46,6 +42,15 @@ func leasesAreExclusive(h *history, t *tally) {
 			}
 		}
 	}
+}
+
+// mayHaveFailed reports whether the journal has a failure of a lease's job that can
+// have been committed from one time to another.
+func (h *history) mayHaveFailed(lease *record.Lease, from, until record.Time) bool {
+	in := h.byKey[lease.Instance]
+	return in != nil && slices.ContainsFunc(in.steps, func(s *step) bool {
+		return s.Type == record.JobFailed && s.Key == lease.Job && s.after < until && s.by > from
+	})
 }
 
 func backOffsAreKept(h *history, t *tally) {
@@ -60,17 +65,31 @@ func backOffsAreKept(h *history, t *tally) {
 	}
 }
 
-// mayHaveChangedLeader counts any fault on one of the shard's replicas, since an
-// election can end with the same leader, and any change that a node reported,
-// since leaders also move to balance load.
+// mayHaveChangedLeader counts any change that a node reported, since leaders also
+// move to balance load. As an election can end with the same leader, it also counts
+// a fault on the shard's replicas, unless that left the leader its majority.
 func (h *history) mayHaveChangedLeader(key record.Key, from, until record.Time) bool {
 	const reportingLag = 2 * time.Second
-	for _, f := range h.faultsBetween(from.Add(-deadline), until) {
-		if h.live.holds(f.Nodes, key) || h.live.holds(f.Peers, key) {
-			return true
+	holdsKey := func(s record.Shard) bool { return s.FirstKey <= key && key <= s.LastKey }
+	since := from.Add(-deadline)
+	harmed := slices.ContainsFunc(h.faultsBetween(since, until), func(f *record.Fault) bool {
+		return h.live.holds(f.Nodes, key) || h.live.holds(f.Peers, key)
+	})
+	if !harmed {
+		return h.leaderMoved(from.Add(-reportingLag), until.Add(reportingLag), holdsKey)
+	}
+	return h.leaderMoved(since, until.Add(reportingLag), holdsKey) || !h.live.keptMajority(h.leaderAt(since, holdsKey), key, since, until)
+}
+
+// leaderAt returns the address last reported for a matching shard's leader, if any.
+func (h *history) leaderAt(moment record.Time, match func(record.Shard) bool) string {
+	moment = max(moment, h.Layouts[0].At)
+	for _, layout := range slices.Backward(h.Layouts) {
+		if i := slices.IndexFunc(layout.Shards, match); i >= 0 && layout.At <= moment {
+			return layout.Address(layout.Shards[i].Leader)
 		}
 	}
-	return h.leaderMoved(from.Add(-reportingLag), until.Add(reportingLag), func(s record.Shard) bool { return s.FirstKey <= key && key <= s.LastKey })
+	return ""
 }
 
 // leaderMoved reports whether, in the given time, a matching shard was seen with a new leader or none.

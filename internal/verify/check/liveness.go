@@ -209,15 +209,21 @@ func (l *liveness) quorate(g *group, i int) []string {
 	})
 }
 
+func (l *liveness) fit(n string, i int) bool {
+	return !l.stopped[n][i] && !l.unfit[n][i] && !l.slowed[n][i]
+}
+
+// cutOff reports whether n lacks a link with some member that could lead g.
+func (l *liveness) cutOff(n string, g *group, i int) bool {
+	return slices.ContainsFunc(g.members, func(m string) bool { return !l.linked(n, m, i) && slices.Contains(l.quorate(g, i), m) })
+}
+
 func (l *liveness) serves(n string, i int) bool {
-	if l.stopped[n][i] || l.unfit[n][i] || l.slowed[n][i] {
+	if !l.fit(n, i) {
 		return false
 	}
 	for _, g := range l.groups {
-		if own := g.live[n]; !g.up[i] || own != nil && !own[i] {
-			return false
-		}
-		if slices.ContainsFunc(l.quorate(g, i), func(leader string) bool { return !l.linked(n, leader, i) }) {
+		if own := g.live[n]; !g.up[i] || own != nil && !own[i] || l.cutOff(n, g, i) {
 			return false
 		}
 	}
@@ -241,6 +247,46 @@ func (l *liveness) groupsOf(key record.Key) (groups []*group) {
 // allUp reports whether all the groups had a live majority from one time to another.
 func (l *liveness) allUp(groups []*group, from, until record.Time) bool {
 	return len(groups) > 0 && !slices.ContainsFunc(groups, func(g *group) bool { return !l.throughout(g.up, from, until) })
+}
+
+// reaches reports whether, from one time to another, node n was live in every
+// respect and linked with whoever could lead key's shard, which had a live majority.
+func (l *liveness) reaches(n string, key record.Key, from, until record.Time) bool {
+	groups := l.groupsOf(key)
+	if l.stopped[n] == nil || !l.allUp(groups, from, until) {
+		return false
+	}
+	for i := l.tickOf(from); i <= l.tickOf(until); i++ {
+		recovering := slices.ContainsFunc(l.groups, func(g *group) bool { return g.live[n] != nil && !g.live[n][i] })
+		if recovering || !l.fit(n, i) || slices.ContainsFunc(groups, func(g *group) bool { return l.cutOff(n, g, i) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// anySlowed reports whether some node's links were slow at some moment from one time to another.
+func (l *liveness) anySlowed(from, until record.Time) bool {
+	return slices.ContainsFunc(l.nodes, func(n string) bool { return slices.Contains(l.during(l.slowed[n], from, until), true) })
+}
+
+// keptMajority reports whether leader and the same fellows made a majority of
+// key's shard, all unharmed and linked with it, from one time to another.
+func (l *liveness) keptMajority(leader string, key record.Key, from, until record.Time) bool {
+	groups := l.groupsOf(key)
+	if len(groups) != 1 || !l.throughout(groups[0].live[leader], from, until) {
+		return false
+	}
+	g := groups[0]
+	loyal := where(g.members, func(n string) bool {
+		for i := l.tickOf(from); i <= l.tickOf(until); i++ {
+			if !g.live[n][i] || !l.fit(n, i) || !l.fit(leader, i) || !l.linked(leader, n, i) {
+				return false
+			}
+		}
+		return true
+	})
+	return 2*len(loyal) > len(g.members)
 }
 
 // shardDown reports whether key's shard cannot have had a majority at any moment

@@ -8,7 +8,7 @@ import (
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
-// drift is how far a shard's time may be from true time, since clocks are read
+// drift is how far apart two shards' times may be, since clocks are read
 // over a network. The contract gives no figure; this is half the smallest step injected.
 const drift = 100 * time.Millisecond
 

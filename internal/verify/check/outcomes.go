@@ -63,7 +63,7 @@ func addressed(r *request, s *step) bool {
 	case record.Publish:
 		return s.in.started().Box == r.Box
 	case record.Signal:
-		return s.in.started().Name == r.Name
+		return s.signalName() == r.Name
 	case record.Complete, record.Fail:
 		return s.Key == r.Target
 	}

@@ -30,12 +30,18 @@ func shedStartsCostNothing(h *history, t *tally) {
 	}
 }
 
-// liveWorkGoesOn excuses a refusal unless the cluster had been live for a while:
+func liveWorkGoesOn(h *history, t *tally) { h.expectNoneShed(t, h.duringFloods()) }
+
+// onlyStartsAreShed is not among the rules of P7, so that a run without a flood
+// cannot count as having examined that promise.
+func onlyStartsAreShed(h *history, t *tally) { h.expectNoneShed(t, h.Calls) }
+
+// expectNoneShed excuses a refusal unless the cluster had been live for a while:
 // a bounded queue in front of a dead shard must refuse something.
-func liveWorkGoesOn(h *history, t *tally) {
-	for _, c := range h.duringFloods() {
+func (h *history) expectNoneShed(t *tally, calls []*record.Call) {
+	for _, c := range calls {
 		if c.Op != record.Start && c.Op != record.Deploy && c.Status > 0 && h.live.throughout(h.live.served[c.Node], c.Sent.Add(-deadline), c.Done) {
-			t.expect(c.Title != exhausted, c.Done, "%s %s was shed in a flood of starts: %s", c.Op, c.Token, &c.Exchange)
+			t.expect(c.Title != exhausted, c.Done, "%s %s was shed by a live cluster: %s", c.Op, c.Token, &c.Exchange)
 		}
 	}
 }

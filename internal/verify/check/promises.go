@@ -21,6 +21,7 @@ var promises = []struct {
 		{"nothing-made-up", nothingIsMadeUp},
 		{"active-instance-answers", activeInstancesAnswer},
 		{"failover-ridden-out", leaderChangesAreRiddenOut},
+		{"only-starts-shed", onlyStartsAreShed},
 		{"answer-within-7s", nodesGiveUpInTime},
 		{"comes-to-rest", workComesToRest},
 	}},
@@ -54,7 +55,9 @@ var promises = []struct {
 		{"signal-spares-latecomers", signalsReachNoLaterWait},
 		{"signal-within-5s", signalsArePrompt},
 		{"dead-shard-means-unknown", deadShardsLeaveSignalsUnknown},
+		{"dead-shard-refuses-nothing", deadShardsRefuseNoSignal},
 		{"live-shards-deliver", liveShardsDeliverAnyway},
+		{"live-shards-keep-pace", liveShardsKeepPace},
 		{"signal-status", signalStatusesAreTrue},
 	}},
 	{"P4", "Journals", []rule{

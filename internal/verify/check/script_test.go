@@ -144,6 +144,7 @@ func clean() script {
 	s.directMessages()
 	s.summons()
 	s.signals()
+	s.relays()
 	s.flood()
 	s.deployments()
 	s.backOff()
@@ -255,7 +256,8 @@ func (s script) signal(sent int, token string, status int, key record.Key, deliv
 }
 
 // signals has instance 1060 hear a signal before it is cancelled, and 1061 come
-// too late for it. Another is sent while their shard is down, and reaches 62 and 63.
+// too late for it. Another is sent while their shard is down, and reaches 62 and 63
+// but not 1062.
 func (s script) signals() {
 	s.start(50_000, 1060, "bystander", record.Request{Name: "storm"})
 	s.log(50_005, 1060, record.SignalWaitOpened, record.Aside, "")
@@ -266,11 +268,30 @@ func (s script) signals() {
 	s.start(50_300, 1061, "echo", record.Request{Name: "storm"})
 	s.log(50_305, 1061, record.SignalWaitOpened, "listen", "")
 	s.fault(60_000, 70_000, record.Pause, "d", "e")
+	s.start(52_000, 1062, "echo", record.Request{Name: "storm"})
+	s.log(52_005, 1062, record.SignalWaitOpened, "listen", "")
 	s.signal(62_000, "in the dark", 504, 68, 2)
 	for _, key := range []record.Key{62, 63} {
 		s.start(51_000, key, "echo", record.Request{Name: "storm"})
 		s.log(51_005, key, record.SignalWaitOpened, "listen", "")
 		s.log(62_020, key, record.SignalReceived, "listen", "in the dark")
+	}
+}
+
+// relays has a published message lead instance 64 to a signal wait, and the signal
+// lead it to another, each sent as soon as the last was acknowledged.
+func (s script) relays() {
+	s.start(55_000, 64, "relay", record.Request{Name: "dawn", Box: "relay"})
+	s.log(55_005, 64, record.MessageWaitOpened, "receive", "")
+	s.read(55_050, 64, record.FromJournal, 2)
+	s.publish(55_100, "wake", "mail", "relay", time.Hour, 65, "DELIVERED", 64)
+	s.log(55_105, 64, record.MessageReceived, "receive", "wake")
+	for i, element := range []string{"listen", record.Encore} {
+		sent := 55_120 + 20*i
+		s.log(sent-15, 64, record.SignalWaitOpened, element, "")
+		s.signal(sent, element, 200, record.Key(164+i), 1)
+		s.call(element).Name = []string{"dawn", "dawn" + record.Encore}[i]
+		s.log(sent+5, 64, record.SignalReceived, element, element)
 	}
 }
 

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/verify/record"
@@ -11,6 +10,8 @@ import (
 type audience struct {
 	signal *request
 	in     *instance
+	// waits are those of the instance for that name.
+	waits []*wait
 	// received is the delivery, if there was one.
 	received *step
 	// owed is the wait that was open from the first sending until the acknowledgement.
@@ -19,17 +20,17 @@ type audience struct {
 
 // audiences calls judge for each acknowledged signal and each of its possible takers.
 func (h *history) audiences(judge func(audience)) {
-	listeners := map[string][]*instance{}
+	listeners := map[string][][]*wait{}
 	for _, in := range h.instances {
-		if len(in.waitsOpenedBy(record.SignalWaitOpened)) > 0 {
-			listeners[in.started().Name] = append(listeners[in.started().Name], in)
+		for _, waits := range groupBy(in.waitsOpenedBy(record.SignalWaitOpened), (*wait).signalName) {
+			listeners[waits[0].signalName()] = append(listeners[waits[0].signalName()], waits)
 		}
 	}
 	for _, signal := range where(h.requestsOf(record.Signal), func(r *request) bool { return r.ack != nil }) {
-		for _, in := range listeners[signal.Name] {
-			a := audience{signal: signal, in: in}
-			a.received = in.first(func(s *step) bool { return s.Type == record.SignalReceived && s.cause == signal })
-			for _, w := range in.waitsOpenedBy(record.SignalWaitOpened) {
+		for _, waits := range listeners[signal.Name] {
+			a := audience{signal: signal, in: waits[0].opened.in, waits: waits}
+			a.received = a.in.first(func(s *step) bool { return s.Type == record.SignalReceived && s.cause == signal })
+			for _, w := range waits {
 				if w.openBy() < signal.sent && (w.heldUntil() > signal.acked || a.received != nil && w.closed == a.received) {
 					a.owed = w
 				}
@@ -39,18 +40,39 @@ func (h *history) audiences(judge func(audience)) {
 	}
 }
 
-// opener returns the request that led straight to a wait, if it was one to this
-// instance alone. Published messages and signals are acknowledged before they are taken.
+// signalName is the name that s listens for or has received.
+func (s *step) signalName() string {
+	if s.Element == record.Encore {
+		return s.in.started().Name + record.Encore
+	}
+	return s.in.started().Name
+}
+
+func (w *wait) signalName() string { return w.opened.signalName() }
+
+// opener returns the request that led straight to a wait, if its acknowledgement
+// says that the wait is open. That of a published message or a signal says so only
+// of a signal wait, and only if it found the instance waiting.
 func (w *wait) opener() *request {
 	for _, s := range slices.Backward(w.opened.in.steps[:slices.Index(w.opened.in.steps, w.opened)]) {
 		if s.Version == 1 || s.trigger() != "" {
-			if s.cause != nil && s.isAcknowledged() {
+			if s.cause != nil && (s.isAcknowledged() || w.opened.Type == record.SignalWaitOpened && s.wasAwaited()) {
 				return s.cause
 			}
 			break
 		}
 	}
 	return nil
+}
+
+// wasAwaited reports whether the wait that s triggered was open before s's cause was first sent.
+func (s *step) wasAwaited() bool {
+	return slices.ContainsFunc(s.in.waits, func(w *wait) bool {
+		if !slices.Contains(w.triggers, s) {
+			return false
+		}
+		return w.opened.by < s.cause.sent || s.Type == record.SignalReceived && w.openBy() < s.cause.sent
+	})
 }
 
 // openBy is the earliest time at which the contract says that a signal wait was open.
@@ -101,10 +123,7 @@ func nothingOvertakesSignals(h *history, t *tally) {
 
 func signalsReachNoLaterWait(h *history, t *tally) {
 	h.audiences(func(a audience) {
-		if a.owed != nil {
-			return
-		}
-		for _, w := range a.in.waitsOpenedBy(record.SignalWaitOpened) {
+		for _, w := range a.waits {
 			if w.opened.after > a.signal.acked {
 				t.expect(!slices.Contains(w.triggers, a.received), a.signal.acked, "%s reached %s, which began to wait later", a.signal, w.opened)
 			}
@@ -120,6 +139,7 @@ func signalsArePrompt(h *history, t *tally) {
 			t.expect(h.committed(a.received) <= limit, a.signal.acked, "%s was delivered more than %s later, as %s", a.signal, deadline, a.received)
 		}
 	})
+	h.deliveriesFromSending(t, true)
 }
 
 // committed is a time before which s was not committed. Unlike s.after, it also
@@ -129,51 +149,6 @@ func (h *history) committed(s *step) record.Time {
 		return stamp
 	}
 	return s.after
-}
-
-// subscribers calls judge for each signal and each wait that was open when it was first sent.
-func (h *history) subscribers(judge func(*request, *wait)) {
-	waits := map[string][]*wait{}
-	for _, w := range h.waitsOpenedBy(record.SignalWaitOpened) {
-		name := w.opened.in.started().Name
-		waits[name] = append(waits[name], w)
-	}
-	for _, signal := range h.requestsOf(record.Signal) {
-		for _, w := range waits[signal.Name] {
-			if w.openBy() < signal.sent && w.heldUntil() >= signal.sent {
-				judge(signal, w)
-			}
-		}
-	}
-}
-
-func deadShardsLeaveSignalsUnknown(h *history, t *tally) {
-	h.subscribers(func(signal *request, w *wait) {
-		if key := w.opened.in.Key; h.live.shardDown(key, signal.sent, signal.sent) {
-			t.expect(signal.ack == nil || !h.live.shardDown(key, signal.sent, signal.acked), signal.sent,
-				"%s was acknowledged while most replicas %s of its subscriber %d were down", signal, replicasOf{h.live, key}, key)
-		}
-	})
-}
-
-// liveShardsDeliverAnyway examines signals sent while some shard was down. The
-// one that carries the signal may be that shard, so the 5 s run from the first
-// delivery anywhere, and only while no further fault could have stopped it.
-func liveShardsDeliverAnyway(h *history, t *tally) {
-	h.subscribers(func(signal *request, w *wait) {
-		i := slices.IndexFunc(w.triggers, func(s *step) bool { return s.cause == signal })
-		if i < 0 || !slices.ContainsFunc(h.live.groups, func(g *group) bool { return h.live.throughout(g.down, signal.sent, signal.sent) }) {
-			return
-		}
-		first := slices.MinFunc(signal.effects, func(a, b *step) int { return cmp.Compare(a.Time, b.Time) })
-		limit := max(first.Time, first.after).Add(deadline)
-		unsettled := slices.ContainsFunc(h.faultsBetween(signal.sent, limit), func(f *record.Fault) bool {
-			return !f.Kind.OfClients() && (record.At(f.From) > signal.sent || f.Kind.OfLinks())
-		})
-		if first != w.triggers[i] && !unsettled && h.live.allUp(h.live.groupsOf(w.opened.in.Key), signal.sent, limit) {
-			t.expect(h.committed(w.triggers[i]) <= limit, signal.sent, "%s reached %s, but a live shard had to wait for a dead one until %s", signal, first, w.triggers[i])
-		}
-	})
 }
 
 func signalStatusesAreTrue(h *history, t *tally) {

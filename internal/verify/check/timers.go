@@ -7,6 +7,9 @@ import (
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
+// lead is how far docs/guarantees.md lets a journal's times be ahead.
+const lead = time.Millisecond
+
 // A timer is a wait for one, with the bounds on its due time that the workload
 // can work out for itself.
 type timer struct {
@@ -20,7 +23,7 @@ func (h *history) timers() (all []timer) {
 		if asked.Due != 0 {
 			all = append(all, timer{w, asked.Due, asked.Due})
 		} else {
-			all = append(all, timer{w, w.opened.caused.Add(asked.Delay), w.opened.by.Add(asked.Delay + drift)})
+			all = append(all, timer{w, w.opened.caused.Add(asked.Delay), w.opened.by.Add(asked.Delay + lead)})
 		}
 	}
 	return all
@@ -43,11 +46,11 @@ func timersAreNeverEarly(h *history, t *tally) {
 	}
 }
 
-// shardTimeIsNotDragged allows no drift where a wrong clock could be its cause.
+// shardTimeIsNotDragged allows no lead where a wrong clock could be its cause.
 func shardTimeIsNotDragged(h *history, t *tally) {
 	for _, in := range h.instances {
 		for _, s := range in.steps {
-			ok := s.Time <= s.by.Add(h.slack) || s.Time <= s.by.Add(drift+h.slack) && !h.underWrongClock(s)
+			ok := s.Time <= s.by.Add(h.slack) || s.Time <= s.by.Add(lead+h.slack) && !h.underWrongClock(s)
 			t.expect(ok, s.by, "%s is stamped in the future, at %s", s, s.Time.UTC())
 		}
 	}

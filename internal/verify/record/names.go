@@ -25,6 +25,9 @@ const (
 const (
 	// Aside is the id of every non-interrupting boundary event.
 	Aside = "aside"
+	// Encore is the id of a catch that listens for a second signal, whose name is
+	// the instance's own followed by this.
+	Encore = "encore"
 	// RevisionElement, followed by a revision, is an element that only that
 	// revision of a process has.
 	RevisionElement = "revision-"

@@ -15,6 +15,11 @@ const (
 	spellLossRate = 0.3
 	// floodStarts are all sent at once, through one node.
 	floodStarts = 2000
+	// A cluster absorbs those, so each sender goes on with up to floodWaves costly
+	// starts, one at a time, until enoughShed have been refused. That bounds the
+	// work in hand, and so how late it can make a timer.
+	floodWaves = 4
+	enoughShed = 100
 )
 
 func (w *Workload) lossRate() float64 {
@@ -60,8 +65,16 @@ func (a *actor) flood() string {
 	to := a.anyNode()
 	var shed atomic.Int64
 	a.together(slices.Repeat([]func(*actor){func(a *actor) {
-		if a.call(to, a.identify(record.Request{Op: record.Start, Process: a.prefix + blip})).Title == "RESOURCE_EXHAUSTED" {
-			shed.Add(1)
+		offer := func(process string) bool {
+			call := a.call(to, a.identify(record.Request{Op: record.Start, Process: a.prefix + process}))
+			if call.Title == "RESOURCE_EXHAUSTED" {
+				shed.Add(1)
+			}
+			return call.OK()
+		}
+		accepted := offer(blip)
+		for wave := 0; accepted && wave < floodWaves && shed.Load() < enoughShed; wave++ {
+			accepted = offer(slog)
 		}
 	}}, floodStarts)...)
 	if shed.Load() == 0 {

@@ -11,6 +11,7 @@ import (
 const (
 	errand    = "errand"
 	blip      = "blip"
+	slog      = "slog"
 	sentry    = "sentry"
 	fork      = "fork"
 	inbox     = "inbox"
@@ -21,6 +22,8 @@ const (
 	detour    = "detour"
 	porter    = "porter"
 	bystander = "bystander"
+	herald    = "herald"
+	relay     = "relay"
 	revised   = "revised"
 )
 
@@ -35,12 +38,15 @@ const (
 	end   = `<endEvent id="end"/>`
 	again = `<exclusiveGateway id="again"/>`
 	work  = `<serviceTask id="work"><extensionElements><zeebe:taskDefinition type="=name" retries="3"/></extensionElements></serviceTask>`
+	// toil costs its shard far more time than its start costs the client or the record.
+	toil = `<scriptTask id="toil"><extensionElements><zeebe:script expression="=count(for i in 1..3000 return i * i)" resultVariable="squares"/></extensionElements></scriptTask>`
 	// receive is the task that boundary events are attached to.
 	receive = `<receiveTask id="receive" messageRef="mail"/>`
 
 	afterDelay = `<timerEventDefinition><timeDuration xsi:type="tFormalExpression">=duration(delay)</timeDuration></timerEventDefinition>`
 	atDue      = `<timerEventDefinition><timeDate xsi:type="tFormalExpression">=date and time(due)</timeDate></timerEventDefinition>`
 	onMail     = `<messageEventDefinition messageRef="mail"/>`
+	onEncore   = `<signalEventDefinition signalRef="encore-signal"/>`
 	onSignal   = `<signalEventDefinition signalRef="signal"/>`
 
 	// mailLoop takes messages until one says that it is the last.
@@ -71,6 +77,7 @@ func path(ids ...string) string {
 var bodies = map[string]string{
 	errand: start + work + catch("delay", afterDelay) + end + path("start", "work", "delay", "end"),
 	blip:   start + end + path("start", "end"),
+	slog:   start + toil + end + path("start", "toil", "end"),
 	sentry: start + receive + boundary("delay", afterDelay) + end + path("start", "receive", "end") + path("delay", "end"),
 	fork: start + `<eventBasedGateway id="fork"/>` + catch("due", atDue) + catch("receive", onMail) + end +
 		path("start", "fork", "due", "end") + path("fork", "receive", "end"),
@@ -84,6 +91,8 @@ var bodies = map[string]string{
 	porter: start + again + catch("listen", onSignal) + receive + path("start", "again", "listen", "receive", "again"),
 	bystander: start + receive + boundary(record.Aside, onSignal) + end + `<endEvent id="noted"/>` +
 		path("start", "receive", "end") + path(record.Aside, "noted"),
+	herald: start + receive + catch("listen", onSignal) + end + path("start", "receive", "listen", "end"),
+	relay:  start + catch("listen", onSignal) + catch(record.Encore, onEncore) + end + path("start", "listen", record.Encore, "end"),
 }
 
 // revisedBody waits before it shows its revision, which gives a later
@@ -108,5 +117,6 @@ func model(prefix string, request record.Request) string {
 <message id="mail" name=%q><extensionElements><zeebe:subscription correlationKey="=box"/></extensionElements></message>
 <message id="summons" name=%q/>
 <signal id="signal" name="=name"/>
+<signal id="encore-signal" name="=encore"/>
 </definitions>`, request.Process, body, prefix+mail, prefix+summons)
 }

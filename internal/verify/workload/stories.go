@@ -12,6 +12,9 @@ import (
 // forever outlasts any run, but not a huge step of a clock.
 const forever = 20 * time.Hour
 
+// overdue is just past the 5 s that a signal has.
+const overdue = 5100 * time.Millisecond
+
 // stories are drawn with equal odds. They judge nothing: they only steer the
 // engine into the corners where the record can prove it wrong. An instance left
 // waiting is deliberate, since only an open wait shows that a message was lost.
@@ -220,7 +223,7 @@ func (a *actor) broadcast() {
 			listeners[key] = process
 		}
 		if a.chance(0.7) {
-			a.write(record.Request{Op: record.Signal, Name: name})
+			a.signal(name)
 		}
 		for _, key := range slices.Sorted(maps.Keys(listeners)) {
 			if listeners[key] == porter {
@@ -231,18 +234,18 @@ func (a *actor) broadcast() {
 			}
 		}
 	}
-	a.write(record.Request{Op: record.Signal, Name: name})
+	a.signal(name)
 	if a.chance(0.2) {
 		a.start(echo, record.Request{Name: name})
 	}
 	if a.chance(0.4) {
 		// A read this late proves a delivery to be overdue without the engine's clock,
 		// and a signal this late may meet a shard that has died under its listeners.
-		sleep(a.ctx, 5100*time.Millisecond)
+		sleep(a.ctx, overdue)
 		for key := range listeners {
 			a.readJournal(key, 1)
 		}
-		a.write(record.Request{Op: record.Signal, Name: name})
+		a.signal(name)
 	}
 	for key, process := range listeners {
 		if process == bystander {

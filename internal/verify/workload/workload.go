@@ -35,6 +35,8 @@ type Workload struct {
 	prefix string
 	// director forks every other actor.
 	director *actor
+	// crier forks the actors of signalStories, which leaves the others' choices alone.
+	crier *actor
 	// abort ends ctx and so everything, when an answer cannot even be recorded.
 	ctx   context.Context
 	abort context.CancelCauseFunc
@@ -69,6 +71,7 @@ func New(ctx context.Context, addresses []string, seed uint64, log *record.Write
 	w.ctx, w.abort = context.WithCancelCause(ctx)
 	ctx, w.giveUp = context.WithCancel(w.ctx)
 	w.director = &actor{w, ctx, rand.New(rand.NewPCG(seed, 1))}
+	w.crier = &actor{w, ctx, rand.New(rand.NewPCG(seed, 2))}
 	return w
 }
 
@@ -124,14 +127,19 @@ func (w *Workload) Run(ctx context.Context, rate float64) {
 			deployer.redeploy(revision)
 		}
 	})
+	w.running.Go(func() { w.crier.tell(ctx, rate*signalShare, signalStories) })
+	w.director.tell(ctx, rate, stories)
+}
+
+func (a *actor) tell(ctx context.Context, rate float64, repertoire []func(*actor)) {
 	slots := make(chan struct{}, int(rate*backlog.Seconds())+1)
-	for next := time.Now(); sleep(ctx, time.Until(next)) && w.director.ctx.Err() == nil; {
-		next = next.Add(time.Duration(w.director.random.ExpFloat64() / rate * float64(time.Second)))
-		a := w.director.fork()
+	for next := time.Now(); sleep(ctx, time.Until(next)) && a.ctx.Err() == nil; {
+		next = next.Add(time.Duration(a.random.ExpFloat64() / rate * float64(time.Second)))
+		teller := a.fork()
 		select {
 		case slots <- struct{}{}:
-			w.running.Go(func() {
-				oneOf(a, stories...)(a)
+			a.running.Go(func() {
+				oneOf(teller, repertoire...)(teller)
 				<-slots
 			})
 		default:

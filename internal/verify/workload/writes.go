@@ -29,6 +29,9 @@ func (w *Workload) variables(r record.Request) object {
 	case record.Start:
 		variables["name"], variables["box"], variables["chore"] = r.Name, r.Box, w.prefix+chore
 		variables["delay"] = fmt.Sprintf("PT%.3fS", r.Delay.Seconds())
+		if r.Process == w.prefix+relay {
+			variables["encore"] = r.Name + record.Encore
+		}
 		if r.Due != 0 {
 			variables["due"] = r.Due.UTC().Format(time.RFC3339Nano)
 		}
