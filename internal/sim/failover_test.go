@@ -85,6 +85,7 @@ func TestLiveShardsDeliverASignalPastADeadOne(t *testing.T) {
 					listeners = append(listeners, w.start(record.Request{Process: patrol, Name: name, Box: w.fresh("box")}))
 				}
 			}
+			w.sleep(5 * time.Second) // One rule asks that the live shards have been so for a while.
 			dead := w.groups()[1].nodes[:2]
 			restarts := []func(){w.stop(record.Kill, dead[0]), w.stop(record.Kill, dead[1])}
 			w.sleep(3 * time.Second)

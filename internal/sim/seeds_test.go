@@ -75,7 +75,7 @@ var rulesOutOfReach = []string{"search-never-goes-back"}
 
 // These get a handful of cases in 500 seeds, or none, so a script of their own
 // makes sure of them: TestLiveShardsDeliverASignalPastADeadOne.
-var scriptedRules = []string{"live-shards-deliver", "dead-shard-means-unknown"}
+var scriptedRules = []string{"live-shards-deliver", "dead-shard-refuses-nothing", "dead-shard-means-unknown"}
 
 func TestASeedGivesTheSameRunEveryTime(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/20); seed++ {

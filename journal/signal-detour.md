@@ -1,0 +1,48 @@
+# A signal whose own shard is down
+
+## Problem
+
+One shard, that of its name, knows which shards want a signal, and sends it round. P3 says that while some shard
+has no majority "the other shards deliver all the same", and that shard is no exception. `verify --nodes 5 --duration 14m
+--rate 100 --seed 4242` saw two deliveries after 5.5 s. Its rule had mostly excused this by counting from the first delivery.
+Counted from the sending, the same record has 10 late deliveries.
+
+## Options
+
+These were weighed on paper, and the last was built.
+
+| | cost when all is well | survives |
+|---|---|---|
+| Log every signal on every shard | a narrow signal wakes the whole cluster, against P9 | anything |
+| Three directories for a name, a majority of which decide | three times the commits, and consensus between shards about request ids | one dead shard; two dead nodes of five kill several |
+| **A detour: after 1.5 s without an answer, the node takes the signal to every shard** | a seek when a shard registers | anything |
+
+A detour costs each shard the signals of the dead shard's names. That is one shard's share of all signals, so it does
+not grow with the cluster.
+
+## The hard part: repeats
+
+The request may repeat one that was acknowledged yesterday. A shard whose first subscriber came this morning has never
+heard of it, and would deliver it to a wait that opened after the acknowledgement. Only the dead shard remembers.
+
+So the directory answers a registration with the hashes of the ids that the name has had, and sends the shard all
+later ones anyway. A listening shard thus knows every id. The list is cut off at 16,384, and a shard that got no list waits
+for the name's shard until those ids have left the dedup window. That is the one case left in which a dead shard delays another's subscribers.
+
+A shard that delivers by a detour announces the signal to the name's shard, by mail. So the dead shard's own subscribers get it
+when it is back, even if the client has given up, and the counts in the signal's status come out right.
+
+## Waits that a message or a signal opens
+
+"The request that opens a wait is acknowledged no sooner" had been kept only for requests addressed to an instance. With *wait for
+a message, then for a signal*, `verify` lost 101 to 208 signals in runs of two or three minutes.
+
+Acknowledging every publication only once it is taken would put two trips between shards into the main job's latency, and a port
+closure's acknowledgement behind 500,000 deliveries. Instead the model says which waits are *chained*, that is, can lead to a signal wait
+within a step. Only for those is the reply to the offer or the signal held, which keeps the mail unconfirmed, which holds the
+request. Kestrel's shipment has none.
+
+## A wrong guess
+
+We first meant the node to ask each taker afterwards whether its waits were open. That needs a list of takers, which for a signal
+has no bound. Holding the mail's reply needs only what the receiver knows already.
