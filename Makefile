@@ -1,4 +1,4 @@
-# Everything here needs only Go. The tools are fetched by `go run`.
+# All but test-clients needs only Go. The tools are fetched by `go run`.
 STATICCHECK := go run honnef.co/go/tools/cmd/staticcheck@v0.8.2
 BUF         := go run github.com/bufbuild/buf/cmd/buf@v1.76.0
 MODULE      := github.com/millrace-io/millrace
@@ -15,7 +15,7 @@ RACE_E2E      := KillingEachNode|Snapshot|EveryRoute
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
-.PHONY: build demo test test-unit test-race test-cluster test-disk lint generate soak test-feel fuzz bench
+.PHONY: build demo test test-unit test-race test-cluster test-disk test-clients lint generate soak test-feel fuzz bench
 .NOTPARALLEL:
 
 build:
@@ -24,7 +24,7 @@ build:
 demo: build
 	bin/millrace demo
 
-test: lint test-unit test-race test-cluster test-disk
+test: lint test-unit test-race test-cluster test-disk test-clients
 
 test-unit:
 	go test $(UNIT_TESTS)
@@ -42,10 +42,14 @@ test-disk:
 	@if unshare -rm mount -t tmpfs tmpfs /tmp 2>/dev/null; then set -x; unshare -rm go test -count 1 -tags mount -run FullDisk ./e2e; \
 	else echo "This machine does not let a test mount a small disk. Full disks have been tested by injected errors only."; fi
 
+include e2e/clients.mk
+test-clients: $(CLIENTS)
+	go test -count 1 -tags clients -run StockClients ./e2e
+
 lint:
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l .) && [ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags mount,oracle ./...
-	$(STATICCHECK) -tags mount,oracle ./...
+	go vet -tags mount,clients,oracle ./...
+	$(STATICCHECK) -tags mount,clients,oracle ./...
 
 generate:
 	$(BUF) generate

@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"bench", "demo", "verify/check", "verify/faults", "verify/workload"},
 	{"verify"},
 	{"sim"},
-	{"cmd/millrace"},
+	{"examples/workers/go", "cmd/millrace"},
 }
 
 var (

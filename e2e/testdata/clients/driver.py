@@ -1,0 +1,77 @@
+"""Makes the calls that clients_test.go asks for with pyzeebe: a JSON object a line, each way."""
+
+import asyncio
+import contextvars
+import json
+import os
+import sys
+
+import grpc
+from pyzeebe import ZeebeClient
+from pyzeebe.channel.oauth_channel import create_oauth2_client_credentials_channel
+
+request_id = contextvars.ContextVar("request_id", default=None)
+
+
+class RequestIds(grpc.aio.UnaryUnaryClientInterceptor):
+    async def intercept_unary_unary(self, continuation, details, request):
+        if request_id.get():
+            details.metadata.add("idempotency-key", request_id.get())
+        return await continuation(details, request)
+
+
+async def topology(client):
+    health = await client.healthcheck()
+    return {"brokers": len((await client.topology()).brokers) if health.status.name == "SERVING" else 0}
+
+
+async def deploy(client, files):
+    return {"key": (await client.deploy_resource(*files)).deployments[0].process_definition_key}
+
+
+async def start(client, process, variables):
+    return {"key": (await client.run_process(process, variables)).process_instance_key}
+
+
+async def result(client, process, variables):
+    ended = await client.run_process_with_result(process, variables)
+    return {"key": ended.process_instance_key, "variables": ended.variables}
+
+
+async def publish(client, name, correlationKey, id):
+    return {"key": (await client.publish_message(name, correlationKey, message_id=id)).key}
+
+
+async def broadcast(client, name, variables):
+    return {"key": (await client.broadcast_signal(name, variables)).key}
+
+
+async def cancel(client, key, id):
+    request_id.set(id)
+    await client.cancel_process_instance(int(key))
+    return {}
+
+
+async def stream(client, type):
+    async for job in client.zeebe_adapter.stream_activate_jobs(type, "driver", 60_000, [], 120):
+        return {"key": job.key, "variables": dict(job.variables)}
+
+
+def connect():
+    if "ZEEBE_CLIENT_ID" in os.environ:
+        return create_oauth2_client_credentials_channel()
+    return grpc.aio.insecure_channel(os.environ["ZEEBE_ADDRESS"], interceptors=[RequestIds()])
+
+
+async def main():
+    client = ZeebeClient(connect(), max_connection_retries=-1)
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        call = json.loads(line)
+        try:
+            reply = await asyncio.create_task(globals()[call.pop("call")](client, **call))
+        except Exception as error:
+            reply = {"error": repr(error)}
+        print(json.dumps(reply), flush=True)
+
+
+asyncio.run(main())
