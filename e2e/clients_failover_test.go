@@ -28,12 +28,12 @@ type desk struct {
 func openDesk(t *testing.T, client stockClient) *desk {
 	c := launch(t, localcluster.Config{Nodes: 3})
 	web, rpc := balance(t, c.HTTPAddresses(), false), balance(t, c.GRPCAddresses(), true)
-	d := &desk{session: client.open(t, client.addressing(web.address, rpc.address)), cluster: c, witness: c.door(2), front: rpc}
+	d := &desk{session: client.open(t, client.addressing("http", web.address, rpc.address)), cluster: c, witness: c.door(2), front: rpc}
 	if client.rest {
 		d.front = web
 	}
 	// The workers lose their node too, but not their replies, which would only make them wait out leases.
-	env := client.addressing(balance(t, c.HTTPAddresses(), false).address, balance(t, c.GRPCAddresses(), true).address)
+	env := client.addressing("http", balance(t, c.HTTPAddresses(), false).address, balance(t, c.GRPCAddresses(), true).address)
 	for _, worker := range client.workers {
 		keepRunning(t, program(t, append(env, client.env...), worker...))
 	}

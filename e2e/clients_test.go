@@ -11,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -31,8 +32,9 @@ type stockClient struct {
 	// workers are the commands that work the jobs of the process "shipment".
 	workers [][]string
 	env     []string
-	// rest says that its calls go to /v2, and header that its driver can give any call a request id.
-	rest, header bool
+	// rest says that its calls go to /v2, header that its driver can give any call a
+	// request id, and streams that it can have jobs pushed to it.
+	rest, header, streams bool
 }
 
 var (
@@ -42,14 +44,14 @@ var (
 	nodeWorker  = [][]string{{"node", installed + "typescript/worker.js"}}
 
 	javaREST = stockClient{name: "java", driver: javaDriver, workers: javaWorker, rest: true}
-	javaGRPC = stockClient{name: "java-grpc", driver: javaDriver, workers: javaWorker, env: []string{"CAMUNDA_PREFER_REST=false"}}
+	javaGRPC = stockClient{name: "java-grpc", driver: javaDriver, workers: javaWorker, streams: true, env: []string{"CAMUNDA_PREFER_REST=false"}}
 
 	stockClients = []stockClient{
 		javaREST, javaGRPC,
-		{name: "node", driver: []string{"node", installed + "typescript/driver.mjs", "grpc"}, workers: nodeWorker, header: true},
+		{name: "node", driver: []string{"node", installed + "typescript/driver.mjs", "grpc"}, workers: nodeWorker, header: true, streams: true},
 		{name: "node-rest", driver: []string{"node", installed + "typescript/driver.mjs", "rest"}, workers: nodeWorker, rest: true},
 		{
-			name: "pyzeebe", driver: []string{installed + "python/bin/python", "testdata/clients/driver.py"}, header: true,
+			name: "pyzeebe", driver: []string{installed + "python/bin/python", "testdata/clients/driver.py"}, header: true, streams: true,
 			workers: [][]string{{installed + "python/bin/python", "../examples/workers/python/worker.py"}},
 		},
 		{name: "zbctl", workers: [][]string{
@@ -70,15 +72,15 @@ func forEach(t *testing.T, clients []stockClient, test func(*testing.T, stockCli
 }
 
 // addressing points every client at a cluster, by the variables that its makers document.
-func (s stockClient) addressing(httpAddress, grpcAddress string) []string {
-	env := []string{"CAMUNDA_REST_ADDRESS=http://" + httpAddress}
+func (s stockClient) addressing(scheme, httpAddress, grpcAddress string) []string {
+	web := scheme + "://" + httpAddress
 	switch {
 	case strings.HasPrefix(s.name, "java"):
-		return append(env, "CAMUNDA_GRPC_ADDRESS=http://"+grpcAddress)
+		return []string{"CAMUNDA_REST_ADDRESS=" + web, "CAMUNDA_GRPC_ADDRESS=" + scheme + "://" + grpcAddress}
 	case strings.HasPrefix(s.name, "node"):
-		return append(env, "ZEEBE_REST_ADDRESS=http://"+httpAddress, "ZEEBE_GRPC_ADDRESS=grpc://"+grpcAddress)
+		return []string{"ZEEBE_REST_ADDRESS=" + web, "ZEEBE_GRPC_ADDRESS=" + strings.Replace(scheme, "http", "grpc", 1) + "://" + grpcAddress}
 	}
-	return []string{"ZEEBE_ADDRESS=" + grpcAddress, "ZEEBE_INSECURE_CONNECTION=true"}
+	return []string{"ZEEBE_ADDRESS=" + grpcAddress, fmt.Sprint("ZEEBE_INSECURE_CONNECTION=", scheme == "http")}
 }
 
 // A reply is what a client made of an answer. Each call sets what it has.
@@ -130,17 +132,32 @@ func (s session) must(call string, args object) reply {
 	return r
 }
 
-// insist repeats a call, with the same id, until it is acknowledged.
-func (s session) insist(call string, args object) (r reply) {
+func (s session) refused(call string, args object, reason string) {
 	s.t.Helper()
-	await(s.t, fmt.Sprint(call, " ", args, " is acknowledged"), func() bool {
-		if r = s.try(call, args); r.Error != "" {
-			s.t.Logf("%s: %.300s", call, r.Error)
-			time.Sleep(200 * time.Millisecond)
+	require.Contains(s.t, s.try(call, args).Error, reason, "%s %v", call, args)
+}
+
+// insist repeats a call, with the same id, until it is acknowledged.
+func (s session) insist(call string, args object) reply {
+	s.t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
+		r := s.try(call, args)
+		if r.Error == "" {
+			return r
 		}
-		return r.Error == ""
-	})
-	return r
+		require.True(s.t, time.Now().Before(deadline), "gave up on %s %v: %s", call, args, r.Error)
+	}
+}
+
+func (s session) deploy(files map[string]string) reply {
+	s.t.Helper()
+	var paths []string
+	for name, content := range files {
+		path := filepath.Join(s.t.TempDir(), name)
+		require.NoError(s.t, os.WriteFile(path, []byte(content), 0o644))
+		paths = append(paths, path)
+	}
+	return s.must("deploy", object{"files": paths})
 }
 
 func zbctl(t *testing.T, env []string, call string, args object) reply {

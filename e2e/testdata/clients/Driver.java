@@ -4,6 +4,7 @@ import io.camunda.client.CamundaClient;
 import io.camunda.client.api.response.ActivatedJob;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +63,7 @@ public class Driver {
           .timeout(LEASE).execute().getJobs().get(0));
       case "stream" -> stream();
       case "evaluate" -> evaluate();
+      case "delete" -> Map.of("key", client.newDeleteResourceCommand(number("key")).execute().getResourceKey());
       case "task" -> task();
       default -> {
         command(number("key"));
@@ -74,7 +76,6 @@ public class Driver {
   private void command(long key) {
     switch (text("call")) {
       case "cancel" -> client.newCancelInstanceCommand(key).execute();
-      case "delete" -> client.newDeleteResourceCommand(key).execute();
       case "complete" -> client.newCompleteCommand(key).variables(variables()).execute();
       case "fail" -> client.newFailCommand(key).retries(0).errorMessage(text("message")).variables(variables()).execute();
       case "throw" -> client.newThrowErrorCommand(key).errorCode(text("code")).variables(variables()).execute();
@@ -102,10 +103,10 @@ public class Driver {
     }
     var deployment = command.execute();
     List<String> facts = new ArrayList<>();
-    deployment.getProcesses().forEach(p -> facts.add(p.getBpmnProcessId() + " v" + p.getVersion() + " in " + p.getResourceName()));
+    deployment.getProcesses().forEach(p -> facts.add(p.getBpmnProcessId() + " v" + p.getVersion() + " in " + Path.of(p.getResourceName()).getFileName()));
     deployment.getDecisions().forEach(d -> facts.add(d.getDmnDecisionId() + " v" + d.getVersion() + " in " + d.getDmnDecisionRequirementsId()));
-    deployment.getDecisionRequirements().forEach(r -> facts.add(r.getDmnDecisionRequirementsId() + " v" + r.getVersion() + " in " + r.getResourceName()));
-    deployment.getForm().forEach(f -> facts.add(f.getFormId() + " v" + f.getVersion() + " in " + f.getResourceName()));
+    deployment.getDecisionRequirements().forEach(r -> facts.add(r.getDmnDecisionRequirementsId() + " v" + r.getVersion() + " in " + Path.of(r.getResourceName()).getFileName()));
+    deployment.getForm().forEach(f -> facts.add(f.getFormId() + " v" + f.getVersion() + " in " + Path.of(f.getResourceName()).getFileName()));
     return Map.of("key", deployment.getProcesses().get(0).getProcessDefinitionKey(), "facts", facts);
   }
 
@@ -149,7 +150,7 @@ public class Driver {
     var table = evaluation.getEvaluatedDecisions().get(0);
     var rule = table.getMatchedRules().get(0);
     return Map.of("facts", List.of(evaluation.getDecisionOutput(), table.getDecisionType(),
-        table.getEvaluatedInputs().get(0).getInputValue(), rule.getRuleId(), rule.getEvaluatedOutputs().get(0).getOutputValue()));
+        table.getEvaluatedInputs().get(0).getInputValue(), "rule " + rule.getRuleIndex(), rule.getEvaluatedOutputs().get(0).getOutputValue()));
   }
 
   private Map<String, ?> task() {

@@ -13,7 +13,7 @@ process.stdout.write = process.stderr.write.bind(process.stderr)
 function grpc() {
   const requestId = new AsyncLocalStorage()
   const oAuthProvider = { getHeaders: async () => (requestId.getStore() ? { 'idempotency-key': requestId.getStore() } : {}) }
-  const client = new Camunda8({}, process.env.ZEEBE_CLIENT_ID ? {} : { oAuthProvider }).getZeebeGrpcApiClient()
+  const client = new Camunda8(process.env.ZEEBE_CLIENT_ID ? {} : { oAuthProvider }).getZeebeGrpcApiClient()
   return {
     topology: async () => ({ brokers: (await client.topology()).brokers.length }),
     deploy: async ({ files }) => ({ key: (await client.deployResource({ processFilename: files[0] })).deployments[0].process.processDefinitionKey }),
@@ -52,6 +52,6 @@ const ended = ({ processInstanceKey, variables }) => ({ key: processInstanceKey,
 const calls = { grpc, rest }[process.argv[2]]()
 for await (const line of createInterface({ input: process.stdin })) {
   const call = JSON.parse(line)
-  const answer = await calls[call.call](call).catch((error) => ({ error: `${error} ${JSON.stringify(error)}` }))
+  const answer = await calls[call.call](call).catch((error) => ({ error: `${error} ${error.detail ?? ''}` }))
   reply(JSON.stringify(answer || {}) + '\n')
 }

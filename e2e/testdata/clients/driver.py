@@ -7,6 +7,7 @@ import os
 import sys
 
 import grpc
+from grpc_health.v1.health_pb2 import HealthCheckResponse
 from pyzeebe import ZeebeClient
 from pyzeebe.channel.oauth_channel import create_oauth2_client_credentials_channel
 
@@ -22,7 +23,7 @@ class RequestIds(grpc.aio.UnaryUnaryClientInterceptor):
 
 async def topology(client):
     health = await client.healthcheck()
-    return {"brokers": len((await client.topology()).brokers) if health.status.name == "SERVING" else 0}
+    return {"brokers": len((await client.topology()).brokers) if health.status == HealthCheckResponse.SERVING else 0}
 
 
 async def deploy(client, files):

@@ -60,7 +60,11 @@ func Start(t *testing.T, life time.Duration) *Provider {
 }
 
 func (p *Provider) grant(w http.ResponseWriter, r *http.Request, life time.Duration) {
-	if r.FormValue("grant_type") != "client_credentials" || r.FormValue("client_secret") != Secret {
+	id, secret, inHeader := r.BasicAuth()
+	if !inHeader {
+		id, secret = r.FormValue("client_id"), r.FormValue("client_secret")
+	}
+	if r.FormValue("grant_type") != "client_credentials" || secret != Secret {
 		http.Error(w, `{"error":"invalid_client"}`, http.StatusUnauthorized)
 		return
 	}
@@ -69,7 +73,7 @@ func (p *Provider) grant(w http.ResponseWriter, r *http.Request, life time.Durat
 	_ = json.NewEncoder(w).Encode(map[string]any{
 		"token_type": "Bearer", "expires_in": int(life.Seconds()),
 		"access_token": p.Sign(map[string]any{
-			"aud": r.FormValue("audience"), "exp": time.Now().Add(life).Unix(), "roles": []string{"millrace:" + r.FormValue("client_id")},
+			"aud": r.FormValue("audience"), "exp": time.Now().Add(life).Unix(), "roles": []string{"millrace:" + id},
 		}),
 	})
 }
