@@ -45,6 +45,8 @@ The same line founds the cluster, joins it, and restarts a node, even a wiped on
 	f.StringVar(&c.Auth.Audience, "oidc-audience", "", "the audience that those tokens must have")
 	f.StringVar(&c.Auth.RolesClaim, "oidc-roles-claim", "roles", "the claim that lists millrace:read, millrace:write or millrace:admin")
 	f.IntVar(&c.MaxConnections, "max-connections", 10_000, "how many connections each of --listen and --grpc-listen holds at once")
+	f.StringVar(&c.Tracing.Endpoint, "trace-endpoint", "", "the URL of an OpenTelemetry collector (OTLP over HTTP): turns on traces")
+	f.Float64Var(&c.Tracing.Ratio, "trace-ratio", 0.001, "the share of requests to trace, where the caller's traceparent does not decide")
 	f.BoolVar(&c.Insecure, "insecure", false, "listen off loopback without credentials")
 	f.BoolVar(&c.TrustDisks, "trust-disks", false, "declare that disks are never restored from older copies, so that a rebooted node need not hear from all the others")
 	f.StringVar(&c.MarkDir, "mark-dir", "/dev/shm/millrace", "a folder that outlives the process but not a reboot, and is never restored with --data")

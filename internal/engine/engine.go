@@ -83,6 +83,8 @@ var DefaultSizes = Sizes{
 // An Engine is an api.Backend, for requests that gateway.Checked has passed.
 type Engine struct {
 	Config
+	Meter steward.Meter
+
 	loop    loop.Loop
 	rand    *rand.Rand
 	copy    *catalog.Copy
@@ -249,7 +251,7 @@ func (e *Engine) addShard(m *catalog.Map, p *record.Placement, cacheBytes int) {
 		ID: p.Id, Replicas: p.Replicas, Preamble: marshal(&record.Command{Settings: settings}),
 		Open: func(seat replica.Seat) (replica.Machine, error) {
 			return steward.Open(seat, steward.Config{
-				ID: p.Id, Node: (*stewardsNode)(e), Runtime: e.Runtime,
+				ID: p.Id, Node: (*stewardsNode)(e), Runtime: e.Runtime, Meter: &e.Meter,
 				Shard: shard.Config{Slots: catalog.Slots(p), Salt: m.Cluster, CacheBytes: cacheBytes},
 			})
 		},

@@ -17,6 +17,7 @@ type Health struct {
 	Trouble  string
 	Replicas []replica.Status
 	LogBytes int64
+	replica.LogWrites
 }
 
 // Health reports how the node is.
@@ -27,7 +28,7 @@ func (e *Engine) Health(done func(Health)) {
 			return
 		}
 		replicas := e.host.Status()
-		done(Health{e.trouble(replicas), replicas, e.log.Bytes()})
+		done(Health{e.trouble(replicas), replicas, e.log.Bytes(), e.host.LogWrites()})
 	})
 }
 

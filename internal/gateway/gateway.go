@@ -18,11 +18,19 @@ import (
 //
 // A request without an id keeps none. Wrapping twice checks once.
 func Checked(engine api.Backend) api.Backend {
-	if _, ok := engine.(checked); ok {
+	switch engine.(type) {
+	case checked, watched:
 		return engine
 	}
 	return checked{engine}
 }
+
+// Watched is Checked with something in front of it, which thus sees the refusals too.
+func Watched(engine api.Backend, watch func(api.Backend) api.Backend) api.Backend {
+	return watched{watch(Checked(engine))}
+}
+
+type watched struct{ api.Backend }
 
 // RequestIDVariable carries the request id of a client that can set no header.
 const RequestIDVariable = "millraceRequestId"

@@ -24,7 +24,7 @@ const module = "github.com/millrace-io/millrace/"
 var layers = [][]string{
 	{"folder", "reload", "auth/authtest"},
 	{"api", "certs", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest", "dmn/dmntest"},
-	{"cycle"},
+	{"cycle", "tracing"},
 	{"record", "auth", "gateway/serve", "bpmn", "dmn", "mesh", "loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
 	{"wire", "backup", "deployment", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
 	{"shard", "replica", "login"},

@@ -9,12 +9,15 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/gateway/serve"
 	"github.com/millrace-io/millrace/internal/gateway/stream"
 	"github.com/millrace-io/millrace/internal/gateway/zeebe"
 	"github.com/millrace-io/millrace/internal/router"
+	"github.com/millrace-io/millrace/internal/tracing"
 )
 
 // doors are the two sockets that clients use, and what is served on them.
@@ -41,13 +44,14 @@ func (c *Config) listen() (d *doors, err error) {
 }
 
 // open serves e until close, and calls stop if it cannot go on.
-func (d *doors) open(e *engine.Engine, meter *metrics, rules serve.Rules, stop func(error)) {
-	backend := meter.measure(e)
+func (d *doors) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules serve.Rules, stop func(error)) {
+	backend := gateway.Watched(e, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
+	rules.Identify = meter.countRejections(rules.Identify)
 	d.grpc = grpc.NewServer(slices.Concat(stream.ServerOptions(), rules.GRPC(callRoles), []grpc.ServerOption{zeebe.ServerOption()})...)
 	d.endWaits = []func(){stream.Register(d.grpc, backend), e.EndPolls}
 	zeebe.Register(d.grpc, backend)
 	d.routes = routes(e, backend, meter)
-	d.http = rules.HTTP(d.routes)
+	d.http = rules.HTTP(tracer.Handler(d.routes))
 	go func() { stop(d.grpc.Serve(d.grpcListener)) }()
 	go func() { stop(d.http.Serve(d.httpListener)) }()
 }

@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"net/http"
-	"reflect"
-	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,44 +10,49 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/engine"
-	"github.com/millrace-io/millrace/internal/link"
 )
 
-// metrics counts requests as they pass, and reads the rest from the engine when scraped.
+// metrics counts requests as they pass, and has a collector read the rest when scraped.
+//
+// No label takes its value from a client or a model. So a node has as many series
+// with a million processes as with one.
 type metrics struct {
 	registry *prometheus.Registry
-	engine   *engine.Engine
-	network  *link.Network
 
-	failures *prometheus.CounterVec
-	// operations has each kind of request by the Go type of its op, since looking a
-	// metric up by its labels would cost more than recording it.
-	operations map[reflect.Type]operation
+	// seconds has each operation's histogram, since finding one by its labels would
+	// cost more than recording in it.
+	seconds    map[string]prometheus.Observer
+	failures   *prometheus.CounterVec
+	rejections prometheus.Counter
 }
 
-type operation struct {
-	name    string
-	seconds prometheus.Observer
-}
+// alarming are the codes that alerts watch. Their series must exist before the first
+// failure, or Prometheus would not see that as an increase.
+var alarming = []api.Code{api.Code_UNKNOWN, api.Code_UNAVAILABLE, api.Code_RESOURCE_EXHAUSTED}
 
-func newMetrics(e *engine.Engine, network *link.Network) *metrics {
-	m := &metrics{registry: prometheus.NewRegistry(), engine: e, network: network, operations: map[reflect.Type]operation{}}
+func newMetrics(rest prometheus.Collector) *metrics {
 	seconds := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "millrace_request_seconds", Help: "Time to answer the requests of this node's clients.",
 		Buckets: []float64{.002, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5},
 	}, []string{"operation"})
-	m.failures = prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: "millrace_request_failures_total", Help: "Requests that were refused, or whose outcome is unknown.",
-	}, []string{"operation", "code"})
-
-	ops := new(api.Request).ProtoReflect().Descriptor().Oneofs().ByName("op").Fields()
-	for i := range ops.Len() {
-		req, name := new(api.Request), string(ops.Get(i).Name())
-		req.ProtoReflect().Mutable(ops.Get(i))
-		m.operations[reflect.TypeOf(req.Op)] = operation{name, seconds.WithLabelValues(name)}
+	m := &metrics{
+		registry: prometheus.NewRegistry(),
+		seconds:  map[string]prometheus.Observer{},
+		failures: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "millrace_request_failures_total", Help: "Requests that were refused, or whose outcome is unknown.",
+		}, []string{"operation", "code"}),
+		rejections: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "millrace_rejected_tokens_total", Help: "Calls with a token that was unknown, expired or could not be checked.",
+		}),
 	}
-	m.registry.MustRegister(seconds, m.failures, m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	for operation := range api.Operations() {
+		m.seconds[operation] = seconds.WithLabelValues(operation)
+		for _, code := range alarming {
+			m.failures.WithLabelValues(operation, code.String())
+		}
+	}
+	m.registry.MustRegister(seconds, m.failures, m.rejections, rest,
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
@@ -65,49 +68,28 @@ type measured struct {
 }
 
 func (m measured) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
-	op := m.operations[reflect.TypeOf(req.Op)]
-	began := time.Now()
+	operation, began := req.Operation(), time.Now()
 	m.backend.Submit(ctx, req, func(response *api.Response) {
-		op.seconds.Observe(time.Since(began).Seconds())
+		m.seconds[operation].Observe(time.Since(began).Seconds())
 		if response.Code != api.Code_OK {
-			m.failures.WithLabelValues(op.name, response.Code.String()).Inc()
+			m.failures.WithLabelValues(operation, response.Code.String()).Inc()
 		}
 		done(response)
 	})
 }
 
-// Describe implements prometheus.Collector. Describing nothing leaves it unchecked.
-func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+type identifier = func(ctx context.Context, authorization string) api.Caller
 
-// Collect implements prometheus.Collector.
-func (m *metrics) Collect(out chan<- prometheus.Metric) {
-	emit := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("millrace_"+name, help, nil, labels), kind, value)
+// countRejections passes over calls without a token, which every probe of /readyz is.
+func (m *metrics) countRejections(identify identifier) identifier {
+	if identify == nil {
+		return nil
 	}
-	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
-	h := health(context.Background(), m.engine)
-	frames, bytes, peers := m.network.Stats()
-	emit(gauge, "ready", "Whether every replica on this node is caught up and voting.", oneIf(h.Trouble == ""), nil)
-	emit(gauge, "log_bytes", "Size of the Raft log on disk.", float64(h.LogBytes), nil)
-	emit(counter, "frames_sent_total", "Frames sent to other nodes.", float64(frames), nil)
-	emit(counter, "frame_bytes_sent_total", "Bytes sent to other nodes.", float64(bytes), nil)
-	emit(gauge, "peers", "Nodes that this one is connected to.", float64(peers), nil)
-	for _, r := range h.Replicas {
-		group := prometheus.Labels{"group": strconv.FormatUint(r.Group, 10)}
-		emit(gauge, "replica_leading", "Whether this replica leads its group. Group 0 is the catalog.", oneIf(r.Leading), group)
-		emit(gauge, "replica_term", "The Raft term.", float64(r.Term), group)
-		emit(gauge, "replica_applied_index", "The last entry applied.", float64(r.Applied), group)
-		emit(gauge, "replica_delay_seconds", "How long the oldest unapplied entry has waited.", r.Delay.Seconds(), group)
-		emit(gauge, "replica_timer_lateness_seconds", "How far a leader's timers are behind.", r.Lateness.Seconds(), group)
-		emit(gauge, "replica_disk_bytes", "Size of the replica's store.", float64(r.Store.DiskBytes), group)
-		emit(gauge, "replica_compaction_debt_bytes", "What compaction has yet to rewrite.", float64(r.Store.CompactionDebt), group)
-		emit(gauge, "replica_l0_sublevels", "Checkpoints that compaction has yet to merge.", float64(r.Store.L0Sublevels), group)
+	return func(ctx context.Context, authorization string) api.Caller {
+		caller := identify(ctx, authorization)
+		if caller.Doubt != nil && authorization != "" {
+			m.rejections.Inc()
+		}
+		return caller
 	}
-}
-
-func oneIf(b bool) float64 {
-	if b {
-		return 1
-	}
-	return 0
 }

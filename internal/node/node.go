@@ -22,6 +22,7 @@ import (
 	"github.com/millrace-io/millrace/internal/link"
 	"github.com/millrace-io/millrace/internal/loop"
 	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/tracing"
 )
 
 // Config holds the flags of `millrace node`.
@@ -34,6 +35,7 @@ type Config struct {
 	DedupWindow, Retention         time.Duration
 	TrustDisks                     bool
 	Security
+	Tracing tracing.Config
 	// LogSpare is how much of the Raft log is kept for replicas that lag.
 	LogSpare int64
 	// TestClockFile holds a duration by which to falsify the wall clock.
@@ -82,11 +84,17 @@ func run(ctx context.Context, c Config, opened func(*doors)) error {
 	defer network.Close()
 	defer inbox.close()
 
+	self := c.member(network.Address(), doors.httpListener.Addr().String(), doors.grpcListener.Addr().String())
+	tracer, err := tracing.New(c.Tracing, self.PeerAddress, c.Logger)
+	if err != nil {
+		return err
+	}
+	defer tracer.Close()
+
 	system := loop.NewSystem()
 	if c.TestClockFile != "" {
 		followClockFile(ctx, c.TestClockFile, system)
 	}
-	self := c.member(network.Address(), doors.httpListener.Addr().String(), doors.grpcListener.Addr().String())
 	e, err := engine.Start(c.engine(system, network, self, stop))
 	if err != nil {
 		system.Stop()
@@ -94,7 +102,7 @@ func run(ctx context.Context, c Config, opened func(*doors)) error {
 	}
 	inbox.open(e)
 
-	doors.open(e, newMetrics(e, network), rules, stop)
+	doors.open(e, newMetrics(collector{e, network, c.Data}), tracer, rules, stop)
 	opened(doors)
 
 	<-ctx.Done()

@@ -60,6 +60,7 @@ type Runner struct {
 	host Host
 	// earlierWork is all the work that work no longer counts.
 	earlierWork int
+	tally       Tally
 
 	inst     *Instance
 	now      int64
@@ -92,6 +93,7 @@ func (r *Runner) emit(e *event) {
 	inst, before := r.inst, len(r.step)
 	r.step = e.append(r.step, position{inst.Key, inst.Version + 1, r.now})
 	r.work += eventWork + (len(r.step)-before)/bytesPerWork
+	r.tally[e.kind]++
 	if !inst.apply(e, r.now) {
 		panic(fmt.Sprintf("instance %d: %s of %q does not fit version %d", inst.Key, eventKinds[e.kind].name, e.element.ID, inst.Version))
 	}

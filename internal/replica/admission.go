@@ -122,7 +122,17 @@ func (r *run) unfitness() string {
 	}
 }
 
+// LogWrites counts the batches written to the log, each with its fsync.
+type LogWrites struct {
+	Syncs    uint64
+	SyncTime time.Duration
+}
+
+// LogWrites returns the count since the host started.
+func (h *Host) LogWrites() LogWrites { return h.disk.LogWrites }
+
 type diskWatch struct {
+	LogWrites
 	writeBegan, crawlsUntil time.Duration
 	wasSlow, nearlyFull     bool
 }
@@ -132,6 +142,7 @@ func (d *diskWatch) wrote(took, now time.Duration) {
 		d.crawlsUntil = now + crawlsFor
 	}
 	d.wasSlow = took > slowSync
+	d.Syncs, d.SyncTime = d.Syncs+1, d.SyncTime+took
 }
 
 func (h *Host) watchFreeSpace() {

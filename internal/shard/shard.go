@@ -54,6 +54,7 @@ type Effects struct {
 	Jobs []JobChange
 	// Released ends the holds on these keys.
 	Released []uint64
+	Tally    Tally
 }
 
 // A Shard must be used by one goroutine at a time.
@@ -168,6 +169,7 @@ func (s *Shard) Commit() *Effects {
 	s.saveSweeps()
 	s.savePasses()
 	s.rows.Put(in(tableMeta), s.encode(s.meta))
+	s.effects.Tally.Events, s.effects.Tally.Mail = s.runner.TakeTally(), uint64(len(s.effects.Mail))
 	return &s.effects
 }
 

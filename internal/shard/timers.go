@@ -33,6 +33,7 @@ func (s *Shard) fireTimers(limit int) {
 		s.deliverOwed(i)
 		// An earlier timer or a signal may have cancelled it.
 		if i.Wait(waitID) != nil {
+			s.effects.Tally.fired(s.meta.Now - int64(number(row[1:])))
 			s.record(i, s.runner.FireTimer(i.Instance, process.Cause{Time: s.meta.Now}, waitID))
 		}
 		s.instances.release()

@@ -111,6 +111,7 @@ func (l *lead) committed(at replica.Stamp, results []shard.Result, replies []rep
 			}
 		}
 	}
+	l.Meter.add(&effects.Tally)
 	l.postman.send(effects.Mail)
 	l.endings.committed()
 	l.seat.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.Backlog().NextTimer)) * time.Millisecond)

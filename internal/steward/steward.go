@@ -44,6 +44,7 @@ type Config struct {
 	Shard   shard.Config
 	Node    Node
 	Runtime loop.Runtime
+	Meter   *Meter
 }
 
 // A Steward is a replica.Machine.

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/link"
+	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+// A collector asks the engine, the network and the disk how they are at each scrape.
+type collector struct {
+	engine  *engine.Engine
+	network *link.Network
+	data    string
+}
+
+// Describe implements prometheus.Collector. Describing nothing leaves it unchecked.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	s, h := scrape{out: out}, health(context.Background(), c.engine)
+	s.gauge("ready", "Whether every replica on this node is caught up and voting.", oneIf(h.Trouble == ""))
+	s.gauge("log_bytes", "Size of the Raft log on disk.", float64(h.LogBytes))
+	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsync.", float64(h.Syncs))
+	s.counter("log_sync_seconds_total", "Time spent on those.", h.SyncTime.Seconds())
+	if usage, err := vfs.Default.GetDiskUsage(c.data); err == nil {
+		s.gauge("disk_free_bytes", "Room left on the disk of --data.", float64(usage.AvailBytes))
+		s.gauge("disk_size_bytes", "Size of the disk of --data.", float64(usage.TotalBytes))
+	}
+	frames, bytes, peers := c.network.Stats()
+	s.counter("frames_sent_total", "Frames sent to other nodes.", float64(frames))
+	s.counter("frame_bytes_sent_total", "Bytes sent to other nodes.", float64(bytes))
+	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
+	s.tally(c.engine.Meter.Tally())
+	for _, r := range h.Replicas {
+		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r)
+	}
+}
+
+// A scrape sends metrics that share their labels.
+type scrape struct {
+	out    chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (s scrape) with(label, value string) scrape {
+	return scrape{s.out, prometheus.Labels{label: value}}
+}
+
+func (s scrape) describe(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("millrace_"+name, help, nil, s.labels)
+}
+
+func (s scrape) gauge(name, help string, value float64) {
+	s.out <- prometheus.MustNewConstMetric(s.describe(name, help), prometheus.GaugeValue, value)
+}
+
+func (s scrape) counter(name, help string, value float64) {
+	s.out <- prometheus.MustNewConstMetric(s.describe(name, help), prometheus.CounterValue, value)
+}
+
+func (s scrape) replica(r replica.Status) {
+	s.gauge("replica_leading", "Whether this replica leads its group.", oneIf(r.Leading))
+	s.gauge("replica_waiting", "Whether this replica must hear from other nodes before it trusts its disk.", oneIf(len(r.Awaited) > 0))
+	s.gauge("replica_term", "The Raft term.", float64(r.Term))
+	s.gauge("replica_applied_index", "The last entry applied.", float64(r.Applied))
+	s.gauge("replica_delay_seconds", "How long the oldest unapplied entry has waited.", r.Delay.Seconds())
+	s.gauge("replica_timer_lateness_seconds", "How far a leader's timers are behind.", oneIf(r.Leading)*r.Lateness.Seconds())
+	s.gauge("replica_disk_bytes", "Size of the replica's store.", float64(r.Store.DiskBytes))
+	s.gauge("replica_compaction_debt_bytes", "What compaction has yet to rewrite.", float64(r.Store.CompactionDebt))
+	s.gauge("replica_l0_sublevels", "Checkpoints that compaction has yet to merge.", float64(r.Store.L0Sublevels))
+}
+
+func (s scrape) tally(t shard.Tally) {
+	for kind, count := range t.Events.All() {
+		s.with("type", kind).counter("events_total", "Events added to journals by shards that this node led.", float64(count))
+	}
+	s.counter("mail_total", "Mail that those shards put in their outboxes.", float64(t.Mail))
+
+	fired, buckets := uint64(0), map[float64]uint64{}
+	for i, count := range t.Timers {
+		if fired += count; i < len(shard.LatenessBounds) {
+			buckets[float64(shard.LatenessBounds[i])/1000] = fired
+		}
+	}
+	s.out <- prometheus.MustNewConstHistogram(
+		s.describe("timer_lateness_seconds", "From a timer's due time to the stamp of the entry that fired it."), fired, float64(t.Lateness)/1000, buckets)
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

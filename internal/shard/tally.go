@@ -1,0 +1,38 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+)
+
+// LatenessBounds are the upper bounds of Tally.Timers, in milliseconds. The contract's is 5 s.
+var LatenessBounds = [...]int64{50, 100, 250, 500, 1000, 2500, 5000, 15_000, 60_000}
+
+// A Tally counts what some commits did. It is for metrics, and no part of the shard's state.
+type Tally struct {
+	Events process.Tally
+	// Timers counts those that fired by how late they were, the last beyond all bounds.
+	Timers [len(LatenessBounds) + 1]uint64
+	// Lateness is their sum, in milliseconds.
+	Lateness uint64
+	Mail     uint64
+}
+
+func (t *Tally) fired(lateness int64) {
+	bucket, _ := slices.BinarySearch(LatenessBounds[:], lateness)
+	t.Timers[bucket]++
+	t.Lateness += uint64(lateness)
+}
+
+// Add adds other to t.
+func (t *Tally) Add(other *Tally) {
+	for i, count := range other.Events {
+		t.Events[i] += count
+	}
+	for i, count := range other.Timers {
+		t.Timers[i] += count
+	}
+	t.Lateness += other.Lateness
+	t.Mail += other.Mail
+}
