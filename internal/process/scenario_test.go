@@ -25,11 +25,11 @@ func shipment(t testing.TB) *bpmn.Process {
 
 // TestScenarios runs the scripts in testdata/scenarios; -rewrite updates them.
 // A command's input is its variables, and its output the step's events, without
-// ELEMENT_ACTIVATED. The instance has key 1000, and starts at 2030-01-31T00:00Z.
+// ELEMENT_ACTIVATED unless it gives a key. The instance has key 1000, and starts at 2030-01-31T00:00Z.
 //
 //	model | shipment            a sketch of a model, or the example
 //	start [message=]            a new instance
-//	trigger at=                 ends the oldest wait at an element
+//	trigger at= [newest]        ends the oldest wait at an element, or the newest
 //	complete|fail|throw|update  job= [retries=] [backoff=] [error=]
 //	resolve incident= | set scope= [local] | send name= | cancel
 //	describe | job job= [fetch=]
@@ -95,10 +95,13 @@ func (s *scenario) input(doc []byte) input {
 	job, retries := arg[uint64](s, "job"), int32(arg[int](s, "retries"))
 	switch s.d.Cmd {
 	case "trigger":
-		i := slices.IndexFunc(s.live.waits, func(w *Wait) bool { return w.element.ID == arg[string](s, "at") })
-		require.NotEqual(s.t, -1, i, "%s: nothing waits there", s.d.Pos)
-		s.now = max(s.now, s.live.waits[i].DueAt)
-		return end(s.live.waits[i], doc)
+		waits := slices.DeleteFunc(slices.Clone(s.live.waits), func(w *Wait) bool { return w.element.ID != arg[string](s, "at") })
+		require.NotEmpty(s.t, waits, "%s: nothing waits there", s.d.Pos)
+		if s.d.HasArg("newest") {
+			slices.Reverse(waits)
+		}
+		s.now = max(s.now, waits[0].DueAt)
+		return end(waits[0], doc)
 	case "complete":
 		return request((*Runner).CompleteJob, &api.CompleteJob{JobKey: job, Variables: doc})
 	case "fail":
@@ -137,7 +140,7 @@ func showTime(ms int64) string {
 
 func showEvents(events []*api.Event) (out string) {
 	for _, e := range events {
-		if e.Type != "ELEMENT_ACTIVATED" {
+		if e.Type != "ELEMENT_ACTIVATED" || e.Key != 0 {
 			out += showLine(e.Type, "", e.ElementId, "key=", e.Key, "name=", e.Name, "correlationKey=", e.CorrelationKey,
 				"due=", showTime(e.DueAt), "retries=", e.Retries, "request=", e.RequestId, "", strings.Repeat("local", int(bit(e.Local))),
 				"", string(e.Variables), "error=", e.ErrorMessage)
