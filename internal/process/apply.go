@@ -17,10 +17,17 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	switch e.kind {
 	case instanceStarted:
 		inst.DefinitionKey, inst.BusinessID, inst.StartedAt = e.number, e.text, now
-		inst.applyResult(inst.addToken(inst.Version, e.element, &inst.root), e.destination, e.variables)
+		if e.element.Kind == bpmn.Root { // It has start instructions.
+			inst.put(&inst.root, e.destination, e.variables)
+		} else {
+			inst.applyResult(inst.addToken(inst.Version, e.element, &inst.root), e.destination, e.variables)
+		}
+	case instanceModified:
+	case instanceMigrated:
+		return inst.applyMigration(e)
 	case instanceCompleted:
 		inst.end(api.State_COMPLETED, now)
-	case instanceTerminated:
+	case instanceTerminated, instanceEmptied:
 		inst.end(api.State_TERMINATED, now)
 	case elementActivated, joinReached, activationDeferred:
 		return inst.applyArrival(e)
@@ -28,7 +35,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		return inst.applyMessage(e)
 	case timerFired, signalReceived:
 		return inst.applyTrigger(e, e.variables)
-	case signalWaitConfirmed, timerSkipped:
+	case signalWaitConfirmed, timerSkipped, waitClosed:
 		return inst.applyToWait(inst.Wait(e.subject), e)
 	case executionResumed:
 		return inst.applyToWait(inst.pause, e)

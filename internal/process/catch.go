@@ -12,8 +12,9 @@ func (r *Runner) enterCatch(t *token) *failure {
 }
 
 // stageCatches prepares a wait for each event that can happen while t is active.
-func (r *Runner) stageCatches(t *token) (f *failure) {
-	catches := t.element.Catches
+func (r *Runner) stageCatches(t *token) *failure { return r.stageWaits(t, t.element.Catches) }
+
+func (r *Runner) stageWaits(t *token, catches []*bpmn.Element) (f *failure) {
 	if len(catches) > 1 {
 		f = r.inst.admit(len(catches))
 	}

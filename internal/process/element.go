@@ -45,6 +45,8 @@ func (r *Runner) enter(t *token) {
 			f = r.enterCatch(t)
 		case bpmn.SubProcess:
 			f = r.enterSubProcess(t)
+		case bpmn.EventSubProcess: // Only by a modification. Its start event maps its inputs.
+			r.enter(r.activate(t, t.element.Start))
 		case bpmn.MultiInstance:
 			f = r.enterLoop(t)
 		case bpmn.Throw:

@@ -55,6 +55,10 @@ const (
 	escalationCaught
 	compensationThrown
 	timerSkipped
+	instanceModified
+	instanceEmptied
+	instanceMigrated
+	waitClosed
 )
 
 var eventKinds = [...]struct {
@@ -108,6 +112,10 @@ var eventKinds = [...]struct {
 	escalationCaught:    {name: "ESCALATION_CAUGHT", named: true},
 	compensationThrown:  {name: "COMPENSATION_THROWN"},
 	timerSkipped:        {name: "TIMER_SKIPPED"},
+	instanceModified:    {name: "INSTANCE_MODIFIED", request: true},
+	instanceEmptied:     {name: "INSTANCE_TERMINATED"},
+	instanceMigrated:    {name: "INSTANCE_MIGRATED", request: true},
+	waitClosed:          {name: "WAIT_CLOSED", named: true},
 }
 
 // An event holds what a reader is shown without needing the state before it,
@@ -118,7 +126,8 @@ type event struct {
 	element *bpmn.Element
 	// subject is the ID of the token or wait that the event is about.
 	subject uint64
-	// key is a job's, an incident's, a message's, a signal's or a new scope's.
+	// key is a job's, an incident's, a message's, a signal's, a new scope's, or that
+	// of the definition migrated to.
 	key uint64
 	// tokenKey is set by the event that gives the subject its key.
 	tokenKey uint64

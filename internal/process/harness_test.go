@@ -68,11 +68,14 @@ func end(w *Wait, doc []byte) input {
 // A harness runs one instance and checks the package's promises at every step.
 type harness struct {
 	quietHost
-	t      testing.TB
-	model  *bpmn.Process
-	runner *Runner
-	now    int64
-	steps  int
+	t     testing.TB
+	model *bpmn.Process
+	// targets are the models to migrate to, with the definition keys from 1.
+	targets    []*bpmn.Process
+	businessID string
+	runner     *Runner
+	now        int64
+	steps      int
 
 	live, replayed *Instance
 	journal        []byte
@@ -81,10 +84,23 @@ type harness struct {
 }
 
 func newHarness(t testing.TB, model *bpmn.Process) *harness {
-	h := &harness{t: t, model: model, now: epoch, replayed: New(testKey, model), open: map[uint64]Wait{}}
+	h := &harness{t: t, model: model, now: epoch, businessID: "parcel-1", open: map[uint64]Wait{}}
 	h.reader = journalReader{variables: map[string]json.RawMessage{}, inbox: map[string][][]byte{}}
-	h.runner = NewRunner(h)
+	h.runner, h.replayed = NewRunner(h), h.blank()
 	return h
+}
+
+func (h *harness) models(key uint64) *bpmn.Process {
+	if key-1 < uint64(len(h.targets)) {
+		return h.targets[key-1]
+	}
+	return map[uint64]*bpmn.Process{testDefinition: h.model}[key]
+}
+
+func (h *harness) blank() *Instance {
+	inst := New(testKey, h.model)
+	inst.Models = h.models
+	return inst
 }
 
 func exported(w *Wait) Wait {
@@ -101,10 +117,10 @@ func (h *harness) WaitClosed(_ *Instance, w *Wait) {
 	delete(h.open, w.ID)
 }
 
-func (h *harness) start(doc []byte) ([]*api.Event, *Refusal) {
+func (h *harness) start(doc []byte, before ...string) ([]*api.Event, *Refusal) {
 	return h.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
-		inst := New(testKey, h.model)
-		step, refusal := r.Start(inst, testDefinition, c, "parcel-1", doc)
+		inst := h.blank()
+		step, refusal := r.Start(inst, testDefinition, c, &api.Start{BusinessId: h.businessID, Variables: doc, StartBefore: before})
 		return inst, step, refusal
 	})
 }
@@ -129,7 +145,7 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 	}
 	h.live, step = inst, bytes.Clone(step)
 	h.journal = append(h.journal, step...)
-	events, err := Events(testKey, h.model, step, h.replayed.Version+1)
+	events, err := inst.Events(step, h.replayed.Version+1)
 	require.NoError(h.t, err)
 	require.NoError(h.t, h.replayed.Replay(step))
 	h.checkStep(c, step, events)
@@ -145,8 +161,9 @@ func (h *harness) must(in input) []*api.Event {
 }
 
 func (h *harness) restore(snapshot []byte) *Instance {
-	inst, err := Restore(testKey, h.model, snapshot)
+	inst, err := Restore(testKey, h.live.Model, snapshot)
 	require.NoError(h.t, err)
+	inst.Models = h.models
 	return inst
 }
 
@@ -163,7 +180,8 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 			shown++
 		}
 	}
-	cause := events[bit(events[0].Type == "ELEMENT_ACTIVATED")] // An event subprocess comes before its start event.
+	// An event subprocess is activated before its start event happens.
+	cause := events[bit(events[0].Type == "ELEMENT_ACTIVATED")]
 	unrequested := slices.Contains([]string{"TIMER_FIRED", "TIMER_SKIPPED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED"}, cause.Type)
 	require.Equal(h.t, int(bit(!unrequested)), shown, "events that show the request id")
 	last := events[len(events)-1]
@@ -171,12 +189,16 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 	require.Equal(h.t, h.live.State != api.State_ACTIVE, last.Type == "INSTANCE_"+h.live.State.String())
 }
 
+func counts(inst *Instance) []any {
+	return []any{inst.kept, inst.incidents, inst.incidentBytes, inst.waiting, inst.nearingSignal, inst.root.children}
+}
+
 func (h *harness) checkState() {
 	snapshot, described := h.live.Snapshot(), h.live.Describe()
 	for _, other := range []*Instance{h.replayed, h.restore(snapshot)} {
 		require.True(h.t, bytes.Equal(snapshot, other.Snapshot()), "snapshots differ")
 		require.True(h.t, proto.Equal(described, other.Describe()), "descriptions differ")
-		require.Equal(h.t, []int{h.live.kept, h.live.incidentBytes, h.live.root.children}, []int{other.kept, other.incidentBytes, other.root.children})
+		require.Equal(h.t, counts(h.live), counts(other))
 	}
 	waits := map[uint64]Wait{}
 	for w := range h.live.Waits() {

@@ -30,7 +30,12 @@ type Instance struct {
 	// These are set if a message started the instance.
 	StartMessage, StartCorrelationKey string
 
-	lastKey uint64
+	// Models returns a definition's model, or nil. It is for the caller to set, and
+	// needed by an instance that is or was migrated.
+	Models func(definitionKey uint64) *bpmn.Process
+
+	migrations []migration
+	lastKey    uint64
 	// root is the outermost scope. Its variables outlast the execution.
 	root token
 	execution
@@ -94,8 +99,8 @@ func New(key uint64, model *bpmn.Process) *Instance {
 	return inst
 }
 
-// Reset makes inst what New would return, in the same memory. Nothing that was
-// taken from it before may be used again.
+// Reset makes inst what New would return, in the same memory and with the same Models.
+// Nothing that was taken from it before may be used again.
 func (inst *Instance) Reset(key uint64, model *bpmn.Process) {
 	r := inst.room
 	if r.waits == nil {
@@ -103,7 +108,7 @@ func (inst *Instance) Reset(key uint64, model *bpmn.Process) {
 	}
 	clear(r.tokens)
 	clear(r.layers[:maxLayers])
-	*inst = Instance{room: room{r.waits[:0], r.tokens[:0], r.layers}}
+	*inst = Instance{Models: inst.Models, room: room{r.waits[:0], r.tokens[:0], r.layers}}
 	inst.root.variables.layers = r.layers
 	inst.init(key, model)
 }

@@ -77,6 +77,7 @@ func (s *step) read(journal *reader, instanceKey uint64) bool {
 type cursor struct {
 	journal reader
 	model   *bpmn.Process
+	models  func(uint64) *bpmn.Process
 	step    step
 	at      position
 	event   event
@@ -93,7 +94,17 @@ func (c *cursor) advance() error {
 	if c.event.read(&c.step.events, c.model, c.at); c.step.events.failed {
 		return c.corrupt()
 	}
+	if c.event.kind == instanceMigrated {
+		if c.models == nil || c.models(c.event.key) == nil {
+			return c.corrupt()
+		}
+		c.model = c.models(c.event.key)
+	}
 	return nil
+}
+
+func (inst *Instance) cursor(steps []byte, firstVersion uint64) cursor {
+	return cursor{journal: reader{data: steps}, model: inst.ModelAt(firstVersion), models: inst.Models, at: position{instanceKey: inst.Key, version: firstVersion - 1}}
 }
 
 func (c *cursor) corrupt() error {
@@ -103,7 +114,7 @@ func (c *cursor) corrupt() error {
 // Replay folds the steps that follow the instance's version. After an error the
 // instance is of no use.
 func (inst *Instance) Replay(steps []byte) error {
-	c := cursor{journal: reader{data: steps}, model: inst.Model, at: position{instanceKey: inst.Key, version: inst.Version}}
+	c := inst.cursor(steps, inst.Version+1)
 	for c.more() {
 		if err := c.advance(); err != nil {
 			return err
@@ -115,11 +126,11 @@ func (inst *Instance) Replay(steps []byte) error {
 	return nil
 }
 
-// Events decodes whole steps from anywhere in a journal, given the version of
+// Events decodes whole steps from anywhere in the instance's journal, given the version of
 // their first event.
-func Events(key uint64, model *bpmn.Process, steps []byte, firstVersion uint64) ([]*api.Event, error) {
+func (inst *Instance) Events(steps []byte, firstVersion uint64) ([]*api.Event, error) {
 	var events []*api.Event
-	c := cursor{journal: reader{data: steps}, model: model, at: position{instanceKey: key, version: firstVersion - 1}}
+	c := inst.cursor(steps, firstVersion)
 	for c.more() {
 		if err := c.advance(); err != nil {
 			return nil, err

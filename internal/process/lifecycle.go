@@ -4,19 +4,22 @@ import (
 	"github.com/millrace-io/millrace/internal/api"
 )
 
-// Start runs an instance without history from its none start event.
-func (r *Runner) Start(inst *Instance, definitionKey uint64, c Cause, businessID string, variables []byte) ([]byte, *Refusal) {
+// Start runs an instance without history from its none start event, or as the request instructs.
+func (r *Runner) Start(inst *Instance, definitionKey uint64, c Cause, req *api.Start) ([]byte, *Refusal) {
+	if len(req.StartBefore) > 0 {
+		return r.startBefore(inst, definitionKey, c, req)
+	}
 	model := inst.Model
 	if model.NoneStart == nil {
 		return nil, refuse(api.Code_INVALID_STATE,
 			"process %q has no none start event: start it by publishing the message %q", model.ID, model.MessageStarts[0])
 	}
 	r.begin(inst, &c)
-	to, fits := r.route(model.NoneStart, &inst.root, variables, 0)
+	to, fits := r.route(model.NoneStart, &inst.root, req.Variables, 0)
 	if !fits {
 		return nil, tooLarge()
 	}
-	r.emit(&event{kind: instanceStarted, element: model.NoneStart, number: definitionKey, text: businessID, variables: variables, destination: to})
+	r.emit(&event{kind: instanceStarted, element: model.NoneStart, number: definitionKey, text: req.BusinessId, variables: req.Variables, destination: to})
 	r.complete(inst.newestToken())
 	return r.finish(), nil
 }

@@ -123,7 +123,7 @@ func FuzzRandomModels(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		h := wander(t, seed)
-		whole := New(testKey, h.model)
+		whole := h.blank()
 		require.NoError(t, whole.Replay(h.journal))
 		require.Equal(t, h.live.Snapshot(), whole.Snapshot())
 	})
@@ -139,16 +139,16 @@ func FuzzReplay(f *testing.F) {
 		f.Add(uint8(seed), h.live.Snapshot())
 	}
 	f.Fuzz(func(t *testing.T, run uint8, data []byte) {
-		model := runs[int(run)%len(runs)].model
-		if restored, err := Restore(testKey, model, data); err == nil {
+		h := runs[int(run)%len(runs)]
+		if restored, err := Restore(testKey, h.live.Model, data); err == nil {
 			restored.Describe()
 			restored.Snapshot()
 		}
 		for range Receipts(testKey, data) {
 		}
 		definition, definitionErr := DefinitionOf(data)
-		events, eventsErr := Events(testKey, model, data, 1)
-		inst := New(testKey, model)
+		inst := h.blank()
+		events, eventsErr := inst.Events(data, 1)
 		if err := inst.Replay(data); err != nil || len(data) == 0 {
 			return
 		}

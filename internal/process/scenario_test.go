@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -28,7 +29,10 @@ func shipment(t testing.TB) *bpmn.Process {
 // ELEMENT_ACTIVATED unless it gives a key. The instance has key 1000, and starts at 2030-01-31T00:00Z.
 //
 //	model | shipment            a sketch of a model, or the example
-//	start [message=]            a new instance
+//	target [process=]           a sketch of the model to migrate to
+//	start [message=] [before=] [anonymous]
+//	modify [activate=] [ancestor=] [in=] [terminate=]
+//	migrate map=(source:target, same)
 //	trigger at= [newest]        ends the oldest wait at an element, or the newest
 //	complete|fail|throw|update  job= [retries=] [backoff=] [error=]
 //	resolve incident= | set scope= [local] | send name= | cancel
@@ -55,6 +59,8 @@ func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
 	switch d.Cmd {
 	case "model":
 		s.harness = newHarness(t, sketch(t, d.Input))
+	case "target":
+		s.targets = []*bpmn.Process{named(t, cmp.Or(arg[string](s, "process"), "p"), d.Input)}
 	case "shipment":
 		s.harness = newHarness(t, shipment(t))
 	case "describe":
@@ -79,12 +85,16 @@ func (s *scenario) step(doc []byte) ([]*api.Event, *Refusal) {
 	if s.d.Cmd != "start" {
 		return s.do(s.input(doc))
 	}
+	targets := s.targets
 	s.harness = newHarness(s.t, s.model)
+	if s.targets = targets; s.d.HasArg("anonymous") {
+		s.businessID = ""
+	}
 	if !s.d.HasArg("message") {
-		return s.start(doc)
+		return s.start(doc, arg[[]string](s, "before")...)
 	}
 	return s.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
-		inst := New(testKey, s.model)
+		inst := s.blank()
 		step := r.StartByMessage(inst, testDefinition, c, Message{5, arg[string](s, "message"), "order-1", doc})
 		require.Equal(s.t, []string{arg[string](s, "message"), "order-1"}, []string{inst.StartMessage, inst.StartCorrelationKey})
 		return inst, step, nil
@@ -114,11 +124,41 @@ func (s *scenario) input(doc []byte) input {
 		return request((*Runner).ResolveIncident, &api.ResolveIncident{IncidentKey: arg[uint64](s, "incident")})
 	case "set":
 		return request((*Runner).SetVariables, &api.SetVariables{ScopeKey: arg[uint64](s, "scope"), Local: s.d.HasArg("local"), Variables: doc})
+	case "modify":
+		return request((*Runner).Modify, s.modification(doc))
+	case "migrate":
+		return request((*Runner).Migrate, s.migration())
 	case "send":
 		return request((*Runner).Send, &api.SendMessage{Name: arg[string](s, "name"), Variables: doc})
 	}
 	require.Equal(s.t, "cancel", s.d.Cmd)
 	return cancel
+}
+
+func (s *scenario) modification(doc []byte) *api.Modify {
+	var m api.Modify
+	for _, id := range arg[[]string](s, "activate") {
+		m.Activate = append(m.Activate, &api.Activation{
+			ElementId: id, AncestorKey: arg[uint64](s, "ancestor"), Variables: []*api.ScopedVariables{{ScopeId: arg[string](s, "in"), Variables: doc}},
+		})
+	}
+	for _, id := range arg[[]string](s, "terminate") {
+		termination := &api.Termination{ElementId: id}
+		if key, err := strconv.ParseUint(id, 10, 64); err == nil {
+			termination = &api.Termination{ElementInstanceKey: key}
+		}
+		m.Terminate = append(m.Terminate, termination)
+	}
+	return &m
+}
+
+func (s *scenario) migration() *api.Migrate {
+	m := api.Migrate{DefinitionKey: 1}
+	for _, pair := range arg[[]string](s, "map") {
+		source, target, _ := strings.Cut(pair, ":")
+		m.Mappings = append(m.Mappings, &api.ElementMapping{SourceId: source, TargetId: cmp.Or(target, source)})
+	}
+	return &m
 }
 
 // showLine leaves out zero values.

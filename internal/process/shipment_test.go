@@ -36,7 +36,7 @@ func (c *carriage) carry(journal []byte) (*Instance, []byte) {
 	const requestID = "0123456789abcdef"
 	r, job := c.runner, api.CompleteJob{JobKey: carriedKey + 2, Variables: c.booking}
 	inst := New(carriedKey, c.model)
-	step, _ := r.Start(inst, testDefinition, Cause{Time: epoch, RequestID: requestID}, "KP0000012345", c.start)
+	step, _ := r.Start(inst, testDefinition, Cause{Time: epoch, RequestID: requestID}, &api.Start{BusinessId: "KP0000012345", Variables: c.start})
 	journal = append(journal, step...)
 	step, _ = r.CompleteJob(inst, Cause{epoch + 10, requestID, Receipt{job.JobKey, 1 << 60}}, &job)
 	journal = append(journal, step...)

@@ -3,14 +3,18 @@ package process
 import "github.com/millrace-io/millrace/internal/bpmn"
 
 func (r *Runner) awaitSignal(e *event, trigger *bpmn.Trigger) (f *failure) {
-	if e.name, f = r.evaluateName("signal name", trigger.Name); f != nil {
-		return f
+	if e.name, f = r.evaluateName("signal name", trigger.Name); f == nil {
+		e.kind = r.signalWait(e.name)
 	}
-	e.kind = signalWaitRequested
-	if r.host.Listening(e.name) {
-		e.kind = signalWaitOpened
+	return f
+}
+
+// signalWait returns the kind of event that begins a wait for a signal.
+func (r *Runner) signalWait(name string) eventKind {
+	if r.host.Listening(name) {
+		return signalWaitOpened
 	}
-	return nil
+	return signalWaitRequested
 }
 
 // LeadsToSignal reports whether ending the wait may open one for a signal at once.

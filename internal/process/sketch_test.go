@@ -9,8 +9,10 @@ import (
 	"github.com/millrace-io/millrace/internal/bpmn/bpmntest"
 )
 
-func sketch(t testing.TB, text string) *bpmn.Process {
-	processes, err := bpmn.Parse("sketch.bpmn", bpmntest.Sketch("p", text))
+func sketch(t testing.TB, text string) *bpmn.Process { return named(t, "p", text) }
+
+func named(t testing.TB, processID, text string) *bpmn.Process {
+	processes, err := bpmn.Parse("sketch.bpmn", bpmntest.Sketch(processID, text))
 	require.NoError(t, err, text)
 	return processes[0]
 }

@@ -39,22 +39,26 @@ func (inst *Instance) Snapshot() []byte {
 			b = appendBytes(appendNumbers(b, l.version), l.variables)
 		}
 	}
-	b = inst.root.appendRest(b)
+	b = inst.root.appendRest(b, inst.migrations)
 	for _, t := range inst.tokens {
-		b = t.appendRest(b)
+		b = t.appendRest(b, nil)
 	}
 	return b
 }
 
 // appendRest appends the state that few tokens have, and nothing for the others.
-func (t *token) appendRest(b []byte) []byte {
+func (t *token) appendRest(b []byte, migrations []migration) []byte {
 	leaving := t.incident != nil && t.incident.leaving
-	if !leaving && !t.interrupted && t.item == 0 && t.loop == nil && len(t.undo) == 0 {
+	if !leaving && !t.interrupted && t.item == 0 && t.loop == nil && len(t.undo)+len(migrations) == 0 {
 		return b
 	}
 	b = appendNumbers(b, t.id, bit(leaving), bit(t.interrupted), uint64(t.item), uint64(len(t.undo)))
 	for _, u := range t.undo {
 		b = appendNumbers(b, uint64(u.activity.Index), uint64(u.count))
+	}
+	b = appendNumbers(b, uint64(len(migrations)))
+	for _, m := range migrations {
+		b = appendNumbers(b, m.version, m.from)
 	}
 	if b = appendNumbers(b, bit(t.loop != nil)); t.loop != nil {
 		l := t.loop
@@ -87,7 +91,7 @@ func (t *token) append(b []byte) []byte {
 	return b
 }
 
-// Restore undoes Snapshot.
+// Restore undoes Snapshot, given the model that the instance had then.
 func Restore(key uint64, model *bpmn.Process, snapshot []byte) (*Instance, error) {
 	inst := New(key, model)
 	r := restorer{reader{data: snapshot}, inst}
@@ -168,6 +172,7 @@ func (r *restorer) rest(t *token) {
 			r.fail()
 		}
 	})
+	r.repeat(func() { r.inst.migrations = append(r.inst.migrations, migration{r.uint(), r.uint()}) })
 	if r.uint() == 0 {
 		return
 	}

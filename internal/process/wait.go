@@ -47,6 +47,16 @@ type Wait struct {
 	next *Wait
 }
 
+// ProcessID returns the process in which the wait was opened, which the instance has
+// left if a migration closed it.
+func (w *Wait) ProcessID() string {
+	e := w.element
+	for e.Scope != nil {
+		e = e.Scope
+	}
+	return e.ID
+}
+
 // Wait returns the wait with an ID, or nil if it is over.
 func (inst *Instance) Wait(id uint64) *Wait {
 	if i, ok := inst.waitIndex(id); ok {

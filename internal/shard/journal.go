@@ -50,6 +50,7 @@ type instance struct {
 }
 
 type head struct {
+	// definition is the instance's where the fold begins: at the snapshot, if there is one.
 	definition uint64
 	// The versions up to which the journal is in chunks, and in the snapshot.
 	chunked, snapshot uint64
@@ -105,6 +106,7 @@ func (s *Shard) fold(i *instance, key uint64) {
 		i.Instance, err = process.Restore(key, m, bytes.Clone(s.rows.Get(annex(key, annexSnapshot))))
 		check(err)
 	}
+	i.Models = s.processOf
 	if i.head.chunked > i.head.snapshot {
 		s.chunks(key, i.head.snapshot+1, func(_ uint64, steps []byte) bool {
 			check(i.Replay(steps))
@@ -125,7 +127,7 @@ func (s *Shard) chunks(key, version uint64, visit func(first uint64, steps []byt
 func (s *Shard) newInstance(slot uint32, m *model) *instance {
 	i := s.instances.blank()
 	i.Reset(s.newKey(slot), m.Process)
-	i.head.definition = m.definition.Key
+	i.head.definition, i.Models = m.definition.Key, s.processOf
 	return i
 }
 
@@ -170,7 +172,7 @@ func (s *Shard) spill(i *instance) {
 	// and one that was loaded. The last snapshot's size is the same everywhere.
 	if i.head.span > minSnapshotSpan && i.head.span > uint64(len(s.rows.Get(annex(i.Key, annexSnapshot)))) {
 		s.rows.Put(annex(i.Key, annexSnapshot), i.Snapshot())
-		i.head.snapshot, i.head.span = i.Version, 0
+		i.head.snapshot, i.head.span, i.head.definition = i.Version, 0, i.DefinitionKey
 	}
 	i.beginRow(make([]byte, 0, stepRoom))
 }

@@ -184,7 +184,7 @@ func (s *Shard) taken(l *record.Lane, position, key uint64, msg *record.Message,
 func (s *Shard) vacate(i *instance) {
 	if i.StartCorrelationKey != "" {
 		s.post(&record.Mail{Slot: keys.Slot(i.Key), Vacancy: &record.Vacancy{
-			Name: i.StartMessage, CorrelationKey: i.StartCorrelationKey, ProcessId: i.Model.ID, Instance: i.Key, Since: s.meta.Now,
+			Name: i.StartMessage, CorrelationKey: i.StartCorrelationKey, ProcessId: i.ModelAt(1).ID, Instance: i.Key, Since: s.meta.Now,
 		}})
 	}
 }

@@ -88,7 +88,7 @@ func (s *Shard) events(i *instance, from uint64, limit int) []*api.Event {
 	var page []*api.Event
 	size := 0
 	add := func(first uint64, steps []byte) bool {
-		events, err := process.Events(i.Key, i.Model, steps, first)
+		events, err := i.Events(steps, first)
 		check(err)
 		for _, e := range events {
 			if e.Version >= from && len(page) < limit && size < eventBytesPerPage {

@@ -56,6 +56,10 @@ func (s *Shard) run(inst *process.Instance, req *api.Request, cause process.Caus
 		return s.runner.SetVariables(inst, cause, op.SetVariables)
 	case *api.Request_SendMessage:
 		return s.runner.Send(inst, cause, op.SendMessage)
+	case *api.Request_Modify:
+		return s.runner.Modify(inst, cause, op.Modify)
+	case *api.Request_Migrate:
+		return s.runner.Migrate(inst, cause, op.Migrate)
 	case *api.Request_Cancel:
 		return s.runner.Cancel(inst, cause)
 	default:

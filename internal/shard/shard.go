@@ -63,6 +63,8 @@ type Shard struct {
 	rows   *store.Store
 	meta   *record.Meta
 	runner *process.Runner
+	// processOf is every instance's Models.
+	processOf func(definition uint64) *bpmn.Process
 
 	// Caches of rows.
 	models    map[uint64]*model
@@ -110,6 +112,12 @@ func Open(rows *store.Store, config Config) (*Shard, error) {
 		return nil, fmt.Errorf("the shard is in format %d and this build knows only %d: run a newer build", s.meta.Format, format)
 	}
 	s.runner = process.NewRunner((*indexer)(s))
+	s.processOf = func(key uint64) *bpmn.Process {
+		if m := s.model(key); m != nil {
+			return m.Process
+		}
+		return nil
+	}
 	s.loadPasses()
 	return s, nil
 }

@@ -52,7 +52,7 @@ func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
 
 	cause := process.Cause{Time: s.meta.Now, RequestID: requestID}
 	inst := s.newInstance(cmd.Slot, m)
-	step, refusal := s.runner.Start(inst.Instance, m.definition.Key, cause, op.BusinessId, op.Variables)
+	step, refusal := s.runner.Start(inst.Instance, m.definition.Key, cause, op)
 	if refusal != nil {
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
@@ -95,9 +95,9 @@ func (s *Shard) startRow(i *instance) rowKey {
 	}
 	requestID := s.events(i, 1, 1)[0].RequestId
 	if i.BusinessID == "" {
-		return startKey(slot, startByRequestID, i.Model.ID, requestID)
+		return startKey(slot, startByRequestID, i.ModelAt(1).ID, requestID)
 	}
-	return startKey(slot, startEarlier, i.Model.ID, i.BusinessID).text(requestID)
+	return startKey(slot, startEarlier, i.ModelAt(1).ID, i.BusinessID).text(requestID)
 }
 
 // forgetStart deletes the row that startRow named.

@@ -19,7 +19,7 @@ func (s *Shard) waitNews(inst *process.Instance, w *process.Wait) *record.Mail {
 		Wait: &record.WaitNews{
 			Name:           w.Name,
 			CorrelationKey: w.CorrelationKey,
-			ProcessId:      inst.Model.ID,
+			ProcessId:      w.ProcessID(),
 			Taker:          &record.Taker{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, Chained: w.LeadsToSignal()},
 		},
 	}

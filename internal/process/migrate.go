@@ -1,0 +1,148 @@
+package process
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+const maxMigrations = 1000
+
+// A migration says which definition the events up to a version were of.
+type migration struct{ version, from uint64 }
+
+// ModelAt returns the model whose elements the event with some version names.
+func (inst *Instance) ModelAt(version uint64) *bpmn.Process {
+	for _, m := range inst.migrations {
+		if version <= m.version {
+			return inst.Models(m.from)
+		}
+	}
+	return inst.Model
+}
+
+// Migrate moves an instance to another definition. What is active stays as it is:
+// no mapping, job type or timer is evaluated again.
+func (r *Runner) Migrate(inst *Instance, c Cause, req *api.Migrate) ([]byte, *Refusal) {
+	if inst.State != api.State_ACTIVE {
+		return nil, inst.hasEnded()
+	}
+	p, refusal := inst.plan(req)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return r.rehearsed(inst, c, func(r *Runner) ([]uint64, *Refusal) {
+		reopened := r.closeUnmapped(p)
+		r.emitAbout(&r.inst.root, &event{kind: instanceMigrated, key: req.DefinitionKey, name: p.to.ID, variables: p.doc, destination: nowhere})
+		for i := range reopened {
+			r.emit(&reopened[i])
+		}
+		return nil, r.subscribeAnew(p)
+	})
+}
+
+// closeUnmapped also closes the waits that the shard has filed under something that
+// is about to change, and returns the events that open those again.
+func (r *Runner) closeUnmapped(p *plan) (reopened []event) {
+	for _, w := range slices.Clone(r.inst.waits) {
+		target := p.element(w.element)
+		refiled := target != nil && (w.Kind == MessageWait || w.Kind == SignalWait) &&
+			(target.LeadsToSignal && !w.LeadsToSignal() || w.Kind == MessageWait && p.from.ID != p.to.ID)
+		if refiled {
+			e := event{kind: messageWaitOpened, element: target, subject: w.token.id, name: w.Name, correlationKey: w.CorrelationKey}
+			if w.Kind == SignalWait {
+				e.kind = r.signalWait(w.Name)
+			}
+			reopened = append(reopened, e)
+		}
+		if target == nil || refiled {
+			r.emit(&event{kind: waitClosed, element: w.element, subject: w.ID, name: w.Name, correlationKey: w.CorrelationKey, dueAt: w.DueAt})
+		}
+	}
+	return reopened
+}
+
+// subscribeAnew opens the waits for the events that are not the target of a mapping.
+func (r *Runner) subscribeAnew(p *plan) *Refusal {
+	for _, t := range append([]*token{&r.inst.root}, r.inst.tokens...) {
+		if !t.listens() {
+			continue
+		}
+		catches := slices.DeleteFunc(slices.Clone(t.element.Catches), func(c *bpmn.Element) bool {
+			return c == t.element || p.carried[t.id][c] || t.interrupted && c.Kind == bpmn.StartEvent
+		})
+		if refusal := r.subscribe(t, catches); refusal != nil {
+			return refusal
+		}
+		r.openJoins(t) // The paths that it waited for may be gone.
+	}
+	return nil
+}
+
+// listens reports whether t has been entered, and has no result yet.
+func (t *token) listens() bool {
+	if t.element.Kind == bpmn.Root || t.element.Kind == bpmn.EventSubProcess {
+		for child := t.newestChild; child != nil; child = child.older {
+			if child.element.Kind == bpmn.StartEvent && child.incident != nil && !child.incident.leaving {
+				return false
+			}
+		}
+	}
+	return !t.finished && (t.incident == nil || t.waits != nil || t.job.key != 0)
+}
+
+func idOf(quoted []byte) (id string) {
+	_ = json.Unmarshal(quoted, &id) // No id is found for "".
+	return id
+}
+
+// applyMigration checks only what it needs, so that an old journal folds whatever
+// the rules for a migration have become.
+func (inst *Instance) applyMigration(e *event) bool {
+	if len(inst.arrivals) > 0 {
+		return false
+	}
+	p := newPlan(inst.Model, inst.Models(e.key))
+	for source, target := range variables.All(e.variables) {
+		p.add(string(source), idOf(target))
+	}
+	for _, w := range inst.waits {
+		inst.nearingSignal -= w.nearsSignal()
+		if w.element = p.element(w.element); w.element == nil {
+			return false
+		}
+		inst.nearingSignal += w.nearsSignal()
+	}
+	if !p.move(&inst.root) || slices.ContainsFunc(inst.tokens, func(t *token) bool { return !p.move(t) }) {
+		return false
+	}
+	inst.migrations = append(inst.migrations, migration{inst.Version, inst.DefinitionKey})
+	inst.Model, inst.DefinitionKey = p.to, e.key
+	return true
+}
+
+func (p *plan) move(t *token) bool {
+	target := p.element(t.element)
+	if target == nil || target.Kind != t.element.Kind {
+		return false
+	}
+	joined, undo := t.joined, t.undo
+	t.element, t.joined, t.undo = target, nil, nil
+	for index, count := range joined {
+		flow := p.flow(p.from.Flows[index])
+		if flow == nil {
+			return false
+		}
+		t.children -= count
+		t.addJoined(flow.Index, count)
+	}
+	for _, u := range undo {
+		if activity := p.undone(u.activity); activity != nil {
+			t.undo.add(undoable{activity, u.count})
+		}
+	}
+	return true
+}

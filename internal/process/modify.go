@@ -1,0 +1,270 @@
+package process
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+// Modify activates some elements of an instance and terminates others, all or none.
+func (r *Runner) Modify(inst *Instance, c Cause, req *api.Modify) ([]byte, *Refusal) {
+	if inst.State != api.State_ACTIVE {
+		return nil, inst.hasEnded()
+	}
+	return r.rehearsed(inst, c, func(r *Runner) ([]uint64, *Refusal) {
+		r.emitAbout(&r.inst.root, &event{kind: instanceModified})
+		doomed, refusal := r.inst.terminations(req.Terminate)
+		if refusal != nil {
+			return nil, refusal
+		}
+		placed, refusal := r.placeAll(req.Activate)
+		if refusal != nil {
+			return nil, refusal
+		}
+		return placed, r.terminateAll(doomed, placed)
+	})
+}
+
+func (r *Runner) startBefore(inst *Instance, definitionKey uint64, c Cause, req *api.Start) ([]byte, *Refusal) {
+	var activations []*api.Activation
+	for _, id := range req.StartBefore {
+		activations = append(activations, &api.Activation{ElementId: id})
+	}
+	return r.rehearsed(inst, c, func(r *Runner) ([]uint64, *Refusal) {
+		root := &r.inst.root
+		r.emitAbout(root, &event{kind: instanceStarted, number: definitionKey, text: req.BusinessId, variables: req.Variables})
+		if refusal := r.subscribe(root, root.element.Catches); refusal != nil {
+			return nil, refusal
+		}
+		return r.placeAll(activations)
+	})
+}
+
+// rehearsed runs a change that can be found wrong when it is half done. It tries it
+// on a copy first, since a refusal must leave the instance as it was. The change
+// returns the IDs of the tokens that are then to be entered.
+func (r *Runner) rehearsed(inst *Instance, c Cause, change func(*Runner) ([]uint64, *Refusal)) ([]byte, *Refusal) {
+	snapshot := inst.Snapshot()
+	double, err := Restore(inst.Key, inst.Model, snapshot)
+	if err != nil {
+		panic(err)
+	}
+	double.Models = inst.Models
+	trial := NewRunner(rehearsal{r.host})
+	trial.begin(double, &c)
+	_, refusal := change(trial)
+	r.earlierWork += trial.Work() + len(snapshot)/bytesPerWork + inst.load()*elementWork
+	if refusal != nil {
+		return nil, refusal
+	}
+	r.begin(inst, &c)
+	placed, _ := change(r)
+	for _, id := range placed {
+		// An earlier one may have ended the scope.
+		if t := inst.token(id); t != nil {
+			r.enter(t)
+		}
+	}
+	return r.finish(), nil
+}
+
+// A rehearsal uses up none of the host's keys. Its steps are never finished, so the
+// host hears of no waits.
+type rehearsal struct{ Host }
+
+func (rehearsal) NextKey(_, last uint64) uint64 { return last + 1 }
+
+// subscribe opens the waits of a token that is not entered in the usual way.
+func (r *Runner) subscribe(t *token, catches []*bpmn.Element) *Refusal {
+	r.scope.reset(t)
+	r.staged = r.staged[:0]
+	if f := r.stageWaits(t, catches); f != nil {
+		return refuse(api.Code_INVALID_ARGUMENT, "%q cannot wait for its events: %s", t.element.ID, f.message)
+	}
+	r.emitStaged()
+	r.mailDue = r.mailDue || len(r.inst.inbox) > 0
+	return nil
+}
+
+func (r *Runner) placeAll(activations []*api.Activation) (placed []uint64, refusal *Refusal) {
+	for _, a := range activations {
+		if refusal = r.place(a); refusal != nil {
+			refusal.Detail = fmt.Sprintf("%q cannot be activated: %s", a.ElementId, refusal.Detail)
+			return nil, refusal
+		}
+		placed = append(placed, r.inst.newestToken().id)
+	}
+	return placed, nil
+}
+
+// place makes the token for an activation, and the scopes around it that are missing.
+func (r *Runner) place(a *api.Activation) *Refusal {
+	element := r.inst.Model.Element(a.ElementId)
+	if refusal := mayActivate(element, a.Variables, r.inst.Model); refusal != nil {
+		return refusal
+	}
+	t, refusal := r.inst.ancestor(element, a.AncestorKey)
+	if refusal != nil {
+		return refusal
+	}
+	for outer := t; outer != nil && refusal == nil; outer = outer.parent {
+		refusal = r.setScoped(outer, a.Variables)
+	}
+	for refusal == nil {
+		switch {
+		case t.element.Kind == bpmn.MultiInstance:
+			return refuse(api.Code_INVALID_ARGUMENT, "that would add an instance to the multi-instance %q: name a running one as the ancestor", t.element.ID)
+		case t.incident != nil:
+			return refuse(api.Code_INVALID_STATE, "%q around it has incident %d: resolve that first", t.element.ID, t.incident.key)
+		case r.inst.admit(1) != nil:
+			return refuse(api.Code_INVALID_STATE, "the instance has %d active elements and waits: terminate some first", maxLoad)
+		}
+		t = r.activate(t, towards(element, t.element))
+		if refusal = r.setScoped(t, a.Variables); refusal != nil || t.element == element {
+			break
+		}
+		refusal = r.subscribe(t, t.element.Catches)
+	}
+	return refusal
+}
+
+func mayActivate(e *bpmn.Element, variables []*api.ScopedVariables, model *bpmn.Process) *Refusal {
+	switch {
+	case e == nil:
+		return refuse(api.Code_INVALID_ARGUMENT, "process %q has no activity, event or gateway with that id", model.ID)
+	case e.Kind == bpmn.StartEvent || e.Kind == bpmn.BoundaryEvent ||
+		slices.ContainsFunc(e.Incoming, func(f *bpmn.Flow) bool { return f.Source.Kind == bpmn.EventGateway }):
+		return refuse(api.Code_INVALID_ARGUMENT, "only its trigger activates a start event, a boundary event or one after an event-based gateway: choose the element before or after it")
+	}
+	for _, v := range variables {
+		if scope := model.Element(v.ScopeId); v.ScopeId != "" && v.ScopeId != model.ID && (scope == nil || !e.Within(scope)) {
+			return refuse(api.Code_INVALID_ARGUMENT, "its variables' scope %q is neither the element nor around it", v.ScopeId)
+		}
+	}
+	return nil
+}
+
+// towards returns the element directly inside scope that is, or is around, e.
+func towards(e, scope *bpmn.Element) *bpmn.Element {
+	for e.Scope != scope {
+		e = e.Scope
+	}
+	return e
+}
+
+// ancestor returns the innermost active scope that an activation is to use.
+func (inst *Instance) ancestor(e *bpmn.Element, key uint64) (*token, *Refusal) {
+	if key != 0 {
+		if t := inst.named(key); t != nil && e.Scope.Within(t.element) {
+			return t, nil
+		}
+		return nil, refuse(api.Code_INVALID_ARGUMENT, "the ancestor %d is not an active scope around it", key)
+	}
+	scope := &inst.root
+	for scope.element != e.Scope {
+		next, found := towards(e, scope.element), []*token(nil)
+		for t := scope.newestChild; t != nil && len(found) < 2; t = t.older {
+			if t.element == next {
+				found = append(found, t)
+			}
+		}
+		switch len(found) {
+		case 0:
+			return scope, nil
+		case 2:
+			return nil, refuse(api.Code_INVALID_ARGUMENT, "%q around it is active more than once: give the key of one as the ancestor", next.ID)
+		}
+		scope = found[0]
+	}
+	return scope, nil
+}
+
+// named returns the token that a client means by a number: its key, or the version
+// of the event that activated it.
+func (inst *Instance) named(key uint64) *token {
+	if key == inst.Key {
+		return &inst.root
+	}
+	if t := inst.tokenWith(key); t != nil && t.key == key {
+		return t
+	}
+	return inst.token(key)
+}
+
+// setScoped writes those of an activation's variables that are for t.
+func (r *Runner) setScoped(t *token, variables []*api.ScopedVariables) *Refusal {
+	for _, v := range variables {
+		// A multi-instance body leaves them to its instance, which has the same id.
+		forT := v.ScopeId == t.element.ID && t.loop == nil || v.ScopeId == "" && t.parent == nil
+		if !forT || len(v.Variables) == 0 {
+			continue
+		}
+		writes := []write{{t, v.Variables}}
+		if !r.inst.fits(writes, 0) {
+			return tooLarge()
+		}
+		r.write(writes)
+	}
+	return nil
+}
+
+// terminations returns the IDs of the tokens to terminate.
+func (inst *Instance) terminations(instructions []*api.Termination) (doomed []uint64, refusal *Refusal) {
+	elements := map[*bpmn.Element]bool{}
+	for _, instruction := range instructions {
+		key, id := instruction.ElementInstanceKey, instruction.ElementId
+		switch e, t := inst.Model.Element(id), inst.named(key); {
+		case e != nil:
+			elements[e] = true
+		case id != "":
+			return nil, refuse(api.Code_INVALID_ARGUMENT, "%q cannot be terminated: process %q has no activity, event or gateway with that id", id, inst.Model.ID)
+		case t == nil:
+			return nil, refuse(api.Code_INVALID_ARGUMENT, "element instance %d cannot be terminated: it is not active in instance %d", key, inst.Key)
+		default:
+			doomed = append(doomed, t.id)
+		}
+	}
+	for _, t := range inst.tokens {
+		if elements[t.element] {
+			doomed = append(doomed, t.id)
+		}
+	}
+	return doomed, nil
+}
+
+// terminateAll also terminates each scope that is left with nothing to do.
+func (r *Runner) terminateAll(doomed, placed []uint64) *Refusal {
+	inst := r.inst
+	var scopes []uint64
+	for _, id := range doomed {
+		t := inst.token(id)
+		if t == &inst.root {
+			r.empty(t, nil)
+			continue
+		}
+		for t != nil && t != &inst.root {
+			scope := t.parent
+			r.terminate(t)
+			if t = scope; scope.children > 0 {
+				scopes = append(scopes, scope.id)
+				break
+			}
+		}
+	}
+	if slices.ContainsFunc(placed, func(id uint64) bool { return inst.token(id) == nil }) {
+		return refuse(api.Code_INVALID_ARGUMENT, "an element would be activated inside one that is terminated: give an ancestor further out, to get a new scope")
+	}
+	if len(doomed) > 0 && inst.root.children == 0 {
+		r.emitAbout(&inst.root, &event{kind: instanceEmptied})
+		return nil
+	}
+	slices.Sort(scopes)
+	for _, id := range slices.Compact(scopes) {
+		if scope := inst.token(id); scope != nil {
+			r.openJoins(scope)
+		}
+	}
+	return nil
+}

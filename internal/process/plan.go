@@ -1,0 +1,212 @@
+package process
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+// A plan says what the elements of one model become in another.
+type plan struct {
+	from, to *bpmn.Process
+	ids      map[string]string
+	// undoes has the activities whose compensation boundary events are mapped.
+	undoes map[*bpmn.Element]*bpmn.Element
+
+	// doc is ids as the journal has it.
+	doc []byte
+	// carried has, by token, the target's events that take over from the source's.
+	carried map[uint64]map[*bpmn.Element]bool
+}
+
+func newPlan(from, to *bpmn.Process) *plan {
+	return &plan{from: from, to: to, ids: map[string]string{}, undoes: map[*bpmn.Element]*bpmn.Element{}}
+}
+
+func (p *plan) add(sourceID, targetID string) {
+	p.ids[sourceID] = targetID
+	if source, target := p.from.Element(sourceID), p.to.Element(targetID); compensates(source) && compensates(target) {
+		p.undoes[source.AttachedTo] = target.AttachedTo
+	}
+}
+
+func compensates(e *bpmn.Element) bool {
+	return e != nil && e.Kind == bpmn.BoundaryEvent && e.Trigger.Kind == bpmn.Compensation
+}
+
+// element returns what e becomes, or nil.
+func (p *plan) element(e *bpmn.Element) *bpmn.Element {
+	if e.Kind == bpmn.Root {
+		return p.to.Elements[0]
+	}
+	target := p.to.Element(p.ids[e.ID])
+	if e.Scope.Kind == bpmn.MultiInstance && target != nil && target.Loop != nil {
+		return target.Loop.Activity
+	}
+	return target
+}
+
+// flow returns what a flow into a gateway becomes, or nil. It need not be mapped if it keeps its id.
+func (p *plan) flow(f *bpmn.Flow) *bpmn.Flow {
+	gateway, id := p.element(f.Target), cmp.Or(p.ids[f.ID], f.ID)
+	if gateway == nil {
+		return nil
+	}
+	if i := slices.IndexFunc(gateway.Incoming, func(f *bpmn.Flow) bool { return f.ID == id }); i >= 0 {
+		return gateway.Incoming[i]
+	}
+	return nil
+}
+
+// undone returns the activity whose handler is to compensate a completed one, or nil.
+func (p *plan) undone(activity *bpmn.Element) *bpmn.Element {
+	if target := cmp.Or(p.undoes[activity], p.element(activity)); target != nil && target.Undo != nil {
+		return target
+	}
+	return nil
+}
+
+func badMapping(format string, args ...any) *Refusal {
+	return refuse(api.Code_INVALID_ARGUMENT, format, args...)
+}
+
+func cannotMigrate(format string, args ...any) *Refusal {
+	return refuse(api.Code_INVALID_STATE, format, args...)
+}
+
+// plan checks a migration against Camunda's rules.
+func (inst *Instance) plan(req *api.Migrate) (*plan, *Refusal) {
+	p := newPlan(inst.Model, inst.Models(req.DefinitionKey))
+	switch {
+	case p.to == nil:
+		return nil, refuse(api.Code_NOT_FOUND, "there is no process definition with key %d", req.DefinitionKey)
+	case inst.paused():
+		return nil, cannotMigrate("the instance is between elements: try again when it waits, or terminate its loop")
+	case len(inst.migrations) >= maxMigrations:
+		return nil, cannotMigrate("the instance has been migrated %d times, which is the limit", maxMigrations)
+	case inst.BusinessID != "" && p.to.ID != p.from.ID:
+		return nil, cannotMigrate("the business id %q is reserved within process %q: choose a version of that process", inst.BusinessID, p.from.ID)
+	}
+	if refusal := p.read(req.Mappings); refusal != nil {
+		return nil, refusal
+	}
+	p.carried = map[uint64]map[*bpmn.Element]bool{}
+	byElement := map[*bpmn.Element]map[*bpmn.Element]bool{}
+	for _, t := range append([]*token{&inst.root}, inst.tokens...) {
+		refusal := p.checkToken(t)
+		if refusal == nil && len(t.joined) > 0 {
+			refusal = p.checkJoins(t)
+		}
+		if refusal == nil && byElement[t.element] == nil {
+			byElement[t.element], refusal = p.carry(t.element)
+		}
+		if refusal != nil {
+			return nil, refusal
+		}
+		p.carried[t.id] = byElement[t.element]
+	}
+	return p, nil
+}
+
+func (p *plan) read(mappings []*api.ElementMapping) *Refusal {
+	sources, targets := idsOf(p.from), idsOf(p.to)
+	for _, m := range mappings {
+		switch {
+		case p.ids[m.SourceId] != "":
+			return badMapping("%q is mapped twice: keep one mapping", m.SourceId)
+		case !sources[m.SourceId]:
+			return badMapping("the source %q is not an element of the instance's definition", m.SourceId)
+		case !targets[m.TargetId]:
+			return badMapping("the target %q is not an element of the target definition", m.TargetId)
+		}
+		p.add(m.SourceId, m.TargetId)
+		p.doc = variables.Append(p.doc, []byte(m.SourceId), variables.AppendString(nil, []byte(m.TargetId)))
+	}
+	return nil
+}
+
+func idsOf(model *bpmn.Process) map[string]bool {
+	ids := map[string]bool{}
+	for _, e := range model.Elements {
+		ids[e.ID] = true
+	}
+	for _, f := range model.Flows {
+		ids[f.ID] = f.ID != ""
+	}
+	return ids
+}
+
+func (p *plan) checkToken(t *token) *Refusal {
+	e, target := t.element, p.element(t.element)
+	switch {
+	case e.Kind == bpmn.Root:
+		return nil
+	case target == nil:
+		return cannotMigrate("%q is active and has no mapping: add one, or terminate it first", e.ID)
+	case !alike(e, target):
+		return cannotMigrate("%q and %q are not of one type: map it to one that is, or modify the instance instead", e.ID, target.ID)
+	// A compensation handler runs inside the event that invoked it, wherever it is drawn.
+	case t.parent.element.Kind != bpmn.Compensate && target.Scope != p.element(t.parent.element):
+		return cannotMigrate("%q would move to another scope as %q: keep it in what %q is mapped to", e.ID, target.ID, t.parent.element.ID)
+	}
+	return nil
+}
+
+// alike reports whether one element can take over what another is doing.
+func alike(a, b *bpmn.Element) bool {
+	switch {
+	case a.Kind != b.Kind || (a.Trigger == nil) != (b.Trigger == nil):
+		return false
+	case a.Loop != nil:
+		return a.Loop.Sequential == b.Loop.Sequential && alike(a.Loop.Activity, b.Loop.Activity)
+	}
+	return a.Trigger == nil || a.Trigger.Kind == b.Trigger.Kind || isTimer(a.Trigger) && isTimer(b.Trigger)
+}
+
+func isTimer(t *bpmn.Trigger) bool {
+	return t.Kind == bpmn.Duration || t.Kind == bpmn.Date || t.Kind == bpmn.Cycle
+}
+
+func (p *plan) checkJoins(scope *token) *Refusal {
+	taken := map[*bpmn.Flow]bool{}
+	for _, index := range slices.Sorted(maps.Keys(scope.joined)) {
+		source := p.from.Flows[index]
+		flow, gateway := p.flow(source), source.Target.ID
+		switch {
+		case p.element(source.Target) == nil:
+			return cannotMigrate("a token waits at the gateway %q, which has no mapping: add one", gateway)
+		case flow == nil || taken[flow]:
+			return cannotMigrate("a token waits at %q on the flow %q: map that to a flow of its own into the target gateway", gateway, source.ID)
+		case flow.Target.Kind != source.Target.Kind || flow.Target.Scope != p.element(scope.element):
+			return cannotMigrate("the gateway %q must be mapped to one of its type in the same scope", gateway)
+		}
+		// With a token on every flow, no further one would come to open it.
+		if taken[flow] = true; !slices.ContainsFunc(flow.Target.Incoming, func(f *bpmn.Flow) bool { return !taken[f] }) {
+			return cannotMigrate("the gateway %q would have nothing left to wait for: choose one with another incoming flow", flow.Target.ID)
+		}
+	}
+	return nil
+}
+
+// carry returns the targets of those events of an active element that are mapped.
+func (p *plan) carry(e *bpmn.Element) (map[*bpmn.Element]bool, *Refusal) {
+	carried, owner := map[*bpmn.Element]bool{}, p.element(e)
+	for _, catch := range e.Catches {
+		switch target := p.element(catch); {
+		case target == nil:
+		case !slices.Contains(owner.Catches, target):
+			return nil, cannotMigrate("the event %q would leave %q as %q: map it to an event of %q, or not at all", catch.ID, e.ID, target.ID, owner.ID)
+		case !alike(catch, target):
+			return nil, cannotMigrate("the events %q and %q are not of one type: remove the mapping", catch.ID, target.ID)
+		case carried[target]:
+			return nil, cannotMigrate("two events of %q are mapped to %q: keep one mapping", e.ID, target.ID)
+		default:
+			carried[target] = true
+		}
+	}
+	return carried, nil
+}
