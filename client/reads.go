@@ -62,12 +62,12 @@ type Instance struct {
 
 // A Wait is something that must happen before an instance can move on.
 type Wait struct {
-	// Kind is JOB, TIMER, MESSAGE, SIGNAL or INCIDENT.
+	// Kind is JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT or INCIDENT.
 	Kind               string
 	ElementID          string
 	ElementInstanceKey int64
 	Since              time.Time
-	// Key is a job's or an incident's.
+	// Key is a job's, a user task's, a child instance's or an incident's.
 	Key int64
 	// Name is a job's or an incident's type, or a message's or a signal's name.
 	Name           string

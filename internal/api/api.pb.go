@@ -4508,12 +4508,12 @@ func (x *Instance) GetWaits() []*Wait {
 // Wait is something that must happen before an instance can move on.
 type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// JOB, TIMER, MESSAGE, SIGNAL or INCIDENT.
+	// JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT or INCIDENT.
 	Kind               string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	ElementId          string `protobuf:"bytes,2,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
 	ElementInstanceKey uint64 `protobuf:"varint,3,opt,name=element_instance_key,json=elementInstanceKey,proto3" json:"element_instance_key,omitempty"`
 	Since              int64  `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
-	// Of a job or an incident.
+	// Of a job, a user task, a child instance or an incident.
 	Key uint64 `protobuf:"varint,5,opt,name=key,proto3" json:"key,omitempty"`
 	// A job's or an incident's type, or a message's or a signal's name.
 	Name           string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`

@@ -33,12 +33,3 @@ func (p *parser) binding(n *node, idAttr string) Binding {
 	}
 	return b
 }
-
-// fixed reads a name that cannot be an expression.
-func (p *parser) fixed(at *node, what, value string) string {
-	text := p.name(at, what, value)
-	if text.Expression != nil {
-		p.refuse(at, `the %s cannot be an expression: remove the "="`, what)
-	}
-	return text.Static
-}

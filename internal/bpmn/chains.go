@@ -51,7 +51,8 @@ func leadsBeyondItsFlows(e *Element) bool {
 // staysInItsScope reports whether all that follows from an element follows its flows.
 func staysInItsScope(e *Element) bool {
 	switch e.Kind {
-	case StartEvent, EndEvent, CatchEvent, BoundaryEvent, JobTask, ScriptTask, ReceiveTask, PassThrough, ExclusiveGateway, ParallelGateway, EventGateway:
+	case StartEvent, EndEvent, CatchEvent, BoundaryEvent, JobTask, ScriptTask, ReceiveTask, PassThrough, ExclusiveGateway, ParallelGateway, EventGateway,
+		HumanTask, SignalThrow, CallActivity:
 		return true
 	}
 	return false

@@ -12,8 +12,6 @@ import (
 var remedies = map[string]string{
 	"adHocSubProcess":             "model its activities with gateways",
 	"transaction":                 "use a subprocess with an error boundary event and compensation",
-	"callActivity":                "copy the called process's elements here, or start it from a worker",
-	"userTask":                    "use a service task, and complete its job from your application",
 	"businessRuleTask":            "use a service task or a FEEL script task",
 	"complexGateway":              "use exclusive, inclusive and parallel gateways",
 	"standardLoopCharacteristics": "loop with an exclusive gateway, or make the activity multi-instance",
@@ -71,6 +69,10 @@ func (p *parser) element(n *node) *Element {
 		p.event(e, n)
 	case "serviceTask", "sendTask", "scriptTask", "receiveTask", "manualTask", "task":
 		p.task(e, n)
+	case "callActivity":
+		p.callActivity(e, n)
+	case "userTask":
+		p.userTask(e, n)
 	case "exclusiveGateway":
 		p.gateway(e, n, ExclusiveGateway)
 	case "parallelGateway":
@@ -126,12 +128,12 @@ func (p *parser) task(e *Element, n *node) {
 }
 
 func (p *parser) script(n *node) *Script {
-	result := p.variable(n, "result variable", n.attr("resultVariable"))
+	result := p.fixed(n, "result variable", n.attr("resultVariable"))
 	return &Script{Expression: p.expression(n, "script", n.attr("expression")), Result: result}
 }
 
-// variable reads the name of a variable.
-func (p *parser) variable(at *node, what, value string) string {
+// fixed reads a name that cannot be an expression.
+func (p *parser) fixed(at *node, what, value string) string {
 	name := p.name(at, what, value)
 	if name.Expression != nil {
 		p.refuse(at, `the %s cannot be an expression: remove the "="`, what)
@@ -143,7 +145,7 @@ func (p *parser) job(task *node) *Job {
 	job := &Job{Retries: Text{Static: "3"}, Headers: p.headers(task.extension("taskHeaders"))}
 	definition := task.extension("taskDefinition")
 	if definition == nil {
-		p.refuse(task, `the task has no job type: add <zeebe:taskDefinition type="..."/>`)
+		p.refuse(task, `the element has no job type: add <zeebe:taskDefinition type="..."/>`)
 		return job
 	}
 	job.Type = p.name(definition, "job type", definition.attr("type"))

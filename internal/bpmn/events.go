@@ -2,9 +2,7 @@ package bpmn
 
 import (
 	"strings"
-	"time"
 
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/cycle"
 	"github.com/millrace-io/millrace/internal/feel"
 )
@@ -40,8 +38,12 @@ func (p *parser) event(e *Element, n *node) {
 	if e.Kind == unsupported {
 		return
 	}
-	// A start event's form is for whoever sends the start to show.
-	p.allowExtensions(n, "ioMapping", "formDefinition")
+	if e.Kind == JobTask {
+		p.allowExtensions(n, "ioMapping", "taskDefinition", "taskHeaders")
+	} else {
+		// A start event's form is for whoever sends the start to show.
+		p.allowExtensions(n, "ioMapping", "formDefinition")
+	}
 	p.mappings(e, n)
 }
 
@@ -59,44 +61,6 @@ func (p *parser) eventDefinition(event *node) (definition *node) {
 	return definition
 }
 
-func (p *parser) startEvent(e *Element, definition *node) {
-	switch {
-	case definition == nil:
-		e.Kind = StartEvent
-	case definition.Name.Local == "messageEventDefinition":
-		e.Kind, e.Trigger = StartEvent, &Trigger{Kind: Message}
-		if _, trigger := p.referredTrigger(definition, "message"); trigger != nil {
-			e.Trigger.Name.Static = p.startName(definition, trigger.Name)
-		}
-	default:
-		p.refuse(definition, "%.100s is not supported on a start event: use a none or message start event", definition.Name.Local)
-	}
-}
-
-// startName fixes a message start's name now, since no instance exists yet
-// when the message arrives.
-func (p *parser) startName(at *node, name Text) string {
-	if name.Expression == nil {
-		return name.Static
-	}
-	static, ok := p.startNames[name.Expression]
-	if !ok {
-		if value, _, err := name.Expression.Eval(noVariables{}, time.Unix(0, 0).UTC()); err == nil {
-			static, _ = value.(string)
-		}
-		p.startNames[name.Expression] = static
-	}
-	if static == "" || len(static) > api.MaxName {
-		p.refuse(at, "the name of a start message must give 1 to %d bytes of text without any variables: enter a fixed name", api.MaxName)
-		return ""
-	}
-	return static
-}
-
-type noVariables struct{}
-
-func (noVariables) Variable(string) ([]byte, bool) { return nil, false }
-
 func (p *parser) throwEvent(e *Element, definition *node, kind Kind) {
 	switch {
 	case definition == nil:
@@ -107,6 +71,11 @@ func (p *parser) throwEvent(e *Element, definition *node, kind Kind) {
 		e.Kind, e.Trigger = Throw, p.thrown(definition)
 	case definition.is("compensateEventDefinition"):
 		e.Kind = Compensate
+	case definition.is("messageEventDefinition"):
+		e.Kind, e.Job = JobTask, p.job(definition.parent)
+	case definition.is("signalEventDefinition"):
+		e.Kind = SignalThrow
+		_, e.Trigger = p.referredTrigger(definition, "signal")
 	default:
 		p.refuse(definition, "%.100s is not supported on this event: use a none event, after a service task that has the effect", definition.Name.Local)
 	}

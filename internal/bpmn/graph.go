@@ -19,8 +19,11 @@ type graph struct {
 
 func (p *parser) process(n *node) *Process {
 	g := graph{parser: p, links: map[link]*Element{}}
-	g.Process = &Process{ID: p.identify(n), messageStarts: map[string]*Element{}, elements: map[string]*Element{}}
+	g.Process = &Process{ID: p.identify(n), namedStarts: map[namedStart]*Element{}, elements: map[string]*Element{}}
 	p.allowExtensions(n, "versionTag", "userTaskForm")
+	if tag := n.extension("versionTag"); tag != nil {
+		g.VersionTag = tag.attr("value")
+	}
 	g.fill(g.add(&Element{ID: g.ID, Kind: Root}, n, nil), n)
 	for _, flow := range g.flows {
 		g.connect(flow)
@@ -178,20 +181,6 @@ func (g *graph) link(e *Element, n *node) {
 		if linkOf(n) != nil && n.is("intermediateThrowEvent") {
 			g.followLink(e, n)
 		}
-	}
-}
-
-func (g *graph) addStart(e *Element, n *node) {
-	switch name := e.StaticName(); {
-	case e.Trigger == nil && g.NoneStart != nil:
-		g.refuse(n, "the process already has the none start event %.256q: remove one or make it a message start event", g.NoneStart.ID)
-	case e.Trigger == nil:
-		g.NoneStart = e
-	case g.messageStarts[name] != nil:
-		g.refuse(n, "message %q already starts the process at %.256q: remove one of them", name, g.messageStarts[name].ID)
-	case name != "":
-		g.messageStarts[name] = e
-		g.MessageStarts = append(g.MessageStarts, name)
 	}
 }
 

@@ -35,11 +35,11 @@ func (p *parser) loop(n *node, activity *Element) *Loop {
 	}
 	loop.Items = p.expression(settings, "input collection", settings.attr("inputCollection"))
 	if item := strings.TrimSpace(settings.attr("inputElement")); item != "" {
-		loop.Item = p.variable(settings, "input element", item)
+		loop.Item = p.fixed(settings, "input element", item)
 	}
 	results, result := strings.TrimSpace(settings.attr("outputCollection")), strings.TrimSpace(settings.attr("outputElement"))
 	if results != "" || result != "" {
-		loop.Results, loop.Result = p.variable(settings, "output collection", results), p.expression(settings, "output element", result)
+		loop.Results, loop.Result = p.fixed(settings, "output collection", results), p.expression(settings, "output element", result)
 	}
 	loop.ItemsPath, loop.ResultPath = pathOf(loop.Items), pathOf(loop.Result)
 	return loop

@@ -16,21 +16,30 @@ type Process struct {
 	// Elements starts with the process itself, as the outermost scope.
 	Elements []*Element
 	Flows    []*Flow
-	// NoneStart is nil if only messages start the process.
+	// NoneStart is nil if only events start the process.
 	NoneStart *Element
-	// MessageStarts holds the names of the messages that start the process.
-	MessageStarts []string
+	// These hold the names of the messages and of the signals that start the process.
+	MessageStarts, SignalStarts []string
+	TimerStarts                 []*Element
+	VersionTag                  string
 
-	messageStarts map[string]*Element
-	elements      map[string]*Element
+	namedStarts map[namedStart]*Element
+	elements    map[string]*Element
 }
 
 // Element returns the element with an id, or nil. Of a multi-instance activity it
 // returns the body.
 func (p *Process) Element(id string) *Element { return p.elements[id] }
 
-// MessageStart returns the start event for a message name, or nil.
-func (p *Process) MessageStart(name string) *Element { return p.messageStarts[name] }
+// StartFor returns the start event for a message's or a signal's name, or nil.
+func (p *Process) StartFor(kind TriggerKind, name string) *Element {
+	return p.namedStarts[namedStart{kind, name}]
+}
+
+type namedStart struct {
+	kind TriggerKind
+	name string
+}
 
 // Kind says how an element behaves, which is not always what its tag says: a
 // script task can be a JobTask.
@@ -63,6 +72,11 @@ const (
 	Throw
 	// Compensate is a compensation end or throw event.
 	Compensate
+	CallActivity
+	// HumanTask is a Camunda user task. One that a job worker runs is a JobTask.
+	HumanTask
+	// SignalThrow is a signal end or throw event. One for a message is a JobTask.
+	SignalThrow
 )
 
 // An Element is a node of the process graph.
@@ -76,7 +90,7 @@ type Element struct {
 	Scope *Element
 
 	// Trigger is what a start, catch or boundary event or a receive task reacts to,
-	// or what a Throw throws.
+	// or what a Throw or a SignalThrow throws.
 	Trigger *Trigger
 	// Catches are the elements whose triggers are awaited while this one is
 	// active: its boundary events, the start events of its event subprocesses and
@@ -106,8 +120,10 @@ type Element struct {
 	// Undoes is the only activity that a Compensate compensates, or nil for all.
 	Undoes *Element
 
-	Job    *Job
-	Script *Script
+	Job      *Job
+	Script   *Script
+	Call     *Call
+	UserTask *UserTask
 	// Default is the flow that a gateway takes if no condition holds.
 	Default *Flow
 }

@@ -76,10 +76,12 @@ func (m *Map) binds(b *record.Binding, deployment *record.Change, tag string) bo
 // starts indexes the start events of each process's latest version.
 type starts struct {
 	byMessage, bySignal map[string][]uint64
+	// timed has the ids of the processes of which any version has a timer start event.
+	timed []string
 }
 
 func (m *Map) indexStarts() {
-	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}}
+	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses()}
 	for _, d := range m.definitions {
 		if m.latest(d.Definition.GetProcessId()) != d {
 			continue

@@ -35,6 +35,7 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 		}
 		sources, p.problems = append(sources, source), append(p.problems, err)
 	}
+	p.checkNeeds()
 	if n := len(p.definedIn); n > maxDefined {
 		p.problems = append(p.problems, fmt.Errorf("a deployment may define %d processes, decisions and forms, and this one has %d: deploy them in parts", maxDefined, n))
 	}
@@ -44,6 +45,7 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 type parser struct {
 	definedIn map[name]string
 	problems  []error
+	needs     []need
 }
 
 type name struct{ kind, id string }
@@ -55,13 +57,44 @@ func (p *parser) define(r *api.Resource, kind, id string) {
 	p.definedIn[name{kind, id}] = r.Name
 }
 
+// A need is something that an element binds to the deployment.
+type need struct {
+	name
+	file, element string
+}
+
+func (p *parser) need(r *api.Resource, e *bpmn.Element, kind string, b bpmn.Binding) {
+	if b.Type == bpmn.SameDeployment && b.ID.Static != "" {
+		p.needs = append(p.needs, need{name{kind, b.ID.Static}, r.Name, e.ID})
+	}
+}
+
+// checkNeeds names only the first, and none if a broken file may be the reason.
+func (p *parser) checkNeeds() {
+	for _, n := range p.needs {
+		if _, ok := p.definedIn[n.name]; !ok && errors.Join(p.problems...) == nil {
+			p.problems = append(p.problems, fmt.Errorf("%s: %q is bound to the %s %q of this deployment, which has none: "+
+				"deploy the two together, or choose another binding type", n.file, n.element, n.kind, n.id))
+			return
+		}
+	}
+}
+
 func (p *parser) processes(r *api.Resource, source *record.Source) error {
 	processes, err := bpmn.Parse(r.Name, r.Content)
 	for _, process := range processes {
 		p.define(r, "process", process.ID)
 		source.Processes = append(source.Processes, &record.Deployed{
-			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, MessageStarts: process.MessageStarts,
+			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, VersionTag: process.VersionTag,
+			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
 		})
+		for _, e := range process.Elements {
+			if e.Call != nil {
+				p.need(r, e, "process", e.Call.Process)
+			} else if e.UserTask != nil {
+				p.need(r, e, "form", e.UserTask.Form)
+			}
+		}
 	}
 	return err
 }

@@ -44,6 +44,8 @@ type call struct {
 	router.Request
 	engine *Engine
 	weight int64
+	// receipt is what a mail was answered with.
+	receipt *record.Receipt
 	// done is nil once it has been called.
 	done func(*api.Response)
 	// detoured says that other shards have been sent the request too, so it cannot be refused.
@@ -101,7 +103,10 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 		e.deploy(cmd, op.Deploy, deadline, done)
 		return
 	case *api.Request_DeleteResource:
-		e.changeResources(cmd, &record.CatalogCommand{Delete: op.DeleteResource.ResourceKey}, deadline, done)
+		e.changeResources(cmd, &record.CatalogCommand{Delete: op.DeleteResource.ResourceKey}, deadline, func(response *api.Response) {
+			response.Key = op.DeleteResource.ResourceKey
+			done(response)
+		})
 		return
 	case *api.Request_Start:
 		if !bind(cmd, m, op.Start, fresh) || !e.settled.Load() {
@@ -125,7 +130,11 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 			kind = wire.Call_START // No live instance can be waiting for it.
 		}
 	case *api.Request_Broadcast:
-		cmd.Slot = keys.SlotOf(m.Cluster, op.Broadcast.Name)
+		if !e.settled.Load() {
+			e.park(req, deadline, done)
+			return
+		}
+		cmd.Slot, cmd.Definitions = keys.SlotOf(m.Cluster, op.Broadcast.Name), m.StartedBySignal(op.Broadcast.Name)
 		e.broadcast(cmd, op.Broadcast, deadline, done)
 		return
 	default:
@@ -172,6 +181,7 @@ func (c *call) finish(response *api.Response) {
 // replied turns the router's outcome into one of the contract's three.
 func (c *call) replied(reply *wire.Reply) {
 	response := reply.GetResponse()
+	c.receipt = reply.GetReceipt()
 	switch {
 	case reply.GetStatus() == wire.Reply_NEEDS_MODEL:
 		c.engine.install(c, reply.Model)

@@ -16,7 +16,7 @@ func (e *stewardsNode) Owner(slot uint32) keys.Range { return catalog.Slots(e.co
 
 func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []byte, done func(receipt *record.Receipt, ok bool)) {
 	if binding != nil {
-		e.loop.Post(func() { (*Engine)(e).deliverBound(slot, binding, command, func(ok bool) { done(nil, ok) }) })
+		e.loop.Post(func() { (*Engine)(e).deliverBound(slot, binding, command, done) })
 		return
 	}
 	req := &router.Request{
@@ -28,15 +28,23 @@ func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []b
 
 // deliverBound looks up what a mail names. As for a start, only the catalog can say
 // that there is no such thing, and the mail waits in its outbox until it has.
-func (e *Engine) deliverBound(slot uint32, binding *record.Binding, command []byte, done func(ok bool)) {
+func (e *Engine) deliverBound(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, bool)) {
 	deliver := func(definitions ...uint64) {
 		// Two encoded messages, one after the other, decode as one.
 		body := append(command, marshal(&record.Command{Definitions: definitions})...)
-		e.send(e.copy.Map().Owner(slot).Id, wire.Call_WRITE, body, e.Runtime.Now()+router.Patience,
-			func(response *api.Response) { done(response.Code == api.Code_OK) })
+		var c *call
+		c = e.send(e.copy.Map().Owner(slot).Id, wire.Call_WRITE, body, e.Runtime.Now()+router.Patience, func(response *api.Response) {
+			if response.Code == api.Code_OK {
+				done(c.receipt, true)
+			} else {
+				done(nil, false)
+			}
+		})
 	}
 	if !e.settled.Load() {
-		done(false)
+		done(nil, false)
+	} else if binding.Kind == record.Binding_SIGNAL_STARTS {
+		deliver(e.copy.Map().StartedBySignal(binding.Id)...)
 	} else if key := e.copy.Map().Bound(binding); key != 0 {
 		deliver(key)
 	} else {
@@ -46,10 +54,18 @@ func (e *Engine) deliverBound(slot uint32, binding *record.Binding, command []by
 			} else if fresh {
 				deliver()
 			} else {
-				done(false)
+				done(nil, false)
 			}
 		})
 	}
+}
+
+func (e *stewardsNode) Schedules(slots keys.Range, known uint64) ([]*record.Schedule, uint64) {
+	m := e.copy.Map()
+	if m.Version() == known {
+		return nil, known
+	}
+	return m.Schedules(slots), m.Version()
 }
 
 func (e *stewardsNode) Supply(shard uint64, jobType string, available bool) {

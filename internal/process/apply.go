@@ -34,8 +34,15 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	case messageReceived, messageConsumed:
 		return inst.applyMessage(e)
 	case timerFired, signalReceived:
+		if inst.startedBy(e) {
+			inst.put(inst.newestToken(), e.destination, e.variables)
+			return true
+		}
 		return inst.applyTrigger(e, e.variables)
-	case signalWaitConfirmed, timerSkipped, waitClosed:
+	case callReceived:
+		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries)}
+		return inst.startedBy(e)
+	case signalWaitConfirmed, timerSkipped, waitClosed, childStarted, throwReturned:
 		return inst.applyToWait(inst.Wait(e.subject), e)
 	case executionResumed:
 		return inst.applyToWait(inst.pause, e)
@@ -46,10 +53,17 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	return true
 }
 
+// startedBy reports whether e, which is being folded, is what started the instance.
+func (inst *Instance) startedBy(e *event) bool {
+	return inst.Version == 2 && e.element.Kind == bpmn.StartEvent
+}
+
 func (inst *Instance) applyToWait(w *Wait, e *event) bool {
 	switch {
 	case w == nil:
 		return false
+	case e.kind == childStarted:
+		w.Child = e.key
 	case e.kind != signalWaitConfirmed:
 		inst.closeWait(w)
 	case w.Pending:
@@ -91,7 +105,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		return inst.applyCompletion(t, e)
 	case elementTerminated:
 		return inst.removeToken(t)
-	case scriptEvaluated, jobCompleted:
+	case scriptEvaluated, jobCompleted, childCompleted:
 		inst.applyResult(t, e.destination, e.variables)
 	case incidentRaised:
 		inst.applyIncident(t, e, now)
@@ -105,7 +119,19 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		return inst.applyResultOfItem(t, e.variables)
 	case compensationThrown:
 		inst.applyCompensation(t)
-	case errorThrown, escalationThrown:
+	case childRequested:
+		inst.takeOwnKey(t, e)
+		inst.openWait(t, ChildWait, e, now)
+		return t.element.Call != nil
+	case callFailed:
+		inst.finish(t)
+		t.finished = false // Resolving its incident enters it again.
+	case thrownToParent:
+		inst.openWait(t, ParentWait, e, now)
+	case userTaskCreated, userTaskAssigned, userTaskUpdated, userTaskCompleted, userTaskCanceled:
+		inst.applyToTask(t, e, now)
+		return t.element.UserTask != nil
+	case errorThrown, escalationThrown, signalThrown:
 	default:
 		return t.element.Job != nil && inst.applyToJob(t, e, now)
 	}
@@ -220,7 +246,7 @@ func (inst *Instance) applyMessage(e *event) bool {
 		return ok && inst.applyTrigger(e, doc)
 	case e.element.Kind == bpmn.Root:
 		inst.addLetter(e.name, letter{inst.Version, e.variables})
-	case e.element.Kind == bpmn.StartEvent && inst.Version == 2:
+	case inst.startedBy(e):
 		inst.StartMessage, inst.StartCorrelationKey = e.name, e.correlationKey
 		inst.put(inst.newestToken(), e.destination, e.variables)
 	default:
@@ -233,6 +259,7 @@ func (inst *Instance) applyToJob(t *token, e *event, now int64) bool {
 	switch e.kind {
 	case jobCreated:
 		t.job = job{key: e.key, kind: e.name, retries: e.retries}
+		inst.setTask(t, e.text)
 		inst.takeKeys(t, e)
 		inst.offerJob(t, e, now)
 	case jobRetried:
@@ -286,4 +313,11 @@ func (inst *Instance) takeKeys(t *token, e *event) {
 	}
 	inst.lastKey = e.key
 	inst.index(t)
+}
+
+func (inst *Instance) takeOwnKey(t *token, e *event) {
+	if e.tokenKey != 0 {
+		t.key, inst.lastKey = e.tokenKey, e.tokenKey
+		inst.index(t)
+	}
 }

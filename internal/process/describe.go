@@ -15,7 +15,7 @@ func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 		return nil
 	}
 	return &api.Job{
-		Key: jobKey, Type: t.job.kind, Retries: t.job.retries, CustomHeaders: t.element.Job.Headers,
+		Key: jobKey, Type: t.job.kind, Retries: t.job.retries, CustomHeaders: t.jobHeaders(),
 		InstanceKey: inst.Key, BusinessId: inst.BusinessID, ElementId: t.element.ID, ElementInstanceKey: t.key,
 		Variables: t.fetch(fetch),
 	}
@@ -61,6 +61,8 @@ type Summary struct {
 	HasIncident            bool
 	BusinessID             string
 	StartedAt, EndedAt     int64
+	// These are the keys of the instance and of the call activity that started it, if one did.
+	Parent, ParentElement uint64
 }
 
 // Summary returns the instance in brief.
@@ -68,7 +70,7 @@ func (inst *Instance) Summary() Summary {
 	return Summary{
 		Version: inst.Version, DefinitionKey: inst.DefinitionKey, State: inst.State, BusinessID: inst.BusinessID,
 		StartedAt: inst.StartedAt, EndedAt: inst.EndedAt,
-		HasIncident: inst.incidents > 0,
+		HasIncident: inst.incidents > 0, Parent: inst.Caller.Instance, ParentElement: inst.Caller.Element,
 	}
 }
 
@@ -77,6 +79,7 @@ func (s Summary) View(key uint64) *api.View {
 	return &api.View{
 		InstanceKey: key, JournalVersion: s.Version, State: s.State, BusinessId: s.BusinessID,
 		StartedAt: s.StartedAt, EndedAt: s.EndedAt, HasIncident: s.HasIncident,
+		ParentInstanceKey: s.Parent, ParentElementInstanceKey: s.ParentElement,
 	}
 }
 
@@ -93,7 +96,12 @@ func (inst *Instance) Describe() *api.Instance {
 			Kind: w.Kind.String(), ElementId: elementID(w.element), ElementInstanceKey: w.token.key,
 			Since: w.OpenedAt, Name: w.Name, CorrelationKey: w.CorrelationKey, DueAt: w.DueAt,
 		}
-		if w.element == w.token.element {
+		switch {
+		case w.Kind == ChildWait:
+			shown.Key = w.Child
+		case w.Kind == UserTaskWait:
+			shown.Key = w.token.key
+		case w.element == w.token.element:
 			shown.Key, shown.Retries = w.token.job.key, w.token.job.retries
 		}
 		described.Waits = append(described.Waits, shown)

@@ -55,6 +55,12 @@ func (r *Runner) enter(t *token) {
 			r.enterTerminateEnd(t)
 		case bpmn.Compensate:
 			r.enterCompensate(t)
+		case bpmn.CallActivity:
+			f = r.enterCall(t)
+		case bpmn.HumanTask:
+			f = r.enterUserTask(t)
+		case bpmn.SignalThrow:
+			f = r.enterSignalThrow(t)
 		default:
 			r.emitStaged()
 			r.complete(t)

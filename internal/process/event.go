@@ -59,6 +59,19 @@ const (
 	instanceEmptied
 	instanceMigrated
 	waitClosed
+	callReceived
+	childRequested
+	childStarted
+	childCompleted
+	callFailed
+	thrownToParent
+	throwReturned
+	signalThrown
+	userTaskCreated
+	userTaskAssigned
+	userTaskUpdated
+	userTaskCompleted
+	userTaskCanceled
 )
 
 var eventKinds = [...]struct {
@@ -116,6 +129,19 @@ var eventKinds = [...]struct {
 	instanceEmptied:     {name: "INSTANCE_TERMINATED"},
 	instanceMigrated:    {name: "INSTANCE_MIGRATED", request: true},
 	waitClosed:          {name: "WAIT_CLOSED", named: true},
+	callReceived:        {name: "CALL_RECEIVED"},
+	childRequested:      {name: "CHILD_REQUESTED"},
+	childStarted:        {name: "CHILD_STARTED"},
+	childCompleted:      {name: "CHILD_COMPLETED"},
+	callFailed:          {name: "CALL_FAILED"},
+	thrownToParent:      {name: "THROWN_TO_PARENT"},
+	throwReturned:       {name: "THROW_RETURNED"},
+	signalThrown:        {name: "SIGNAL_THROWN", named: true},
+	userTaskCreated:     {name: "USER_TASK_CREATED"},
+	userTaskAssigned:    {name: "USER_TASK_ASSIGNED", request: true},
+	userTaskUpdated:     {name: "USER_TASK_UPDATED", request: true},
+	userTaskCompleted:   {name: "USER_TASK_COMPLETED", request: true},
+	userTaskCanceled:    {name: "USER_TASK_CANCELED"},
 }
 
 // An event holds what a reader is shown without needing the state before it,
@@ -126,18 +152,19 @@ type event struct {
 	element *bpmn.Element
 	// subject is the ID of the token or wait that the event is about.
 	subject uint64
-	// key is a job's, an incident's, a message's, a signal's, a new scope's, or that
-	// of the definition migrated to.
+	// key is a job's, an incident's, a message's, a signal's, a user task's, a new
+	// scope's, or that of the other instance in a call or of the definition migrated to.
 	key uint64
 	// tokenKey is set by the event that gives the subject its key.
 	tokenKey uint64
 	// number is a start's definition key, the position from 1 of the flow that an
-	// exclusive gateway took, or 1 for an incident in leaving an element.
+	// exclusive gateway took, 1 for an incident in leaving an element, or a caller's wait.
 	number               uint64
 	dueAt                int64
 	retries              int32
 	name, correlationKey string
-	// text is a start's business id, an error message, or an inclusive gateway's flows.
+	// text is a start's business id, an error message, an inclusive gateway's flows,
+	// or a user task, encoded.
 	text        string
 	variables   []byte
 	destination destination
@@ -273,11 +300,17 @@ func (e *event) shown(at position, requestID []byte) *api.Event {
 	if what, ok := strings.CutPrefix(shown.Type, "ELEMENT_"); ok && e.element.Kind == bpmn.MultiInstance {
 		shown.Type = "MULTI_INSTANCE_" + what // Its activity has the same id.
 	}
-	if e.kind != instanceStarted && e.kind != elementCompleted {
+	switch e.kind {
+	case instanceStarted, elementCompleted, jobCreated:
+	case callReceived:
+		shown.Retries = 0 // They stand for its depth.
+	case userTaskCreated, userTaskAssigned, userTaskUpdated, userTaskCompleted, userTaskCanceled:
+		shown.UserTask = describeTask(e.text, at.instanceKey, e.element, e.key)
+	default:
 		shown.ErrorMessage = e.text
 	}
 	if e.kind == instanceStarted && e.element.Trigger != nil {
-		return shown // The request is the message, which comes next.
+		return shown // The request, if any, is the trigger, which comes next.
 	}
 	if eventKinds[e.kind].request {
 		shown.RequestId = string(requestID)

@@ -29,6 +29,8 @@ type Instance struct {
 	StartedAt, EndedAt int64
 	// These are set if a message started the instance.
 	StartMessage, StartCorrelationKey string
+	// Caller is zero unless a call activity started it.
+	Caller Caller
 
 	// Models returns a definition's model, or nil. It is for the caller to set, and
 	// needed by an instance that is or was migrated.

@@ -24,11 +24,18 @@ func (r *Runner) enterJobTask(t *token) *failure {
 	if f != nil {
 		return f
 	}
-	if f := r.stageCatches(t); f != nil {
+	var task string
+	if t.element.UserTask != nil {
+		task, f = r.evaluateTask(t.element.UserTask)
+	}
+	if f == nil {
+		f = r.stageCatches(t)
+	}
+	if f != nil {
 		return f
 	}
 	r.emitStaged()
-	r.emitAbout(t, r.withKeys(t, &event{kind: jobCreated, name: kind, retries: retries}))
+	r.emitAbout(t, r.withKeys(t, &event{kind: jobCreated, name: kind, retries: retries, text: task}))
 	r.takeMail()
 	return nil
 }
@@ -59,6 +66,9 @@ func (inst *Instance) workedOn(jobKey uint64) (*token, *Refusal) {
 	t, refusal := inst.jobToken(jobKey)
 	if refusal == nil && t.incident != nil {
 		return nil, refuse(api.Code_INVALID_STATE, "job %d has failed with incident %d: resolve that first", jobKey, t.incident.key)
+	}
+	if refusal == nil && inst.Awaits(ParentWait) && t.waitFor(ParentWait) != nil {
+		return nil, refuse(api.Code_INVALID_STATE, "job %d has thrown an error, which is with the parent instance", jobKey)
 	}
 	return t, refusal
 }
@@ -126,10 +136,13 @@ func (r *Runner) ThrowError(inst *Instance, c Cause, req *api.ThrowError) ([]byt
 		}
 	}
 	r.emitAbout(t, &event{kind: jobErrorThrown, key: req.JobKey, name: code, text: message, variables: req.Variables, destination: nowhere})
-	if catcher != nil {
+	switch {
+	case catcher != nil:
 		r.catch(catcher, th)
-	} else {
-		r.raise(t, fail(unhandledError, "no error event catches the code %q, thrown with the message %q: resolve this to run the job again", code, message))
+	case inst.Caller.Instance != 0:
+		r.throwToParent(t, th, message)
+	default:
+		r.raise(t, uncaughtFromJob(code, message))
 	}
 	return r.finish(), nil
 }

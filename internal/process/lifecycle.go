@@ -12,7 +12,7 @@ func (r *Runner) Start(inst *Instance, definitionKey uint64, c Cause, req *api.S
 	model := inst.Model
 	if model.NoneStart == nil {
 		return nil, refuse(api.Code_INVALID_STATE,
-			"process %q has no none start event: start it by publishing the message %q", model.ID, model.MessageStarts[0])
+			"process %q has no none start event: it starts by a message, a signal or a timer", model.ID)
 	}
 	r.begin(inst, &c)
 	to, fits := r.route(model.NoneStart, &inst.root, req.Variables, 0)
@@ -24,26 +24,23 @@ func (r *Runner) Start(inst *Instance, definitionKey uint64, c Cause, req *api.S
 	return r.finish(), nil
 }
 
-// StartByMessage runs one from the start event for a message, whose
-// name must be among the model's MessageStarts.
-func (r *Runner) StartByMessage(inst *Instance, definitionKey uint64, c Cause, m Message) []byte {
-	start := inst.Model.MessageStart(m.Name)
-	r.begin(inst, &c)
-	r.emit(&event{kind: instanceStarted, element: start, number: definitionKey})
-	e := m.received()
-	r.deliver(inst.newestToken(), &e)
-	return r.finish()
-}
-
-// Cancel terminates an instance.
+// Cancel terminates an instance that has no parent.
 func (r *Runner) Cancel(inst *Instance, c Cause) ([]byte, *Refusal) {
 	if inst.State != api.State_ACTIVE {
 		return nil, inst.hasEnded()
 	}
+	if parent := inst.Caller.Instance; parent != 0 {
+		return nil, refuse(api.Code_INVALID_STATE, "instance %d was called by instance %d: cancel the one at the top, which ends all below it", inst.Key, parent)
+	}
+	return r.Terminate(inst, c), nil
+}
+
+// Terminate ends an instance, which must be active.
+func (r *Runner) Terminate(inst *Instance, c Cause) []byte {
 	r.begin(inst, &c)
 	r.empty(&inst.root, nil)
 	r.emitAbout(&inst.root, &event{kind: instanceTerminated})
-	return r.finish(), nil
+	return r.finish()
 }
 
 func (inst *Instance) hasEnded() *Refusal {

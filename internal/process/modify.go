@@ -76,6 +76,8 @@ type rehearsal struct{ Host }
 
 func (rehearsal) NextKey(_, last uint64) uint64 { return last + 1 }
 
+func (rehearsal) TaskEnded(*api.UserTask) {}
+
 // subscribe opens the waits of a token that is not entered in the usual way.
 func (r *Runner) subscribe(t *token, catches []*bpmn.Element) *Refusal {
 	r.scope.reset(t)
@@ -257,6 +259,9 @@ func (r *Runner) terminateAll(doomed, placed []uint64) *Refusal {
 		return refuse(api.Code_INVALID_ARGUMENT, "an element would be activated inside one that is terminated: give an ancestor further out, to get a new scope")
 	}
 	if len(doomed) > 0 && inst.root.children == 0 {
+		if parent := inst.Caller.Instance; parent != 0 {
+			return refuse(api.Code_INVALID_ARGUMENT, "that would terminate an instance that instance %d waits for: terminate the call activity there instead", parent)
+		}
 		r.emitAbout(&inst.root, &event{kind: instanceEmptied})
 		return nil
 	}

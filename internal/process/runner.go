@@ -41,6 +41,16 @@ type Host interface {
 	// reported.
 	WaitOpened(inst *Instance, w *Wait)
 	WaitClosed(inst *Instance, w *Wait)
+
+	// The rest are called within a step, and never on replay. What they are given is
+	// valid only meanwhile.
+
+	// Throw passes to the instance's parent what a ParentWait stands for.
+	Throw(inst *Instance, waitID uint64, thrown Thrown)
+	// Broadcast sends the signal that the instance's latest event has thrown.
+	Broadcast(inst *Instance, name string, variables []byte)
+	// TaskEnded is given a user task as it was left, since the instance forgets it.
+	TaskEnded(task *api.UserTask)
 }
 
 // A Refusal says why a request was not run. The instance is unchanged.
@@ -166,5 +176,13 @@ func (r *Runner) withKeys(t *token, e *event) *event {
 		e.tokenKey = last
 	}
 	e.key = r.host.NextKey(r.inst.Key, last)
+	return e
+}
+
+// withOwnKey has an event give the token a key, if it has none.
+func (r *Runner) withOwnKey(t *token, e *event) *event {
+	if t.key == 0 {
+		e.tokenKey = r.host.NextKey(r.inst.Key, r.inst.lastKey)
+	}
 	return e
 }

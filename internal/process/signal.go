@@ -35,3 +35,17 @@ func (r *Runner) Signal(inst *Instance, c Cause, waitID, signalKey uint64, varia
 	r.trigger(w, &event{kind: signalReceived, key: signalKey, name: w.Name, variables: variables}, variables, 0)
 	return r.finish()
 }
+
+// enterSignalThrow sends the event's own variables, and does not wait for them to arrive.
+func (r *Runner) enterSignalThrow(t *token) *failure {
+	name, f := r.evaluateName("signal name", t.element.Trigger.Name)
+	if f != nil {
+		return f
+	}
+	r.emitStaged()
+	e := event{kind: signalThrown, name: name, variables: t.variables.document(), destination: nowhere}
+	r.emitAbout(t, &e)
+	r.host.Broadcast(r.inst, name, e.variables)
+	r.complete(t)
+	return nil
+}

@@ -27,6 +27,9 @@ func (inst *Instance) Snapshot() []byte {
 	for _, w := range inst.waits {
 		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
 		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
+		if w.Kind == ChildWait {
+			b = appendNumbers(b, w.Child)
+		}
 	}
 	b = appendNumbers(b, uint64(len(inst.arrivals)))
 	for _, a := range inst.arrivals {
@@ -43,8 +46,14 @@ func (inst *Instance) Snapshot() []byte {
 	for _, t := range inst.tokens {
 		b = t.appendRest(b, nil)
 	}
+	if c := inst.Caller; c.Instance != 0 {
+		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth))
+	}
 	return b
 }
+
+// callerMark takes the place of a token's ID before a child's caller.
+const callerMark = math.MaxUint64
 
 // appendRest appends the state that few tokens have, and nothing for the others.
 func (t *token) appendRest(b []byte, migrations []migration) []byte {
@@ -88,6 +97,9 @@ func (t *token) append(b []byte) []byte {
 		b = appendNumbers(b, t.incident.key, uint64(t.incident.raisedAt))
 		b = appendBytes(appendBytes(b, t.incident.kind), t.incident.message)
 	}
+	if t.element.UserTask != nil {
+		b = appendBytes(b, t.task)
+	}
 	return b
 }
 
@@ -107,7 +119,11 @@ func Restore(key uint64, model *bpmn.Process, snapshot []byte) (*Instance, error
 	r.repeat(r.arrival)
 	r.repeat(r.letters)
 	for r.more() {
-		r.rest(r.knownToken())
+		if id := r.uint(); id == callerMark {
+			inst.Caller = Caller{r.uint(), r.uint(), r.uint(), uint32(r.uint())}
+		} else {
+			r.rest(r.tokenWithID(id))
+		}
 	}
 	if r.failed {
 		return nil, fmt.Errorf("snapshot of instance %d: %w", key, errCorrupt)
@@ -132,8 +148,10 @@ func (r *restorer) element() *bpmn.Element {
 	return r.inst.Model.Elements[r.below(len(r.inst.Model.Elements))]
 }
 
-func (r *restorer) knownToken() *token {
-	if t := r.inst.token(r.uint()); t != nil {
+func (r *restorer) knownToken() *token { return r.tokenWithID(r.uint()) }
+
+func (r *restorer) tokenWithID(id uint64) *token {
+	if t := r.inst.token(id); t != nil {
 		return t
 	}
 	r.fail()
@@ -158,6 +176,9 @@ func (r *restorer) token() {
 	}
 	if r.uint() != 0 {
 		r.inst.setIncident(t, &incident{key: r.uint(), raisedAt: int64(r.uint()), failure: failure{r.string(), r.string()}})
+	}
+	if t.element.UserTask != nil {
+		r.inst.setTask(t, r.string())
 	}
 }
 
@@ -185,10 +206,14 @@ func (r *restorer) rest(t *token) {
 }
 
 func (r *restorer) wait() {
-	r.inst.addWait(&Wait{
+	w := &Wait{
 		ID: r.uint(), token: r.knownToken(), element: r.element(), Kind: WaitKind(r.below(len(waitKindNames))), Pending: r.uint() != 0,
 		OpenedAt: int64(r.uint()), DueAt: int64(r.uint()), JobKey: r.uint(), Name: r.string(), CorrelationKey: r.string(),
-	})
+	}
+	if w.Kind == ChildWait {
+		w.Child = r.uint()
+	}
+	r.inst.addWait(w)
 }
 
 func (r *restorer) arrival() {

@@ -3,6 +3,7 @@ package process
 import (
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/bpmn"
 )
 
@@ -93,6 +94,9 @@ func (r *Runner) terminateTree(t *token) {
 		r.terminateTree(t.newestChild)
 	}
 	r.work += elementWork
+	if t.task != "" && t.element.Kind == bpmn.HumanTask {
+		r.endTask(t, api.UserTask_CANCELED, &event{kind: userTaskCanceled})
+	}
 	r.emitAbout(t, &event{kind: elementTerminated})
 }
 

@@ -48,10 +48,16 @@ func (r *Runner) enterThrow(t *token) *failure {
 	if th.kind == bpmn.Error {
 		e.kind = errorThrown
 	}
+	if c == nil && r.inst.Caller.Instance != 0 {
+		r.emitStaged()
+		r.emitAbout(t, &e)
+		r.throwToParent(t, th, "")
+		return nil
+	}
 	goesOn := c == nil || c.event.NonInterrupting
 	switch {
 	case c == nil && th.kind == bpmn.Error:
-		f = fail(unhandledError, "no error event catches the code %q: migrate to a model with one that does, or modify or cancel the instance", code)
+		f = uncaught(code)
 	case c != nil && goesOn:
 		f = r.inst.admit(eventLoad)
 	}
@@ -67,4 +73,12 @@ func (r *Runner) enterThrow(t *token) *failure {
 		r.complete(t)
 	}
 	return nil
+}
+
+func uncaught(code string) *failure {
+	return fail(unhandledError, "no error event catches the code %q: migrate to a model with one that does, or modify or cancel the instance", code)
+}
+
+func uncaughtFromJob(code, message string) *failure {
+	return fail(unhandledError, "no error event catches the code %q, thrown with the message %q: resolve this to run the job again", code, message)
 }

@@ -14,7 +14,7 @@ type token struct {
 	// id is the version of the event that created the token; the root's is zero.
 	id uint64
 	// key is zero until clients can address the token: because it is a scope, or has
-	// a job or an incident.
+	// a job, a user task, a child or an incident.
 	key     uint64
 	element *bpmn.Element
 
@@ -30,6 +30,8 @@ type token struct {
 	waits     *Wait
 	job       job
 	incident  *incident
+	// task is a user task that has not ended, encoded.
+	task string
 
 	// finished is set once the element has its result and only has to be left.
 	finished bool
@@ -58,7 +60,7 @@ func (t *token) within(scope *token) bool {
 	return t != nil
 }
 
-func (t *token) keeps() int { return t.variables.size() + len(t.held) + t.loop.size() }
+func (t *token) keeps() int { return t.variables.size() + len(t.held) + len(t.task) + t.loop.size() }
 
 func (inst *Instance) tokenIndex(id uint64) (int, bool) {
 	return slices.BinarySearchFunc(inst.tokens, id, func(t *token, id uint64) int { return cmp.Compare(t.id, id) })

@@ -20,13 +20,18 @@ const (
 	TimerWait
 	MessageWait
 	SignalWait
+	UserTaskWait
+	// A ChildWait is a call activity's. Its child must not outlive it.
+	ChildWait
+	// A ParentWait lasts while an error or an escalation is with the instances above.
+	ParentWait
 )
 
-var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL"}
+var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK", "CHILD", "PARENT"}
 
 func (k WaitKind) String() string { return waitKindNames[k] }
 
-// A Wait is something outside that an instance needs. Only Pending ever changes.
+// A Wait is something outside that an instance needs. Only Pending and Child ever change.
 type Wait struct {
 	// ID is the version of the event that opened the wait.
 	ID   uint64
@@ -34,10 +39,13 @@ type Wait struct {
 	// Pending marks a signal wait that the journal does not yet show as open.
 	Pending         bool
 	OpenedAt, DueAt int64
-	// Name is a job's type, a message's or a signal's name, or a timer's cycle.
+	// Name is a job's type, a message's or a signal's name, a timer's cycle, a called
+	// process's id, or a thrown code.
 	Name           string
 	CorrelationKey string
 	JobKey         uint64
+	// Child is a ChildWait's instance, once that is known.
+	Child uint64
 
 	// token ends the wait by ending. For a boundary event, an event subprocess's
 	// start event or an event gateway's target, element is not the token's own.
@@ -82,13 +90,20 @@ func (inst *Instance) Waits() iter.Seq[*Wait] {
 // JobWait returns a job's wait, or nil if the job cannot be activated.
 func (inst *Instance) JobWait(jobKey uint64) *Wait {
 	if t := inst.tokenWith(jobKey); t != nil {
-		for w := t.waits; w != nil; w = w.next {
-			if w.Kind == JobWait && w.JobKey == jobKey {
-				return w
-			}
+		if w := t.waitFor(JobWait); w != nil && w.JobKey == jobKey {
+			return w
 		}
 	}
 	return nil
+}
+
+// waitFor returns the token's newest wait of a kind, or nil.
+func (t *token) waitFor(kind WaitKind) *Wait {
+	w := t.waits
+	for w != nil && w.Kind != kind {
+		w = w.next
+	}
+	return w
 }
 
 // Awaits reports whether the instance has a wait of some kind.

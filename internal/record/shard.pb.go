@@ -84,21 +84,25 @@ const (
 	Binding_DECISION     Binding_Kind = 1
 	Binding_FORM         Binding_Kind = 2
 	Binding_REQUIREMENTS Binding_Kind = 3
+	// The id is a signal's name, and stands for all the processes that it starts.
+	Binding_SIGNAL_STARTS Binding_Kind = 30
 )
 
 // Enum value maps for Binding_Kind.
 var (
 	Binding_Kind_name = map[int32]string{
-		0: "PROCESS",
-		1: "DECISION",
-		2: "FORM",
-		3: "REQUIREMENTS",
+		0:  "PROCESS",
+		1:  "DECISION",
+		2:  "FORM",
+		3:  "REQUIREMENTS",
+		30: "SIGNAL_STARTS",
 	}
 	Binding_Kind_value = map[string]int32{
-		"PROCESS":      0,
-		"DECISION":     1,
-		"FORM":         2,
-		"REQUIREMENTS": 3,
+		"PROCESS":       0,
+		"DECISION":      1,
+		"FORM":          2,
+		"REQUIREMENTS":  3,
+		"SIGNAL_STARTS": 30,
 	}
 )
 
@@ -146,6 +150,7 @@ type Command struct {
 	Work          *Work           `protobuf:"bytes,7,opt,name=work,proto3" json:"work,omitempty"`
 	Model         *Model          `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
 	Settings      *Settings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	Schedules     []*Schedule     `protobuf:"bytes,31,rep,name=schedules,proto3" json:"schedules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +251,13 @@ func (x *Command) GetModel() *Model {
 func (x *Command) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *Command) GetSchedules() []*Schedule {
+	if x != nil {
+		return x.Schedules
 	}
 	return nil
 }
@@ -454,7 +466,10 @@ type Mail struct {
 	Before []*WaitNews `protobuf:"bytes,11,rep,name=before,proto3" json:"before,omitempty"`
 	// Asks the node that sends the mail to look a resource up in the catalog, and to
 	// put its key, if there is one, in Command.definitions.
-	Binding       *Binding `protobuf:"bytes,30,opt,name=binding,proto3" json:"binding,omitempty"`
+	Binding       *Binding   `protobuf:"bytes,30,opt,name=binding,proto3" json:"binding,omitempty"`
+	Call          *Call      `protobuf:"bytes,31,opt,name=call,proto3" json:"call,omitempty"`
+	Child         *ChildNews `protobuf:"bytes,32,opt,name=child,proto3" json:"child,omitempty"`
+	Throw         *Throw     `protobuf:"bytes,33,opt,name=throw,proto3" json:"throw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +588,27 @@ func (x *Mail) GetBinding() *Binding {
 	return nil
 }
 
+func (x *Mail) GetCall() *Call {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *Mail) GetChild() *ChildNews {
+	if x != nil {
+		return x.Child
+	}
+	return nil
+}
+
+func (x *Mail) GetThrow() *Throw {
+	if x != nil {
+		return x.Throw
+	}
+	return nil
+}
+
 // Binding is how a model names another resource.
 type Binding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -651,6 +687,477 @@ func (x *Binding) GetFrom() uint64 {
 	return 0
 }
 
+// Caller is a call activity's wait for its child.
+type Caller struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Instance uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	Wait     uint64                 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The key of the element instance, and how many calls lie above the child.
+	Element       uint64 `protobuf:"fixed64,3,opt,name=element,proto3" json:"element,omitempty"`
+	Depth         uint32 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Caller) Reset() {
+	*x = Caller{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Caller) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Caller) ProtoMessage() {}
+
+func (x *Caller) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Caller.ProtoReflect.Descriptor instead.
+func (*Caller) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Caller) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *Caller) GetWait() uint64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
+
+func (x *Caller) GetElement() uint64 {
+	if x != nil {
+		return x.Element
+	}
+	return 0
+}
+
+func (x *Caller) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+// Call asks for a child instance, or says that its parent no longer waits for it.
+type Call struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Caller        *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Cancelled     bool                   `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	BusinessId    string                 `protobuf:"bytes,3,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
+	Variables     []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Call) Reset() {
+	*x = Call{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Call) ProtoMessage() {}
+
+func (x *Call) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Call.ProtoReflect.Descriptor instead.
+func (*Call) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Call) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *Call) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
+	}
+	return false
+}
+
+func (x *Call) GetBusinessId() string {
+	if x != nil {
+		return x.BusinessId
+	}
+	return ""
+}
+
+func (x *Call) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+// ChildNews tells a parent how its call stands.
+type ChildNews struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Caller *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Zero if none could be started.
+	Child     uint64 `protobuf:"fixed64,2,opt,name=child,proto3" json:"child,omitempty"`
+	Completed bool   `protobuf:"varint,3,opt,name=completed,proto3" json:"completed,omitempty"`
+	Variables []byte `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
+	// Why there will be no result.
+	Failure       string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChildNews) Reset() {
+	*x = ChildNews{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChildNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChildNews) ProtoMessage() {}
+
+func (x *ChildNews) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChildNews.ProtoReflect.Descriptor instead.
+func (*ChildNews) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ChildNews) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *ChildNews) GetChild() uint64 {
+	if x != nil {
+		return x.Child
+	}
+	return 0
+}
+
+func (x *ChildNews) GetCompleted() bool {
+	if x != nil {
+		return x.Completed
+	}
+	return false
+}
+
+func (x *ChildNews) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+func (x *ChildNews) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+// Throw takes an error or an escalation from an instance to its parent.
+type Throw struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The wait of the element that threw it, which may be several calls down.
+	Thrower uint64 `protobuf:"fixed64,1,opt,name=thrower,proto3" json:"thrower,omitempty"`
+	Wait    uint64 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	From    uint64 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Without it, the throw goes back to the thrower: nothing interrupts that.
+	To            *Caller `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	Escalation    bool    `protobuf:"varint,5,opt,name=escalation,proto3" json:"escalation,omitempty"`
+	Code          string  `protobuf:"bytes,6,opt,name=code,proto3" json:"code,omitempty"`
+	Message       string  `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
+	Variables     []byte  `protobuf:"bytes,8,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Throw) Reset() {
+	*x = Throw{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Throw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Throw) ProtoMessage() {}
+
+func (x *Throw) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Throw.ProtoReflect.Descriptor instead.
+func (*Throw) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Throw) GetThrower() uint64 {
+	if x != nil {
+		return x.Thrower
+	}
+	return 0
+}
+
+func (x *Throw) GetWait() uint64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
+
+func (x *Throw) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Throw) GetTo() *Caller {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Throw) GetEscalation() bool {
+	if x != nil {
+		return x.Escalation
+	}
+	return false
+}
+
+func (x *Throw) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Throw) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Throw) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+// Schedule is the timer start events of a process. In a command it says which
+// definition's are in force, and as a row also when each is next due.
+type Schedule struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId string                 `protobuf:"bytes,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// Zero for none.
+	Definition     uint64 `protobuf:"varint,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	CatalogVersion uint64 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	// Only in a command.
+	Model *Model `protobuf:"bytes,4,opt,name=model,proto3" json:"model,omitempty"`
+	// In order of due time.
+	Timers        []*StartTimer `protobuf:"bytes,5,rep,name=timers,proto3" json:"timers,omitempty"`
+	SetAt         int64         `protobuf:"varint,6,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schedule) Reset() {
+	*x = Schedule{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schedule) ProtoMessage() {}
+
+func (x *Schedule) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
+func (*Schedule) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Schedule) GetProcessId() string {
+	if x != nil {
+		return x.ProcessId
+	}
+	return ""
+}
+
+func (x *Schedule) GetDefinition() uint64 {
+	if x != nil {
+		return x.Definition
+	}
+	return 0
+}
+
+func (x *Schedule) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *Schedule) GetModel() *Model {
+	if x != nil {
+		return x.Model
+	}
+	return nil
+}
+
+func (x *Schedule) GetTimers() []*StartTimer {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
+}
+
+func (x *Schedule) GetSetAt() int64 {
+	if x != nil {
+		return x.SetAt
+	}
+	return 0
+}
+
+type StartTimer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Element uint32                 `protobuf:"varint,1,opt,name=element,proto3" json:"element,omitempty"`
+	DueAt   int64                  `protobuf:"varint,2,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
+	// What remains of it, if it is a cycle.
+	Cycle         string `protobuf:"bytes,3,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartTimer) Reset() {
+	*x = StartTimer{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartTimer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartTimer) ProtoMessage() {}
+
+func (x *StartTimer) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartTimer.ProtoReflect.Descriptor instead.
+func (*StartTimer) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StartTimer) GetElement() uint32 {
+	if x != nil {
+		return x.Element
+	}
+	return 0
+}
+
+func (x *StartTimer) GetDueAt() int64 {
+	if x != nil {
+		return x.DueAt
+	}
+	return 0
+}
+
+func (x *StartTimer) GetCycle() string {
+	if x != nil {
+		return x.Cycle
+	}
+	return ""
+}
+
 // Confirmation says that the receiver has committed a mail.
 type Confirmation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -663,7 +1170,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +1182,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +1195,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Confirmation) GetOutboxKey() []byte {
@@ -725,7 +1232,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +1244,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +1257,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Receipt) GetPast() *Past {
@@ -780,7 +1287,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +1299,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +1312,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Past) GetIds() []uint64 {
@@ -839,7 +1346,7 @@ type Taker struct {
 
 func (x *Taker) Reset() {
 	*x = Taker{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1358,7 @@ func (x *Taker) String() string {
 func (*Taker) ProtoMessage() {}
 
 func (x *Taker) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1371,7 @@ func (x *Taker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taker.ProtoReflect.Descriptor instead.
 func (*Taker) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Taker) GetInstance() uint64 {
@@ -918,7 +1425,7 @@ type WaitNews struct {
 
 func (x *WaitNews) Reset() {
 	*x = WaitNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1437,7 @@ func (x *WaitNews) String() string {
 func (*WaitNews) ProtoMessage() {}
 
 func (x *WaitNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1450,7 @@ func (x *WaitNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitNews.ProtoReflect.Descriptor instead.
 func (*WaitNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WaitNews) GetName() string {
@@ -1004,7 +1511,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1523,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1536,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Offer) GetName() string {
@@ -1088,7 +1595,7 @@ type Vacancy struct {
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1607,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1620,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Vacancy) GetName() string {
@@ -1167,7 +1674,7 @@ type InterestNews struct {
 
 func (x *InterestNews) Reset() {
 	*x = InterestNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1686,7 @@ func (x *InterestNews) String() string {
 func (*InterestNews) ProtoMessage() {}
 
 func (x *InterestNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1699,7 @@ func (x *InterestNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestNews.ProtoReflect.Descriptor instead.
 func (*InterestNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InterestNews) GetName() string {
@@ -1243,7 +1750,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1762,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1775,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -1312,7 +1819,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1831,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1844,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Announcement) GetName() string {
@@ -1382,7 +1889,7 @@ type Heard struct {
 
 func (x *Heard) Reset() {
 	*x = Heard{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1901,7 @@ func (x *Heard) String() string {
 func (*Heard) ProtoMessage() {}
 
 func (x *Heard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1914,7 @@ func (x *Heard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heard.ProtoReflect.Descriptor instead.
 func (*Heard) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Heard) GetKey() uint64 {
@@ -1445,7 +1952,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1964,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1977,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reached) GetSignal() uint64 {
@@ -1538,7 +2045,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +2057,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +2070,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Meta) GetFormat() uint32 {
@@ -1671,7 +2178,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +2190,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +2203,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -1748,7 +2255,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +2267,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +2280,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Mailbox) GetLast() uint64 {
@@ -1834,7 +2341,7 @@ type Letter struct {
 
 func (x *Letter) Reset() {
 	*x = Letter{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2353,7 @@ func (x *Letter) String() string {
 func (*Letter) ProtoMessage() {}
 
 func (x *Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2366,7 @@ func (x *Letter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Letter.ProtoReflect.Descriptor instead.
 func (*Letter) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Letter) GetPosition() uint64 {
@@ -1932,7 +2439,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2451,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2464,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Lane) GetProcessId() string {
@@ -2055,7 +2562,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2574,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2587,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -2116,7 +2623,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2635,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2648,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Message) GetName() string {
@@ -2232,7 +2739,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2751,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2764,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -2305,15 +2812,17 @@ type Broadcast struct {
 	Shards    uint32                 `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
 	Unlogged  uint32                 `protobuf:"varint,6,opt,name=unlogged,proto3" json:"unlogged,omitempty"`
 	// The first slots of the shards that are still delivering.
-	Delivering    []uint32 `protobuf:"varint,7,rep,packed,name=delivering,proto3" json:"delivering,omitempty"`
-	Delivered     uint64   `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Delivering []uint32 `protobuf:"varint,7,rep,packed,name=delivering,proto3" json:"delivering,omitempty"`
+	Delivered  uint64   `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// The instances that it started.
+	Started       []uint64 `protobuf:"fixed64,30,rep,packed,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2834,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2847,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Broadcast) GetName() string {
@@ -2397,6 +2906,13 @@ func (x *Broadcast) GetDelivered() uint64 {
 	return 0
 }
 
+func (x *Broadcast) GetStarted() []uint64 {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
 // Pass is a walk over the subscribers of one name, to deliver a signal or,
 // without one, to open the waits that were held for the directory's confirmation.
 type Pass struct {
@@ -2421,7 +2937,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2949,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2962,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Pass) GetSerial() uint64 {
@@ -2516,7 +3032,7 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xba\x03\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xf6\x03\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
@@ -2527,7 +3043,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rconfirmations\x18\x06 \x03(\v2 .millrace.record.v1.ConfirmationR\rconfirmations\x12,\n" +
 	"\x04work\x18\a \x01(\v2\x18.millrace.record.v1.WorkR\x04work\x12/\n" +
 	"\x05model\x18\b \x01(\v2\x19.millrace.record.v1.ModelR\x05model\x128\n" +
-	"\bsettings\x18\t \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\"V\n" +
+	"\bsettings\x18\t \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\x12:\n" +
+	"\tschedules\x18\x1f \x03(\v2\x1c.millrace.record.v1.ScheduleR\tschedules\"V\n" +
 	"\x04Work\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x1e\n" +
 	"\n" +
@@ -2544,7 +3061,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\xc6\x04\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\xda\x05\n" +
 	"\x04Mail\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1c\n" +
@@ -2558,7 +3075,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fannouncement\x18\n" +
 	" \x01(\v2 .millrace.record.v1.AnnouncementR\fannouncement\x124\n" +
 	"\x06before\x18\v \x03(\v2\x1c.millrace.record.v1.WaitNewsR\x06before\x125\n" +
-	"\abinding\x18\x1e \x01(\v2\x1b.millrace.record.v1.BindingR\abinding\"\x9f\x02\n" +
+	"\abinding\x18\x1e \x01(\v2\x1b.millrace.record.v1.BindingR\abinding\x12,\n" +
+	"\x04call\x18\x1f \x01(\v2\x18.millrace.record.v1.CallR\x04call\x123\n" +
+	"\x05child\x18  \x01(\v2\x1d.millrace.record.v1.ChildNewsR\x05child\x12/\n" +
+	"\x05throw\x18! \x01(\v2\x19.millrace.record.v1.ThrowR\x05throw\"\xb2\x02\n" +
 	"\aBinding\x124\n" +
 	"\x04kind\x18\n" +
 	" \x01(\x0e2 .millrace.record.v1.Binding.KindR\x04kind\x12\x0e\n" +
@@ -2571,12 +3091,56 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x06LATEST\x10\x00\x12\x0e\n" +
 	"\n" +
 	"DEPLOYMENT\x10\x01\x12\x0f\n" +
-	"\vVERSION_TAG\x10\x02\"=\n" +
+	"\vVERSION_TAG\x10\x02\"P\n" +
 	"\x04Kind\x12\v\n" +
 	"\aPROCESS\x10\x00\x12\f\n" +
 	"\bDECISION\x10\x01\x12\b\n" +
 	"\x04FORM\x10\x02\x12\x10\n" +
-	"\fREQUIREMENTS\x10\x03\"|\n" +
+	"\fREQUIREMENTS\x10\x03\x12\x11\n" +
+	"\rSIGNAL_STARTS\x10\x1e\"h\n" +
+	"\x06Caller\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x18\n" +
+	"\aelement\x18\x03 \x01(\x06R\aelement\x12\x14\n" +
+	"\x05depth\x18\x04 \x01(\rR\x05depth\"\x97\x01\n" +
+	"\x04Call\x122\n" +
+	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x1c\n" +
+	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x1f\n" +
+	"\vbusiness_id\x18\x03 \x01(\tR\n" +
+	"businessId\x12\x1c\n" +
+	"\tvariables\x18\x04 \x01(\fR\tvariables\"\xab\x01\n" +
+	"\tChildNews\x122\n" +
+	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x14\n" +
+	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1c\n" +
+	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x12\x1c\n" +
+	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\"\xe1\x01\n" +
+	"\x05Throw\x12\x18\n" +
+	"\athrower\x18\x01 \x01(\x06R\athrower\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x06R\x04from\x12*\n" +
+	"\x02to\x18\x04 \x01(\v2\x1a.millrace.record.v1.CallerR\x02to\x12\x1e\n" +
+	"\n" +
+	"escalation\x18\x05 \x01(\bR\n" +
+	"escalation\x12\x12\n" +
+	"\x04code\x18\x06 \x01(\tR\x04code\x12\x18\n" +
+	"\amessage\x18\a \x01(\tR\amessage\x12\x1c\n" +
+	"\tvariables\x18\b \x01(\fR\tvariables\"\xf2\x01\n" +
+	"\bSchedule\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x1e\n" +
+	"\n" +
+	"definition\x18\x02 \x01(\x04R\n" +
+	"definition\x12'\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12/\n" +
+	"\x05model\x18\x04 \x01(\v2\x19.millrace.record.v1.ModelR\x05model\x126\n" +
+	"\x06timers\x18\x05 \x03(\v2\x1e.millrace.record.v1.StartTimerR\x06timers\x12\x15\n" +
+	"\x06set_at\x18\x06 \x01(\x03R\x05setAt\"S\n" +
+	"\n" +
+	"StartTimer\x12\x18\n" +
+	"\aelement\x18\x01 \x01(\rR\aelement\x12\x15\n" +
+	"\x06due_at\x18\x02 \x01(\x03R\x05dueAt\x12\x14\n" +
+	"\x05cycle\x18\x03 \x01(\tR\x05cycle\"|\n" +
 	"\fConfirmation\x12\x1d\n" +
 	"\n" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
@@ -2732,7 +3296,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"review_due\x18\x03 \x01(\bR\treviewDue\x12\x1c\n" +
 	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12\x18\n" +
-	"\achained\x18\x05 \x01(\bR\achained\"\xde\x01\n" +
+	"\achained\x18\x05 \x01(\bR\achained\"\xf8\x01\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2744,7 +3308,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"delivering\x18\a \x03(\rR\n" +
 	"delivering\x12\x1c\n" +
-	"\tdelivered\x18\b \x01(\x04R\tdelivered\"\xfc\x01\n" +
+	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x18\n" +
+	"\astarted\x18\x1e \x03(\x06R\astarted\"\xfc\x01\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -2769,7 +3334,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),        // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),        // 1: millrace.record.v1.Binding.Kind
@@ -2779,73 +3344,88 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Settings)(nil),         // 5: millrace.record.v1.Settings
 	(*Mail)(nil),             // 6: millrace.record.v1.Mail
 	(*Binding)(nil),          // 7: millrace.record.v1.Binding
-	(*Confirmation)(nil),     // 8: millrace.record.v1.Confirmation
-	(*Receipt)(nil),          // 9: millrace.record.v1.Receipt
-	(*Past)(nil),             // 10: millrace.record.v1.Past
-	(*Taker)(nil),            // 11: millrace.record.v1.Taker
-	(*WaitNews)(nil),         // 12: millrace.record.v1.WaitNews
-	(*Offer)(nil),            // 13: millrace.record.v1.Offer
-	(*Vacancy)(nil),          // 14: millrace.record.v1.Vacancy
-	(*InterestNews)(nil),     // 15: millrace.record.v1.InterestNews
-	(*Signal)(nil),           // 16: millrace.record.v1.Signal
-	(*Announcement)(nil),     // 17: millrace.record.v1.Announcement
-	(*Heard)(nil),            // 18: millrace.record.v1.Heard
-	(*Reached)(nil),          // 19: millrace.record.v1.Reached
-	(*Meta)(nil),             // 20: millrace.record.v1.Meta
-	(*Answer)(nil),           // 21: millrace.record.v1.Answer
-	(*Mailbox)(nil),          // 22: millrace.record.v1.Mailbox
-	(*Letter)(nil),           // 23: millrace.record.v1.Letter
-	(*Lane)(nil),             // 24: millrace.record.v1.Lane
-	(*Skip)(nil),             // 25: millrace.record.v1.Skip
-	(*Message)(nil),          // 26: millrace.record.v1.Message
-	(*Interest)(nil),         // 27: millrace.record.v1.Interest
-	(*Broadcast)(nil),        // 28: millrace.record.v1.Broadcast
-	(*Pass)(nil),             // 29: millrace.record.v1.Pass
-	(*api.Request)(nil),      // 30: millrace.v1.Request
-	(*api.Definition)(nil),   // 31: millrace.v1.Definition
-	(*api.Requirements)(nil), // 32: millrace.v1.Requirements
-	(*api.Decision)(nil),     // 33: millrace.v1.Decision
-	(*api.Delivery)(nil),     // 34: millrace.v1.Delivery
+	(*Caller)(nil),           // 8: millrace.record.v1.Caller
+	(*Call)(nil),             // 9: millrace.record.v1.Call
+	(*ChildNews)(nil),        // 10: millrace.record.v1.ChildNews
+	(*Throw)(nil),            // 11: millrace.record.v1.Throw
+	(*Schedule)(nil),         // 12: millrace.record.v1.Schedule
+	(*StartTimer)(nil),       // 13: millrace.record.v1.StartTimer
+	(*Confirmation)(nil),     // 14: millrace.record.v1.Confirmation
+	(*Receipt)(nil),          // 15: millrace.record.v1.Receipt
+	(*Past)(nil),             // 16: millrace.record.v1.Past
+	(*Taker)(nil),            // 17: millrace.record.v1.Taker
+	(*WaitNews)(nil),         // 18: millrace.record.v1.WaitNews
+	(*Offer)(nil),            // 19: millrace.record.v1.Offer
+	(*Vacancy)(nil),          // 20: millrace.record.v1.Vacancy
+	(*InterestNews)(nil),     // 21: millrace.record.v1.InterestNews
+	(*Signal)(nil),           // 22: millrace.record.v1.Signal
+	(*Announcement)(nil),     // 23: millrace.record.v1.Announcement
+	(*Heard)(nil),            // 24: millrace.record.v1.Heard
+	(*Reached)(nil),          // 25: millrace.record.v1.Reached
+	(*Meta)(nil),             // 26: millrace.record.v1.Meta
+	(*Answer)(nil),           // 27: millrace.record.v1.Answer
+	(*Mailbox)(nil),          // 28: millrace.record.v1.Mailbox
+	(*Letter)(nil),           // 29: millrace.record.v1.Letter
+	(*Lane)(nil),             // 30: millrace.record.v1.Lane
+	(*Skip)(nil),             // 31: millrace.record.v1.Skip
+	(*Message)(nil),          // 32: millrace.record.v1.Message
+	(*Interest)(nil),         // 33: millrace.record.v1.Interest
+	(*Broadcast)(nil),        // 34: millrace.record.v1.Broadcast
+	(*Pass)(nil),             // 35: millrace.record.v1.Pass
+	(*api.Request)(nil),      // 36: millrace.v1.Request
+	(*api.Definition)(nil),   // 37: millrace.v1.Definition
+	(*api.Requirements)(nil), // 38: millrace.v1.Requirements
+	(*api.Decision)(nil),     // 39: millrace.v1.Decision
+	(*api.Delivery)(nil),     // 40: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	30, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	36, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	6,  // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
-	8,  // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
+	14, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	3,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
 	4,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
 	5,  // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	31, // 6: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	32, // 7: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	33, // 8: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	12, // 9: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
-	13, // 10: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
-	15, // 11: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
-	16, // 12: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
-	19, // 13: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
-	14, // 14: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
-	17, // 15: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
-	12, // 16: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
-	7,  // 17: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
-	1,  // 18: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
-	0,  // 19: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	9,  // 20: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	10, // 21: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.Past
-	11, // 22: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
-	11, // 23: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
-	5,  // 24: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	23, // 25: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
-	24, // 26: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
-	11, // 27: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
-	25, // 28: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
-	11, // 29: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
-	34, // 30: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	11, // 31: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
-	16, // 32: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	12, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
+	37, // 7: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	38, // 8: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	39, // 9: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	18, // 10: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
+	19, // 11: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
+	21, // 12: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
+	22, // 13: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
+	25, // 14: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
+	20, // 15: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
+	23, // 16: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
+	18, // 17: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
+	7,  // 18: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
+	9,  // 19: millrace.record.v1.Mail.call:type_name -> millrace.record.v1.Call
+	10, // 20: millrace.record.v1.Mail.child:type_name -> millrace.record.v1.ChildNews
+	11, // 21: millrace.record.v1.Mail.throw:type_name -> millrace.record.v1.Throw
+	1,  // 22: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
+	0,  // 23: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	8,  // 24: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
+	8,  // 25: millrace.record.v1.ChildNews.caller:type_name -> millrace.record.v1.Caller
+	8,  // 26: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
+	4,  // 27: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	13, // 28: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	15, // 29: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	16, // 30: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.Past
+	17, // 31: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
+	17, // 32: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
+	5,  // 33: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	29, // 34: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
+	30, // 35: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
+	17, // 36: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
+	31, // 37: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
+	17, // 38: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
+	40, // 39: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	17, // 40: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
+	22, // 41: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -2859,7 +3439,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

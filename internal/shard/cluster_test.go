@@ -109,7 +109,7 @@ var tableNames = map[byte]string{
 	tableMessage: "message", tableInstance: "instance", tableChange: "change", tableSweep: "sweep", tableAnnex: "annex",
 	tableLetter: "letter", tableTaker: "taker", tableDirectory: "directory", tablePass: "pass",
 	tableSubscription: "subscription", tableTimer: "timer", tableJob: "job", tableOutbox: "outbox",
-	tablePast: "past", tableOpening: "opening",
+	tablePast: "past", tableOpening: "opening", tableCall: "call",
 }
 
 // A cluster is some shards, a clock, and no postman: mail moves when a test moves it.
@@ -120,7 +120,10 @@ type cluster struct {
 	now, doubt int64
 
 	definitions map[string]uint64
+	// startedBy is for the names of messages and of signals alike.
 	startedBy   map[string][]uint64
+	deployments uint64
+	schedules   []*record.Schedule
 	// committed, if set, sees every commit.
 	committed func(*replica, entry, []Result, *Effects)
 }
@@ -162,14 +165,43 @@ func (c *cluster) configure(dedupWindow, retention time.Duration) {
 }
 
 func (c *cluster) deploy(processID, sketch string) {
-	xml, key := bpmntest.Sketch(processID, sketch), uint64(len(c.definitions)+1)
+	c.deployments++
+	xml, key := bpmntest.Sketch(processID, sketch), c.deployments
 	processes, err := bpmn.Parse("sketch.bpmn", xml)
 	require.NoError(c.t, err)
 	c.definitions[processID] = key
 	for _, name := range processes[0].MessageStarts {
 		c.startedBy[name] = append(c.startedBy[name], key)
 	}
-	c.everywhere(&record.Command{Model: &record.Model{Xml: xml, Definition: &api.Definition{Key: key, ProcessId: processID}}})
+	for _, name := range processes[0].SignalStarts {
+		c.startedBy[name] = append(c.startedBy[name], key)
+	}
+	model := &record.Model{Xml: xml, Definition: &api.Definition{Key: key, ProcessId: processID}}
+	if c.everywhere(&record.Command{Model: model}); len(processes[0].TimerStarts) > 0 {
+		c.schedule(&record.Schedule{ProcessId: processID, CatalogVersion: key, Definition: key, Model: model})
+	}
+}
+
+// schedule is what a leader logs when its node's catalog changes.
+func (c *cluster) schedule(order *record.Schedule) {
+	c.schedules = append(c.schedules, order)
+	c.commit(c.owner(keys.SlotOf(testSalt, order.ProcessId)), &record.Command{Schedules: []*record.Schedule{order}})
+}
+
+func (c *cluster) unschedule(processID string) {
+	c.deployments++
+	c.schedule(&record.Schedule{ProcessId: processID, CatalogVersion: c.deployments})
+}
+
+// bound is a mail as a node sends it, with what its binding names.
+func (c *cluster) bound(m *record.Mail) *record.Command {
+	cmd := &record.Command{Mail: m}
+	if m.Binding.GetKind() == record.Binding_SIGNAL_STARTS {
+		cmd.Definitions = c.startedBy[m.Binding.Id]
+	} else if key := c.definitions[m.Binding.GetId()]; key != 0 {
+		cmd.Definitions = []uint64{key}
+	}
+	return cmd
 }
 
 // command wraps a request as a node does. A start goes to the slot of the name place.
@@ -182,7 +214,7 @@ func (c *cluster) command(id, place string, req *api.Request) *record.Command {
 	case *api.Request_Publish:
 		place, cmd.Definitions = cmp.Or(op.Publish.CorrelationKey, id), c.startedBy[op.Publish.Name]
 	case *api.Request_Broadcast:
-		place = op.Broadcast.Name
+		place, cmd.Definitions = op.Broadcast.Name, c.startedBy[op.Broadcast.Name]
 	}
 	cmd.Slot = keys.SlotOf(testSalt, place)
 	if key, _ := req.Target(); key != 0 {
@@ -202,7 +234,7 @@ func (c *cluster) must(id, place string, req *api.Request) uint64 {
 // deliver has a mail logged, and returns its confirmation unless the reply is held.
 func (c *cluster) deliver(m *record.Mail) *record.Command {
 	r := c.owner(m.Slot)
-	return r.confirmation(m, c.commit(r, &record.Command{Mail: m})[0])
+	return r.confirmation(m, c.commit(r, c.bound(m))[0])
 }
 
 func (r *replica) confirmation(m *record.Mail, result Result) *record.Command {
@@ -253,6 +285,9 @@ func (c *cluster) settle() {
 
 // cancelAll ends every instance, also those that start because another has ended.
 func (c *cluster) cancelAll() {
+	for _, order := range c.schedules {
+		c.unschedule(order.ProcessId)
+	}
 	for again := true; again; {
 		again = false
 		c.settle()
@@ -286,7 +321,7 @@ func (c *cluster) outliveEverything() {
 	c.t.Fatal("the sweeps never end")
 }
 
-// rowCounts leaves out the meta rows and the models, which stay for good.
+// rowCounts leaves out the meta rows, the models and the schedules, which stay for good.
 func (c *cluster) rowCounts() map[string]int {
 	counts := map[string]int{}
 	for _, r := range c.shards {
@@ -297,6 +332,7 @@ func (c *cluster) rowCounts() map[string]int {
 			})
 		}
 	}
+	delete(counts, fmt.Sprint("table ", tableSchedule))
 	return counts
 }
 

@@ -49,9 +49,10 @@ func (s *Shard) hearDetour(m *record.Mail) {
 }
 
 func (s *Shard) announcement(signal *record.Signal, variables []byte) *record.Mail {
-	return &record.Mail{Slot: keys.SlotOf(s.Salt, signal.Name), Announcement: &record.Announcement{
-		Name: signal.Name, RequestId: signal.RequestId, Fingerprint: signal.Fingerprint, Variables: variables,
-	}}
+	return &record.Mail{
+		Slot: keys.SlotOf(s.Salt, signal.Name), Binding: &record.Binding{Kind: record.Binding_SIGNAL_STARTS, Id: signal.Name},
+		Announcement: &record.Announcement{Name: signal.Name, RequestId: signal.RequestId, Fingerprint: signal.Fingerprint, Variables: variables},
+	}
 }
 
 // endDetour keeps the count of a pass until there is a key to report it under.

@@ -34,13 +34,14 @@ func (s *Shard) broadcastRow(key uint64) *record.Broadcast {
 
 func signalIDKey(name, requestID string) rowKey { return in(tableSignalID).text(name).text(requestID) }
 
-func (s *Shard) broadcast(slot uint32, op *record.Announcement) Result {
+// broadcast also starts an instance of each definition.
+func (s *Shard) broadcast(slot uint32, op *record.Announcement, definitions []uint64) Result {
 	id := op.RequestId
 	if first := load[record.Answer](s.rows, signalIDKey(op.Name, id)); first != nil {
 		if first.Fingerprint != op.Fingerprint {
 			return reused(id)
 		}
-		return broadcastResult(first.Key, s.broadcastRow(first.Key))
+		return s.broadcastResult(first.Key, s.broadcastRow(first.Key))
 	}
 
 	key := s.newKey(slot)
@@ -60,12 +61,20 @@ func (s *Shard) broadcast(slot uint32, op *record.Announcement) Result {
 	}
 	s.rows.Insert(signalIDKey(op.Name, id), s.encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))
 	s.saveBroadcast(key, b)
-	return broadcastResult(key, b)
+	if len(definitions) > 0 {
+		b = s.startBySignal(key, op, definitions)
+	}
+	return s.broadcastResult(key, b)
 }
 
-func broadcastResult(key uint64, b *record.Broadcast) Result {
+func (s *Shard) broadcastResult(key uint64, b *record.Broadcast) Result {
 	if b.Unlogged > 0 {
-		return Result{Key: key, Hold: key}
+		return Result{Key: key, Hold: key, Provisional: len(b.Started) > 0}
+	}
+	for _, started := range b.Started {
+		if s.held(s.instance(started)) {
+			return Result{Key: key, Hold: started, Provisional: true}
+		}
 	}
 	return Result{Key: key}
 }

@@ -31,6 +31,8 @@ const (
 	annexAlias    = 'x' // block of keys
 	annexReceipt  = 'y' // target, request id → fingerprint
 	annexTook     = 't' // wait → the last message that it took, while it stays open
+	annexThrow    = 'e' // thrower, wait
+	annexTask     = 'u' // user task → the task as it ended
 )
 
 func annex(instance uint64, kind byte) rowKey { return in(tableAnnex).key(instance).kind(kind) }
@@ -160,6 +162,9 @@ func (s *Shard) record(i *instance, step []byte) {
 	if i.State != api.State_ACTIVE {
 		s.sweepAt(s.meta.Now+s.meta.Settings.Retention, sweepJournal, numberValue(i.Key))
 		s.vacate(i)
+		if i.Caller.Instance != 0 {
+			s.childEnded(i)
+		}
 	}
 }
 

@@ -37,6 +37,12 @@ func outboxKey(key rowKey, m *record.Mail) rowKey {
 		return key.kind('i').slot(m.Interest.FirstSlot).text(m.Interest.Name)
 	case m.Signal != nil:
 		return key.kind('s').number(m.Signal.Key)
+	case m.Call != nil:
+		return key.kind('c').number(m.Call.Caller.Instance).number(m.Call.Caller.Wait)
+	case m.Child != nil:
+		return key.kind('h').number(m.Child.Caller.Instance).number(m.Child.Caller.Wait)
+	case m.Throw != nil:
+		return key.kind('t').number(m.Throw.Thrower).number(m.Throw.Wait).number(m.Throw.From)
 	case m.Announcement != nil:
 		return key.kind(mailAnnouncement).text(m.Announcement.Name).text(m.Announcement.RequestId)
 	default:
@@ -44,8 +50,9 @@ func outboxKey(key rowKey, m *record.Mail) rowKey {
 	}
 }
 
+// post takes mail for this shard past the outbox, unless a node has to look up its binding.
 func (s *Shard) post(m *record.Mail) {
-	if s.Slots.Contains(m.Slot) {
+	if s.Slots.Contains(m.Slot) && m.Binding == nil {
 		s.localMail = append(s.localMail, m)
 	} else {
 		s.file(m)
@@ -75,7 +82,7 @@ func (s *Shard) deliverLocalMail() {
 		}
 		s.localQuota--
 		// What a wait's news is held for is local too, and done within this commit.
-		if result := s.receive(m); result.Hold != 0 && m.Wait == nil {
+		if result := s.receive(m, nil); result.Hold != 0 && m.Wait == nil {
 			s.file(m)
 		} else {
 			s.confirmed(m, result.Receipt)
@@ -86,7 +93,8 @@ func (s *Shard) deliverLocalMail() {
 	s.localMail = s.localMail[:0]
 }
 
-func (s *Shard) receive(m *record.Mail) (result Result) {
+// receive is given the definitions that the mail's binding names.
+func (s *Shard) receive(m *record.Mail, definitions []uint64) (result Result) {
 	switch {
 	case m.Wait != nil:
 		for _, earlier := range m.Before {
@@ -110,9 +118,15 @@ func (s *Shard) receive(m *record.Mail) (result Result) {
 			result.Hold = m.Signal.Key
 		}
 	case m.Announcement != nil:
-		result.Receipt = &record.Receipt{Signal: s.broadcast(m.Slot, m.Announcement).Key}
+		result.Receipt = &record.Receipt{Signal: s.broadcast(m.Slot, m.Announcement, definitions).Key}
 	case m.Reached != nil:
 		s.hearOfReach(m.Reached)
+	case m.Call != nil:
+		s.hearCall(m.Slot, m.Call, definitions)
+	case m.Child != nil:
+		s.hearOfChild(m.Child)
+	case m.Throw != nil:
+		s.hearThrow(m.Throw)
 	}
 	return result
 }
@@ -138,6 +152,8 @@ func (s *Shard) confirmed(m *record.Mail, receipt *record.Receipt) {
 		s.signalLogged(m.Signal.Key)
 	case m.Reached != nil:
 		s.reachConfirmed(m.Reached)
+	case m.Child != nil:
+		s.childNewsConfirmed(m.Child)
 	}
 }
 

@@ -73,7 +73,7 @@ func (s *script) answer(r *replica, req *api.Request, result Result) {
 	s.printf("%s", text)
 }
 
-var keyKinds = map[string]string{"JOB": "j", "INCIDENT": "x", "MESSAGE": "m", "SIGNAL": "g"}
+var keyKinds = map[string]string{"JOB": "j", "INCIDENT": "x", "MESSAGE": "m", "SIGNAL": "g", "CALL": "i", "CHILD": "i", "USER": "u"}
 
 func (s *script) newEvents(instance uint64) {
 	for _, e := range s.journal(instance, s.shown[instance]+1) {
@@ -122,6 +122,22 @@ func (s *script) gist(m *record.Mail) string {
 		return "interest in " + m.Interest.Name
 	case m.Signal != nil:
 		return "signal " + s.names[m.Signal.Key]
+	case m.Call != nil && m.Call.Cancelled:
+		return s.names[m.Call.Caller.Instance] + " calls off its child"
+	case m.Call != nil:
+		return s.names[m.Call.Caller.Instance] + " calls " + m.Binding.Id
+	case m.Child != nil && m.Child.Failure != "":
+		return "no result for " + s.names[m.Child.Caller.Instance] + ": " + m.Child.Failure
+	case m.Child != nil && m.Child.Completed:
+		return s.names[m.Child.Child] + " has completed"
+	case m.Child != nil:
+		return s.names[m.Child.Child] + " has started"
+	case m.Throw != nil && m.Throw.To == nil:
+		return "the throw goes back to " + s.names[m.Throw.Thrower]
+	case m.Throw != nil:
+		return m.Throw.Code + " of " + s.names[m.Throw.Thrower] + " goes up to " + s.names[m.Throw.To.Instance]
+	case m.Announcement != nil && m.Announcement.RequestId[0] == '~':
+		return "announcement of " + m.Announcement.Name
 	case m.Announcement != nil:
 		return "announcement of " + m.Announcement.RequestId
 	case m.Reached != nil:
@@ -140,6 +156,8 @@ func (s *script) status(name string) {
 		s.printf("%s is %s %s", name, m.State, s.namesOf(takers))
 	} else if g := s.signalStatus(key); g != nil {
 		s.printf("%s: %d of %d shards done, %d reached, complete=%t", name, g.ShardsDone, g.Shards, g.Delivered, g.Complete)
+	} else if u := s.home(key).userTask(key); u != nil {
+		s.printf("%s is %s, for %q", name, u.State, u.Assignee)
 	} else if i := s.describe(key); i != nil {
 		s.printf("%s is %s", name, i.Summary.State)
 	} else {

@@ -28,6 +28,8 @@ var tableOwners = map[byte]owner{
 	tableAnnex:    leadingKey,
 	tableAlias:    leadingKey,
 	tableStart:    leadingSlot,
+	tableCall:     leadingSlot,
+	tableSchedule: leadingSlot,
 	tableTimer:    waitingInstance,
 	tableJob:      func(_ *Config, _, value []byte) uint32 { return keys.Slot(number(value)) },
 
@@ -60,6 +62,7 @@ var sweepOwners = map[byte]owner{
 	sweepHeard:     copied,
 	sweepInterest:  copied,
 	sweepChanges:   copied,
+	sweepCall:      func(c *Config, _, row []byte) uint32 { return leadingSlot(c, row, nil) },
 	sweepTaker: func(c *Config, _, argument []byte) uint32 {
 		var news record.WaitNews
 		decode(argument, &news)
@@ -79,6 +82,12 @@ func sender(c *Config, _, value []byte) uint32 {
 		return keys.Slot(m.Vacancy.Instance)
 	case m.Signal != nil:
 		return keys.Slot(m.Signal.Key)
+	case m.Call != nil:
+		return keys.Slot(m.Call.Caller.Instance)
+	case m.Child != nil:
+		return callSlot(c.Salt, m.Child.Caller)
+	case m.Throw != nil:
+		return keys.Slot(m.Throw.From)
 	case m.Interest != nil, m.Reached != nil, m.Announcement != nil:
 		return everywhere
 	default:

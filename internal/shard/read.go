@@ -40,6 +40,10 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 			events := s.events(i, max(1, op.GetJournal.From), limit)
 			res.Result = &api.Response_Journal{Journal: &api.Journal{Events: events, JournalVersion: i.Version}}
 		}
+	case *api.Request_GetUserTask:
+		if task := s.userTask(op.GetUserTask.UserTaskKey); task != nil {
+			res.Result = &api.Response_UserTask{UserTask: task}
+		}
 	case *api.Request_GetMessage:
 		if msg := s.message(op.GetMessage.MessageKey); msg != nil {
 			res.Result = &api.Response_Message{Message: s.messageStatus(op.GetMessage.MessageKey, msg, now)}

@@ -60,6 +60,12 @@ func (s *Shard) run(inst *process.Instance, req *api.Request, cause process.Caus
 		return s.runner.Modify(inst, cause, op.Modify)
 	case *api.Request_Migrate:
 		return s.runner.Migrate(inst, cause, op.Migrate)
+	case *api.Request_CompleteUserTask:
+		return s.runner.CompleteUserTask(inst, cause, op.CompleteUserTask)
+	case *api.Request_AssignUserTask:
+		return s.runner.AssignUserTask(inst, cause, op.AssignUserTask)
+	case *api.Request_UpdateUserTask:
+		return s.runner.UpdateUserTask(inst, cause, op.UpdateUserTask)
 	case *api.Request_Cancel:
 		return s.runner.Cancel(inst, cause)
 	default:
@@ -99,6 +105,8 @@ func (x *indexer) WaitOpened(inst *process.Instance, w *process.Wait) {
 		s.awaitMessage(inst, w)
 	case process.SignalWait:
 		s.subscribe(inst, w)
+	case process.ChildWait:
+		s.call(inst, w)
 	}
 }
 
@@ -112,5 +120,7 @@ func (x *indexer) WaitClosed(inst *process.Instance, w *process.Wait) {
 		s.stopAwaitingMessage(inst, w)
 	case process.SignalWait:
 		s.unsubscribe(inst, w)
+	case process.ChildWait:
+		s.callOff(inst, w)
 	}
 }

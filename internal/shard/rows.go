@@ -26,6 +26,8 @@ const (
 	tableBroadcast = 10 // signal
 	tableMessage   = 11 // message
 	tableInstance  = 12 // instance
+	tableCall      = 30 // slot, parent, wait
+	tableSchedule  = 31 // slot, process
 
 	tableChange       = store.Ordered | 1  // number
 	tableSweep        = store.Ordered | 2  // due time, serial

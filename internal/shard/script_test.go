@@ -134,6 +134,10 @@ func (s *script) do(verb string, args []datadriven.CmdArg) {
 			r := s.shards[l.number(number)-1]
 			s.commit(r, detour(cmd, r))
 		}
+	case "unschedule":
+		s.unschedule(l.words[0])
+	case "reschedule":
+		s.schedule(s.schedules[l.number(l.words[0])-1])
 	case "settle":
 		s.quiet = true
 		s.settle()
@@ -201,7 +205,14 @@ func (s *script) request(verb string, l line) *api.Request {
 	case "fail":
 		return failJob(target, int32(l.number(l.take("retries", "0"))), l.duration(l.take("back-off", "0s")).Milliseconds())
 	case "throw":
-		return throwError(target)
+		req := throwError(target)
+		req.GetThrowError().ErrorCode = l.take("code", "E")
+		req.GetThrowError().Variables = l.variables()
+		return req
+	case "finish":
+		return &api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: &api.CompleteUserTask{UserTaskKey: target, Variables: l.variables()}}}
+	case "claim":
+		return &api.Request{Op: &api.Request_AssignUserTask{AssignUserTask: &api.AssignUserTask{UserTaskKey: target, Assignee: l.words[1], OnlyIfUnassigned: true}}}
 	case "update":
 		return updateJob(target, int32(l.number(l.take("retries", "1"))))
 	case "resolve":

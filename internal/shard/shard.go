@@ -87,6 +87,8 @@ type Shard struct {
 	reviews []uint64
 	// answering is the offer whose wait is being run.
 	answering *record.Offer
+	// returning is the call whose end is being run.
+	returning *record.Caller
 }
 
 type model struct {
@@ -147,13 +149,17 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 		if news := cmd.Mail.Wait; news != nil {
 			s.suspectGhost(news)
 		}
-		result = s.receive(cmd.Mail)
+		result = s.receive(cmd.Mail, cmd.Definitions)
 	case cmd.Work != nil:
 		s.fireTimers(int(cmd.Work.Timers))
 		s.runPasses(int(cmd.Work.Deliveries))
 		s.runSweeps(int(cmd.Work.Sweeps))
 	case cmd.Model != nil:
 		s.install(cmd.Model)
+	case cmd.Schedules != nil:
+		for _, schedule := range cmd.Schedules {
+			s.reschedule(schedule)
+		}
 	case cmd.Settings != nil:
 		s.meta.Settings = cmd.Settings
 	default:
@@ -190,7 +196,7 @@ func (s *Shard) request(cmd *record.Command) Result {
 	case *api.Request_Broadcast:
 		return s.broadcast(cmd.Slot, &record.Announcement{
 			Name: op.Broadcast.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint, Variables: op.Broadcast.Variables,
-		})
+		}, cmd.Definitions)
 	default:
 		return s.instanceRequest(cmd)
 	}

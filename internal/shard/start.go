@@ -14,7 +14,7 @@ const (
 	startByBusinessID = 'b' // process, business id
 	startEarlier      = 'e' // process, business id, request id
 	startByRequestID  = 'r' // process, request id
-	startByMessage    = 'm' // instance
+	startUnasked      = 'm' // instance
 )
 
 func startKey(slot uint32, kind byte, processID, id string) rowKey {
@@ -82,18 +82,29 @@ func (s *Shard) startByMessage(m *model, key uint64, msg *record.Message) *insta
 	step := s.runner.StartByMessage(inst.Instance, m.definition.Key,
 		process.Cause{Time: s.meta.Now, RequestID: msg.MessageId},
 		process.Message{Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, Variables: msg.Variables})
-	s.rows.Insert(in(tableStart).slot(slot).kind(startByMessage).key(inst.Key), s.encode(&record.Answer{Key: inst.Key}))
-	return s.create(inst, step)
+	return s.createUnasked(inst, step)
+}
+
+// createUnasked stores an instance that no start request stands for.
+func (s *Shard) createUnasked(i *instance, step []byte) *instance {
+	s.rows.Insert(in(tableStart).slot(keys.Slot(i.Key)).kind(startUnasked).key(i.Key), s.encode(&record.Answer{Key: i.Key}))
+	return s.create(i, step)
+}
+
+// anySlot draws one of the shard's slots, so that a split shares out the instances
+// that have no slot of their own.
+func (s *Shard) anySlot() uint32 {
+	return s.Slots.First + keys.SlotOf(s.Salt, string(numberValue(s.meta.Block)))%(s.Slots.Last-s.Slots.First+1)
 }
 
 // startRow returns the key that the instance's row in the start table has now,
 // or had before a later start took over its business id.
 func (s *Shard) startRow(i *instance) rowKey {
 	slot := keys.Slot(i.Key)
-	if i.StartMessage != "" {
-		return in(tableStart).slot(slot).kind(startByMessage).key(i.Key)
-	}
 	requestID := s.events(i, 1, 1)[0].RequestId
+	if requestID == "" {
+		return in(tableStart).slot(slot).kind(startUnasked).key(i.Key)
+	}
 	if i.BusinessID == "" {
 		return startKey(slot, startByRequestID, i.ModelAt(1).ID, requestID)
 	}

@@ -22,6 +22,7 @@ const (
 	sweepInterest  = 'n' // name
 	sweepTaker     = 't' // the news of a wait's opening
 	sweepChanges   = 'c' // the last change to go
+	sweepCall      = 'k' // its row
 )
 
 const (
@@ -109,6 +110,8 @@ func (s *Shard) sweep(kind byte, argument []byte) (deleted int) {
 		s.reviewInterest(string(argument))
 	case sweepTaker:
 		s.reviewTaker(argument)
+	case sweepCall:
+		s.rows.Delete(argument)
 	case sweepChanges:
 		deleted = s.trimChanges(number(argument))
 		again = deleted == rowsPerItem

@@ -29,11 +29,12 @@ func (s *Shard) fireTimers(limit int) {
 			return
 		}
 		key, waitID := instanceAndWait(row)
-		i := s.instance(key)
-		s.deliverOwed(i)
-		// An earlier timer or a signal may have cancelled it.
-		if i.Wait(waitID) != nil {
-			s.effects.Tally.fired(s.meta.Now - int64(number(row[1:])))
+		late := s.meta.Now - int64(number(row[1:]))
+		if isScheduleTimer(key) {
+			s.effects.Tally.fired(late)
+			s.fireSchedule(row, waitID)
+		} else if i := s.awake(key); i != nil && i.Wait(waitID) != nil { // An earlier timer or a signal may have cancelled it.
+			s.effects.Tally.fired(late)
 			s.record(i, s.runner.FireTimer(i.Instance, process.Cause{Time: s.meta.Now}, waitID))
 		}
 		s.instances.release()

@@ -35,6 +35,8 @@ type lead struct {
 	// working says that a Work command is under way, and alarm when one is next due.
 	working bool
 	alarm   int64
+	// scheduledAt is a version of the catalog whose schedules the shard has.
+	scheduledAt uint64
 
 	postman *postman
 	jobs    *jobs
@@ -149,6 +151,11 @@ func (l *lead) work() {
 	if l.working {
 		return
 	}
+	// These go first, so that no timer fires of a version that this node knows to be replaced.
+	if schedules := l.newSchedules(); schedules != nil {
+		l.perform(&record.Command{Schedules: schedules})
+		return
+	}
 	backlog, now := l.shard.Backlog(), l.seat.Now()
 	due := min(backlog.NextTimer, backlog.NextSweep)
 	// A signal with large variables can fill memory faster than checkpoints empty it.
@@ -165,13 +172,17 @@ func (l *lead) work() {
 		}
 		return
 	}
-	l.working = true
 	shares := uint32(min(1+max(0, now-backlog.NextTimer)/lateStep, maxShares))
 	batch := &record.Work{Timers: shares * timersPerWork, Deliveries: deliveriesPerWork, Sweeps: sweepsPerWork}
 	if !delivering {
 		batch.Deliveries = 0
 	}
-	l.propose(&record.Command{Work: batch}, func(ok bool) {
+	l.perform(&record.Command{Work: batch})
+}
+
+func (l *lead) perform(cmd *record.Command) {
+	l.working = true
+	l.propose(cmd, func(ok bool) {
 		if l.working = false; ok {
 			l.work()
 		}

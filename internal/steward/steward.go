@@ -34,6 +34,9 @@ type Node interface {
 	// Deliver has the owner of a slot log a command, with what the binding names if
 	// there is one, and says on some loop whether it surely did.
 	Deliver(slot uint32, binding *record.Binding, command []byte, done func(receipt *record.Receipt, ok bool))
+	// Schedules returns the node's version of the catalog and, if that is not the one
+	// given, the timer start events that it has for some slots.
+	Schedules(slots keys.Range, known uint64) (schedules []*record.Schedule, version uint64)
 	// Supply says whether a shard that this node leads has jobs of a type to hand out.
 	Supply(shard uint64, jobType string, available bool)
 }

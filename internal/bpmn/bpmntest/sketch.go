@@ -101,6 +101,10 @@ func (s *sketcher) element(declaration, inner string) string {
 			headers += tag("z:header", "", "key", first, "value", second)
 		case "script":
 			extensions += tag("z:script", "", "resultVariable", first, "expression", second)
+		case "call":
+			extensions += tag("z:calledElement", "", append([]string{"processId", first}, strings.Fields(second)...)...)
+		case "with":
+			extensions += tag("z:"+first, "", strings.Fields(second)...)
 		case "input", "output":
 			mappings += tag("z:"+name, "", "target", first, "source", second)
 		case "on":

@@ -1,0 +1,142 @@
+package process
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/feel"
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+// evaluateTask works out who a user task is for, and when. It returns the task encoded.
+func (r *Runner) evaluateTask(model *bpmn.UserTask) (string, *failure) {
+	p := taskParts{runner: r}
+	task := encodeTask(&api.UserTask{
+		Assignee:       p.text("assignee", model.Assignee),
+		CandidateUsers: p.names("list of candidate users", model.CandidateUsers), CandidateGroups: p.names("list of candidate groups", model.CandidateGroups),
+		DueDate: p.date("due date", model.DueDate), FollowUpDate: p.date("follow-up date", model.FollowUpDate),
+		Priority: p.priority(model.Priority),
+		FormId:   p.text("form id", model.Form.ID), ExternalFormReference: p.text("form reference", model.ExternalForm),
+		CreatedAt: r.now,
+	})
+	if p.failure == nil && !r.inst.hasRoom(len(task)) {
+		return "", noRoom()
+	}
+	return task, p.failure
+}
+
+// taskParts keeps the first failure. A part that is null or empty is left out.
+type taskParts struct {
+	runner  *Runner
+	failure *failure
+}
+
+func (p *taskParts) value(text bpmn.Text) (value feel.Value) {
+	if p.failure == nil {
+		value, p.failure = p.runner.evaluateText(text)
+	}
+	if value == "" {
+		return nil
+	}
+	return value
+}
+
+func (p *taskParts) refuse(what string, text bpmn.Text, value feel.Value, want string) {
+	if p.failure == nil {
+		p.failure = wrongType(what, text.Expression, value, want)
+	}
+}
+
+func (p *taskParts) text(what string, text bpmn.Text) string {
+	value := p.value(text)
+	if value != nil && textOf(value) == "" {
+		p.refuse(what, text, value, "a string")
+	}
+	return textOf(value)
+}
+
+func (p *taskParts) names(what string, text bpmn.Text) (names []string) {
+	if text.Expression == nil {
+		for name := range strings.SplitSeq(text.Static, ",") {
+			if name = strings.TrimSpace(name); name != "" {
+				names = append(names, name)
+			}
+		}
+		return names
+	}
+	value := p.value(text)
+	list, ok := value.(feel.List)
+	for _, item := range list {
+		names, ok = append(names, textOf(item)), ok && textOf(item) != ""
+	}
+	if value != nil && !ok {
+		p.refuse(what, text, value, "a list of strings")
+	}
+	return names
+}
+
+func (p *taskParts) date(what string, text bpmn.Text) string {
+	value := p.value(text)
+	if value == nil {
+		return ""
+	}
+	at, ok := instant(value)
+	if year := at.UTC().Year(); !ok || year < 0 || year > 9999 {
+		p.refuse(what, text, value, "a date and time before the year 10000")
+	}
+	return formatDate(at)
+}
+
+// formatDate gives text that sorts as the times do.
+func formatDate(at time.Time) string { return at.UTC().Format("2006-01-02T15:04:05.000Z") }
+
+func (p *taskParts) priority(text bpmn.Text) int32 {
+	value := p.value(text)
+	priority, err := strconv.ParseUint(textOf(value), 10, 31)
+	if err != nil || priority > api.MaxPriority {
+		p.refuse("priority", text, value, "a whole number from 0 to 100")
+	}
+	return int32(priority)
+}
+
+// jobHeaders adds to a job's headers, if it is a user task's, what Camunda's workers look for there.
+func (t *token) jobHeaders() []byte {
+	if t.task == "" {
+		return t.element.Job.Headers
+	}
+	var headers store
+	if own := t.element.Job.Headers; string(own) != "{}" {
+		headers.set(own)
+	}
+	add := func(name, value string) {
+		if value != "" {
+			headers.set(variables.Append(nil, []byte("io.camunda.zeebe:"+name), variables.AppendString(nil, []byte(value))))
+		}
+	}
+	task := decodeTask(t.task)
+	add("assignee", task.Assignee)
+	add("candidateUsers", jsonList(task.CandidateUsers))
+	add("candidateGroups", jsonList(task.CandidateGroups))
+	add("dueDate", task.DueDate)
+	add("followUpDate", task.FollowUpDate)
+	add("formKey", task.ExternalFormReference)
+	if headers.empty() {
+		return t.element.Job.Headers
+	}
+	return headers.document()
+}
+
+// jsonList returns "" for no names.
+func jsonList(names []string) string {
+	if len(names) == 0 {
+		return ""
+	}
+	var list []byte
+	for _, name := range names {
+		list = variables.AppendString(append(list, ','), []byte(name))
+	}
+	return "[" + string(list[1:]) + "]"
+}

@@ -1,0 +1,127 @@
+package process
+
+import "github.com/millrace-io/millrace/internal/bpmn"
+
+// maxCallDepth ends a process that calls itself without end.
+const maxCallDepth = 1000
+
+// A Caller is a call activity's wait, as its child knows it.
+type Caller struct {
+	Instance, Wait uint64
+	// Element is the key of the call activity's instance.
+	Element uint64
+	// Depth counts the calls above the child, this one included.
+	Depth uint32
+}
+
+func (r *Runner) enterCall(t *token) *failure {
+	id, f := r.evaluateName("id of the called process", t.element.Call.Process.ID)
+	if f == nil && r.inst.Caller.Depth >= maxCallDepth {
+		f = fail(calledElementError, "calls would nest more than %d deep: cancel the instance at the top, and look for a process that calls itself without end", maxCallDepth)
+	}
+	if f == nil {
+		f = r.stageCatches(t)
+	}
+	if f != nil {
+		return f
+	}
+	r.emitStaged()
+	r.emitAbout(t, r.withOwnKey(t, &event{kind: childRequested, name: id}))
+	r.work += len(t.passedDown()) / bytesPerWork // The host is about to copy them.
+	r.takeMail()
+	return nil
+}
+
+func (t *token) passedDown() []byte {
+	if t.element.Call.AllDown {
+		return t.visible()
+	}
+	return t.variables.document()
+}
+
+// Call describes the child that a ChildWait asks for.
+func (inst *Instance) Call(w *Wait) (_ Caller, process bpmn.Binding, variables []byte) {
+	return Caller{inst.Key, w.ID, w.token.key, inst.Caller.Depth + 1}, w.element.Call.Process, w.token.passedDown()
+}
+
+// StartByCall runs an instance without history from its none start event, which it must have.
+func (r *Runner) StartByCall(inst *Instance, definitionKey uint64, c Cause, caller Caller, businessID string, variables []byte) []byte {
+	start := inst.Model.NoneStart
+	r.begin(inst, &c)
+	r.emit(&event{kind: instanceStarted, element: start, number: definitionKey, text: businessID, variables: variables})
+	r.emit(&event{kind: callReceived, element: start, key: caller.Instance, number: caller.Wait, tokenKey: caller.Element, retries: int32(caller.Depth)})
+	r.complete(inst.newestToken())
+	return r.finish()
+}
+
+// ChildStarted notes the child of a ChildWait, which must exist.
+func (r *Runner) ChildStarted(inst *Instance, c Cause, waitID, child uint64) []byte {
+	w := inst.Wait(waitID)
+	r.begin(inst, &c)
+	r.emit(&event{kind: childStarted, element: w.element, subject: w.ID, key: child, name: w.Name})
+	return r.finish()
+}
+
+// ChildCompleted ends a ChildWait, which must exist, with its child's variables.
+func (r *Runner) ChildCompleted(inst *Instance, c Cause, waitID uint64, variables []byte) []byte {
+	w := inst.Wait(waitID)
+	if !w.element.Call.AllUp && len(w.element.Outputs) == 0 {
+		variables = nil
+	}
+	r.begin(inst, &c)
+	r.deliver(w.token, &event{kind: childCompleted, key: w.Child, variables: variables})
+	return r.finish()
+}
+
+// CallFailed ends a ChildWait, which must exist, with an incident.
+func (r *Runner) CallFailed(inst *Instance, c Cause, waitID uint64, reason string) []byte {
+	w := inst.Wait(waitID)
+	r.begin(inst, &c)
+	r.emitAbout(w.token, &event{kind: callFailed, key: w.Child, name: w.Name})
+	r.raise(w.token, fail(calledElementError, "the call of process %q has failed, because %s: mend that, then resolve this to call it again", w.Name, reason))
+	return r.finish()
+}
+
+// A Thrown is an error or an escalation that has left its instance.
+type Thrown struct {
+	Escalation    bool
+	Code, Message string
+	Variables     []byte
+}
+
+func (r *Runner) throwToParent(t *token, th thrown, message string) {
+	r.emitAbout(t, &event{kind: thrownToParent, name: th.code})
+	r.host.Throw(r.inst, r.inst.Version, Thrown{th.kind == bpmn.Escalation, th.code, message, th.variables})
+}
+
+// CatchFromChild throws again at a ChildWait, which must exist. There is no step if
+// nothing in this instance catches it.
+func (r *Runner) CatchFromChild(inst *Instance, c Cause, waitID uint64, from Thrown) []byte {
+	th := thrown{bpmn.Error, from.Code, from.Variables}
+	if from.Escalation {
+		th.kind = bpmn.Escalation
+	}
+	catcher := inst.Wait(waitID).token.catcher(th)
+	if catcher == nil {
+		return nil
+	}
+	r.begin(inst, &c)
+	r.catch(catcher, th)
+	return r.finish()
+}
+
+// ThrowReturned ends a ParentWait, which must exist, whose throw has interrupted nothing.
+func (r *Runner) ThrowReturned(inst *Instance, c Cause, waitID uint64, message string) []byte {
+	w := inst.Wait(waitID)
+	r.begin(inst, &c)
+	r.emit(&event{kind: throwReturned, element: w.element, subject: w.ID, name: w.Name})
+	switch t := w.token; {
+	case t.job.key != 0:
+		r.raise(t, uncaughtFromJob(w.Name, message))
+	case t.element.Trigger.Kind == bpmn.Error:
+		r.raise(t, uncaught(w.Name))
+	default:
+		r.complete(t)
+	}
+	return r.finish()
+}

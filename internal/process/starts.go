@@ -1,0 +1,54 @@
+package process
+
+import (
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/cycle"
+)
+
+// StartByMessage runs an instance without history from the start event for a
+// message, whose name must be among the model's MessageStarts.
+func (r *Runner) StartByMessage(inst *Instance, definitionKey uint64, c Cause, m Message) []byte {
+	return r.startAt(inst, definitionKey, c, inst.Model.StartFor(bpmn.Message, m.Name), m.received())
+}
+
+// StartBySignal does so for one of the model's SignalStarts.
+func (r *Runner) StartBySignal(inst *Instance, definitionKey uint64, c Cause, signalKey uint64, name string, variables []byte) []byte {
+	return r.startAt(inst, definitionKey, c, inst.Model.StartFor(bpmn.Signal, name),
+		event{kind: signalReceived, key: signalKey, name: name, variables: variables})
+}
+
+// StartByTimer does so for one of the model's TimerStarts.
+func (r *Runner) StartByTimer(inst *Instance, definitionKey uint64, c Cause, start *bpmn.Element, dueAt int64) []byte {
+	return r.startAt(inst, definitionKey, c, start, event{kind: timerFired, dueAt: dueAt})
+}
+
+func (r *Runner) startAt(inst *Instance, definitionKey uint64, c Cause, start *bpmn.Element, trigger event) []byte {
+	r.begin(inst, &c)
+	r.emit(&event{kind: instanceStarted, element: start, number: definitionKey})
+	r.deliver(inst.newestToken(), &trigger)
+	return r.finish()
+}
+
+// FirstStart returns when a timer start event that comes into force now is first due,
+// if ever, and what remains of it if it is a cycle.
+func (r *Runner) FirstStart(start *bpmn.Element, now int64) (due int64, rest string, ok bool) {
+	r.earlierWork, r.work, r.now = r.Work(), 0, now
+	r.scope.reset(nil)
+	await := r.awaitTime
+	if start.Trigger.Kind == bpmn.Cycle {
+		await = r.awaitCycle
+	}
+	var e event
+	f := await(&e, start.Trigger)
+	return e.dueAt, e.name, f == nil && e.dueAt != 0
+}
+
+// NextStart returns the same for one that was due, and has fired now.
+func NextStart(rest string, due, now int64) (int64, string, bool) {
+	if rest == "" {
+		return 0, "", false
+	}
+	c, _ := cycle.Parse(rest) // It wrote that text itself.
+	c, due, ok := c.Next(due, now)
+	return due, c.String(), ok
+}

@@ -1,0 +1,171 @@
+package process
+
+import (
+	"iter"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+// A user task's key is that of its token. Each of its events holds all that the model
+// does not, encoded, so the fold only keeps the latest and a reader needs no earlier one.
+
+func encodeTask(task *api.UserTask) string {
+	encoded, _ := task.MarshalVT() // Generated code has no error to give.
+	return string(encoded)
+}
+
+func decodeTask(encoded string) *api.UserTask {
+	task := new(api.UserTask)
+	_ = task.UnmarshalVT([]byte(encoded)) // It wrote those bytes itself.
+	return task
+}
+
+func describeTask(encoded string, instance uint64, element *bpmn.Element, key uint64) *api.UserTask {
+	task := decodeTask(encoded)
+	task.Key, task.InstanceKey, task.ElementId, task.ElementInstanceKey = key, instance, element.ID, key
+	if element.UserTask != nil {
+		task.Name, task.CustomHeaders = element.UserTask.Name, element.UserTask.Headers
+	}
+	return task
+}
+
+func (inst *Instance) setTask(t *token, task string) {
+	inst.kept += len(task) - len(t.task)
+	t.task = task
+}
+
+func (inst *Instance) applyToTask(t *token, e *event, now int64) {
+	inst.setTask(t, e.text)
+	switch e.kind {
+	case userTaskCreated:
+		inst.takeOwnKey(t, e)
+		inst.openWait(t, UserTaskWait, e, now)
+	case userTaskCompleted, userTaskCanceled:
+		inst.setTask(t, "")
+		inst.applyResult(t, e.destination, e.variables)
+	}
+}
+
+func (r *Runner) enterUserTask(t *token) *failure {
+	task, f := r.evaluateTask(t.element.UserTask)
+	if f == nil {
+		f = r.stageCatches(t)
+	}
+	if f != nil {
+		return f
+	}
+	r.emitStaged()
+	e := r.withOwnKey(t, &event{kind: userTaskCreated, text: task})
+	e.key = max(t.key, e.tokenKey)
+	r.emitAbout(t, e)
+	r.takeMail()
+	return nil
+}
+
+// UserTask returns a user task that has not ended, less its definition, or nil.
+func (inst *Instance) UserTask(key uint64) *api.UserTask {
+	t, refusal := inst.taskToken(key)
+	if refusal != nil {
+		return nil
+	}
+	return describeTask(t.task, inst.Key, t.element, key)
+}
+
+// UserTasks yields all of those, oldest first.
+func (inst *Instance) UserTasks() iter.Seq[*api.UserTask] {
+	return func(yield func(*api.UserTask) bool) {
+		for _, w := range inst.waits {
+			if w.Kind == UserTaskWait && !yield(describeTask(w.token.task, inst.Key, w.element, w.token.key)) {
+				return
+			}
+		}
+	}
+}
+
+func (inst *Instance) taskToken(key uint64) (*token, *Refusal) {
+	if t := inst.tokenWith(key); t != nil && t.key == key && t.waitFor(UserTaskWait) != nil {
+		return t, nil
+	}
+	return nil, refuse(api.Code_NOT_FOUND, "there is no open user task %d: it may have been completed, or cancelled with its element", key)
+}
+
+// CompleteUserTask moves on from a user task.
+func (r *Runner) CompleteUserTask(inst *Instance, c Cause, req *api.CompleteUserTask) ([]byte, *Refusal) {
+	t, refusal := inst.taskToken(req.UserTaskKey)
+	if refusal != nil {
+		return nil, refusal
+	}
+	r.begin(inst, &c)
+	to, fits := r.route(t.element, t, req.Variables, t.keeps())
+	if !fits {
+		return nil, tooLarge()
+	}
+	r.endTask(t, api.UserTask_COMPLETED, &event{kind: userTaskCompleted, variables: req.Variables, destination: to})
+	r.complete(t)
+	return r.finish(), nil
+}
+
+func (r *Runner) endTask(t *token, state api.UserTask_State, e *event) {
+	task := decodeTask(t.task)
+	task.State, task.EndedAt = state, r.now
+	e.key, e.text = t.key, encodeTask(task)
+	r.emitAbout(t, e)
+	r.host.TaskEnded(describeTask(e.text, r.inst.Key, t.element, t.key))
+}
+
+// AssignUserTask sets or removes a user task's assignee.
+func (r *Runner) AssignUserTask(inst *Instance, c Cause, req *api.AssignUserTask) ([]byte, *Refusal) {
+	t, refusal := inst.taskToken(req.UserTaskKey)
+	if refusal != nil {
+		return nil, refusal
+	}
+	task := decodeTask(t.task)
+	if req.OnlyIfUnassigned && task.Assignee != "" {
+		return nil, refuse(api.Code_INVALID_STATE, "user task %d is already assigned to %q: unassign it first, or allow the override", t.key, task.Assignee)
+	}
+	task.Assignee = req.Assignee
+	return r.changeTask(inst, c, t, userTaskAssigned, task)
+}
+
+// UpdateUserTask changes a user task's candidates, dates or priority.
+func (r *Runner) UpdateUserTask(inst *Instance, c Cause, req *api.UpdateUserTask) ([]byte, *Refusal) {
+	t, refusal := inst.taskToken(req.UserTaskKey)
+	if refusal != nil {
+		return nil, refusal
+	}
+	task := decodeTask(t.task)
+	if req.CandidateUsers != nil {
+		task.CandidateUsers = req.CandidateUsers.Names
+	}
+	if req.CandidateGroups != nil {
+		task.CandidateGroups = req.CandidateGroups.Names
+	}
+	if req.Priority != nil {
+		task.Priority = *req.Priority
+	}
+	updateDate(&task.DueDate, req.DueDate)
+	updateDate(&task.FollowUpDate, req.FollowUpDate)
+	return r.changeTask(inst, c, t, userTaskUpdated, task)
+}
+
+func updateDate(date, update *string) {
+	if update == nil {
+		return
+	}
+	*date = ""
+	if at, err := time.Parse(time.RFC3339, *update); err == nil {
+		*date = formatDate(at)
+	}
+}
+
+func (r *Runner) changeTask(inst *Instance, c Cause, t *token, kind eventKind, task *api.UserTask) ([]byte, *Refusal) {
+	e := event{kind: kind, key: t.key, text: encodeTask(task)}
+	if growth := len(e.text) - len(t.task); growth > 0 && !inst.hasRoom(growth) {
+		return nil, tooLarge()
+	}
+	r.begin(inst, &c)
+	r.emitAbout(t, &e)
+	return r.finish(), nil
+}
