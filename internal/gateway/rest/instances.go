@@ -99,12 +99,14 @@ type View struct {
 	State              string `json:"state" doc:"ACTIVE, COMPLETED or TERMINATED."`
 	JournalVersion     uint64 `json:"journalVersion" doc:"The last event that this reply reflects."`
 	Definition
-	ProcessDefinitionName string   `json:"processDefinitionName" doc:"The same as processDefinitionId."`
-	BusinessID            string   `json:"businessId,omitempty"`
-	StartDate             Time     `json:"startDate"`
-	EndDate               Time     `json:"endDate,omitempty"`
-	HasIncident           bool     `json:"hasIncident"`
-	Tags                  []string `json:"tags" doc:"Always empty."`
+	ProcessDefinitionName    string   `json:"processDefinitionName" doc:"The same as processDefinitionId."`
+	BusinessID               string   `json:"businessId,omitempty"`
+	StartDate                Time     `json:"startDate"`
+	EndDate                  Time     `json:"endDate,omitempty"`
+	HasIncident              bool     `json:"hasIncident"`
+	ParentProcessInstanceKey Key      `json:"parentProcessInstanceKey,omitzero" doc:"Of the instance that called this one."`
+	ParentElementInstanceKey Key      `json:"parentElementInstanceKey,omitzero" doc:"Of its call activity."`
+	Tags                     []string `json:"tags" doc:"Always empty."`
 }
 
 func viewReply(resp *api.Response) View { return viewOf(resp.GetView()) }
@@ -115,6 +117,7 @@ func viewOf(v *api.View) View {
 		Definition: definitionOf(v.GetDefinition()), ProcessDefinitionName: v.GetDefinition().GetProcessId(),
 		BusinessID: v.GetBusinessId(), StartDate: timeOf(v.GetStartedAt()), EndDate: optionalTime(v.GetEndedAt()),
 		HasIncident: v.GetHasIncident(), Tags: []string{},
+		ParentProcessInstanceKey: Key(v.GetParentInstanceKey()), ParentElementInstanceKey: Key(v.GetParentElementInstanceKey()),
 	}
 }
 
@@ -131,7 +134,7 @@ type Instance struct {
 
 // A Wait is something that must happen before an instance can move on.
 type Wait struct {
-	Kind               string `json:"kind" doc:"JOB, TIMER, MESSAGE, SIGNAL or INCIDENT."`
+	Kind               string `json:"kind" doc:"JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT or INCIDENT."`
 	ElementID          string `json:"elementId"`
 	ElementInstanceKey Key    `json:"elementInstanceKey,omitzero"`
 	Since              Time   `json:"since,omitempty"`
@@ -140,7 +143,7 @@ type Wait struct {
 
 // A Subject says what a wait or an event is about. Each member is set where it applies.
 type Subject struct {
-	Key            Key    `json:"key,omitzero" doc:"Of the job, incident, message or signal."`
+	Key            Key    `json:"key,omitzero" doc:"Of the job, user task, incident, message or signal, or of the other instance in a call."`
 	Name           string `json:"name,omitempty" doc:"A job's or an incident's type, or a message's or a signal's name."`
 	CorrelationKey string `json:"correlationKey,omitempty"`
 	DueAt          Time   `json:"dueAt,omitempty"`
