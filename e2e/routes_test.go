@@ -50,13 +50,13 @@ func TestEveryRouteWorks(t *testing.T) {
 	start := post(object{"processDefinitionKey": definition.ProcessDefinitionKey, "variables": o.variables()}, "/v2/process-instances")
 	key := answer[rest.Started](d, start).ProcessInstanceKey
 
+	useViewRoutes(d, definition.ProcessDefinitionKey)
 	useJobRoutes(d, key)
 	useEventRoutes(d, key, o)
 	d.must(post(nil, "/v2/process-instances/%d/cancellation", key))
 	require.Equal(t, "TERMINATED", d.instance(key).State)
 	require.Equal(t, requireFolds(d, key)[2:5], read[rest.Journal](d, "/api/v1/instances/%d/journal?from=3&limit=3", key).Events)
 	require.Equal(t, []rest.Key{key}, d.census())
-	require.Equal(t, 501, d.send(post(nil, "/v2/process-instances/search")).status)
 	useNodeRoutes(d)
 	refuseBadKeys(d)
 }

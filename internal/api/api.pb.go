@@ -255,7 +255,7 @@ func (x MessageStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageStatus_State.Descriptor instead.
 func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64, 0}
 }
 
 type RequestBatch struct {
@@ -359,6 +359,10 @@ type Request struct {
 	//	*Request_CompleteJob
 	//	*Request_ActivateJobs
 	//	*Request_GetView
+	//	*Request_Search
+	//	*Request_Count
+	//	*Request_GetDefinition
+	//	*Request_ReadFeed
 	//	*Request_Broadcast
 	//	*Request_SendMessage
 	//	*Request_Cancel
@@ -479,6 +483,42 @@ func (x *Request) GetGetView() *GetView {
 	if x != nil {
 		if x, ok := x.Op.(*Request_GetView); ok {
 			return x.GetView
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSearch() *Search {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Search); ok {
+			return x.Search
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetCount() *Count {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Count); ok {
+			return x.Count
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetDefinition() *GetDefinition {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetDefinition); ok {
+			return x.GetDefinition
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReadFeed() *ReadFeed {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ReadFeed); ok {
+			return x.ReadFeed
 		}
 	}
 	return nil
@@ -724,6 +764,22 @@ type Request_GetView struct {
 	GetView *GetView `protobuf:"bytes,7,opt,name=get_view,json=getView,proto3,oneof"`
 }
 
+type Request_Search struct {
+	Search *Search `protobuf:"bytes,60,opt,name=search,proto3,oneof"`
+}
+
+type Request_Count struct {
+	Count *Count `protobuf:"bytes,61,opt,name=count,proto3,oneof"`
+}
+
+type Request_GetDefinition struct {
+	GetDefinition *GetDefinition `protobuf:"bytes,62,opt,name=get_definition,json=getDefinition,proto3,oneof"`
+}
+
+type Request_ReadFeed struct {
+	ReadFeed *ReadFeed `protobuf:"bytes,63,opt,name=read_feed,json=readFeed,proto3,oneof"`
+}
+
 type Request_Broadcast struct {
 	Broadcast *Broadcast `protobuf:"bytes,8,opt,name=broadcast,proto3,oneof"`
 }
@@ -830,6 +886,14 @@ func (*Request_ActivateJobs) isRequest_Op() {}
 
 func (*Request_GetView) isRequest_Op() {}
 
+func (*Request_Search) isRequest_Op() {}
+
+func (*Request_Count) isRequest_Op() {}
+
+func (*Request_GetDefinition) isRequest_Op() {}
+
+func (*Request_ReadFeed) isRequest_Op() {}
+
 func (*Request_Broadcast) isRequest_Op() {}
 
 func (*Request_SendMessage) isRequest_Op() {}
@@ -892,6 +956,9 @@ type Response struct {
 	//	*Response_UserTask
 	//	*Response_Jobs
 	//	*Response_View
+	//	*Response_Found
+	//	*Response_Counts
+	//	*Response_Feed
 	//	*Response_Deployment
 	//	*Response_Instance
 	//	*Response_Journal
@@ -1007,6 +1074,33 @@ func (x *Response) GetView() *View {
 	return nil
 }
 
+func (x *Response) GetFound() *Found {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Found); ok {
+			return x.Found
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetCounts() *Counts {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Counts); ok {
+			return x.Counts
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetFeed() *Feed {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetDeployment() *Deployment {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Deployment); ok {
@@ -1109,6 +1203,18 @@ type Response_View struct {
 	View *View `protobuf:"bytes,7,opt,name=view,proto3,oneof"`
 }
 
+type Response_Found struct {
+	Found *Found `protobuf:"bytes,60,opt,name=found,proto3,oneof"`
+}
+
+type Response_Counts struct {
+	Counts *Counts `protobuf:"bytes,61,opt,name=counts,proto3,oneof"`
+}
+
+type Response_Feed struct {
+	Feed *Feed `protobuf:"bytes,63,opt,name=feed,proto3,oneof"`
+}
+
 type Response_Deployment struct {
 	Deployment *Deployment `protobuf:"bytes,8,opt,name=deployment,proto3,oneof"`
 }
@@ -1152,6 +1258,12 @@ func (*Response_UserTask) isResponse_Result() {}
 func (*Response_Jobs) isResponse_Result() {}
 
 func (*Response_View) isResponse_Result() {}
+
+func (*Response_Found) isResponse_Result() {}
+
+func (*Response_Counts) isResponse_Result() {}
+
+func (*Response_Feed) isResponse_Result() {}
 
 func (*Response_Deployment) isResponse_Result() {}
 
@@ -4445,6 +4557,464 @@ func (x *View) GetParentElementInstanceKey() uint64 {
 	return 0
 }
 
+type Found struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// Where the next page begins. None means that this one is the last.
+	Next *Place `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// How many items meet the conditions; at least so many, unless it is exact.
+	Total         uint64    `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Exact         bool      `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
+	Coverage      *Coverage `protobuf:"bytes,5,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Found) Reset() {
+	*x = Found{}
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Found) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Found) ProtoMessage() {}
+
+func (x *Found) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Found.ProtoReflect.Descriptor instead.
+func (*Found) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *Found) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *Found) GetNext() *Place {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Found) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *Found) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
+func (x *Found) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+type Item struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Place *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	// What was found, or what that belongs to. For a definition it has nothing else.
+	Instance *View `protobuf:"bytes,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	// For an element or an incident.
+	Element       *ElementInstance `protobuf:"bytes,3,opt,name=element,proto3" json:"element,omitempty"`
+	Variable      *Variable        `protobuf:"bytes,4,opt,name=variable,proto3" json:"variable,omitempty"`
+	UserTask      *UserTask        `protobuf:"bytes,5,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
+	Xml           []byte           `protobuf:"bytes,6,opt,name=xml,proto3" json:"xml,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Item) Reset() {
+	*x = Item{}
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Item) ProtoMessage() {}
+
+func (x *Item) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Item.ProtoReflect.Descriptor instead.
+func (*Item) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *Item) GetPlace() *Place {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *Item) GetInstance() *View {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
+func (x *Item) GetElement() *ElementInstance {
+	if x != nil {
+		return x.Element
+	}
+	return nil
+}
+
+func (x *Item) GetVariable() *Variable {
+	if x != nil {
+		return x.Variable
+	}
+	return nil
+}
+
+func (x *Item) GetUserTask() *UserTask {
+	if x != nil {
+		return x.UserTask
+	}
+	return nil
+}
+
+func (x *Item) GetXml() []byte {
+	if x != nil {
+		return x.Xml
+	}
+	return nil
+}
+
+type Counts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of keys.
+	Definitions []*DefinitionCount `protobuf:"bytes,1,rep,name=definitions,proto3" json:"definitions,omitempty"`
+	// In the order of time.
+	Hours         []*HourCount `protobuf:"bytes,2,rep,name=hours,proto3" json:"hours,omitempty"`
+	Coverage      *Coverage    `protobuf:"bytes,3,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Counts) Reset() {
+	*x = Counts{}
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Counts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Counts) ProtoMessage() {}
+
+func (x *Counts) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Counts.ProtoReflect.Descriptor instead.
+func (*Counts) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *Counts) GetDefinitions() []*DefinitionCount {
+	if x != nil {
+		return x.Definitions
+	}
+	return nil
+}
+
+func (x *Counts) GetHours() []*HourCount {
+	if x != nil {
+		return x.Hours
+	}
+	return nil
+}
+
+func (x *Counts) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+type DefinitionCount struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Definition   *Definition            `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	Active       uint64                 `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
+	Completed    uint64                 `protobuf:"varint,3,opt,name=completed,proto3" json:"completed,omitempty"`
+	Terminated   uint64                 `protobuf:"varint,4,opt,name=terminated,proto3" json:"terminated,omitempty"`
+	WithIncident uint64                 `protobuf:"varint,5,opt,name=with_incident,json=withIncident,proto3" json:"with_incident,omitempty"`
+	// In the order of ids.
+	Elements      []*ElementCount `protobuf:"bytes,6,rep,name=elements,proto3" json:"elements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DefinitionCount) Reset() {
+	*x = DefinitionCount{}
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DefinitionCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DefinitionCount) ProtoMessage() {}
+
+func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DefinitionCount.ProtoReflect.Descriptor instead.
+func (*DefinitionCount) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *DefinitionCount) GetDefinition() *Definition {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *DefinitionCount) GetActive() uint64 {
+	if x != nil {
+		return x.Active
+	}
+	return 0
+}
+
+func (x *DefinitionCount) GetCompleted() uint64 {
+	if x != nil {
+		return x.Completed
+	}
+	return 0
+}
+
+func (x *DefinitionCount) GetTerminated() uint64 {
+	if x != nil {
+		return x.Terminated
+	}
+	return 0
+}
+
+func (x *DefinitionCount) GetWithIncident() uint64 {
+	if x != nil {
+		return x.WithIncident
+	}
+	return 0
+}
+
+func (x *DefinitionCount) GetElements() []*ElementCount {
+	if x != nil {
+		return x.Elements
+	}
+	return nil
+}
+
+type Feed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Steps []*FeedStep            `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	Next  *FeedCursor            `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// Set if the shard holds only the first of the slots asked for: the cursor for the others.
+	Rest     *FeedCursor `protobuf:"bytes,3,opt,name=rest,proto3" json:"rest,omitempty"`
+	CaughtUp bool        `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// Events were passed over, as accept_loss allows.
+	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Feed) Reset() {
+	*x = Feed{}
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Feed) ProtoMessage() {}
+
+func (x *Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Feed.ProtoReflect.Descriptor instead.
+func (*Feed) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *Feed) GetSteps() []*FeedStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Feed) GetNext() *FeedCursor {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Feed) GetRest() *FeedCursor {
+	if x != nil {
+		return x.Rest
+	}
+	return nil
+}
+
+func (x *Feed) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
+func (x *Feed) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+// FeedStep is the events that one cause added to a journal.
+type FeedStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InstanceKey   uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	Definition    *Definition            `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	BusinessId    string                 `protobuf:"bytes,3,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
+	Events        []*Event               `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedStep) Reset() {
+	*x = FeedStep{}
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedStep) ProtoMessage() {}
+
+func (x *FeedStep) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedStep.ProtoReflect.Descriptor instead.
+func (*FeedStep) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *FeedStep) GetInstanceKey() uint64 {
+	if x != nil {
+		return x.InstanceKey
+	}
+	return 0
+}
+
+func (x *FeedStep) GetDefinition() *Definition {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *FeedStep) GetBusinessId() string {
+	if x != nil {
+		return x.BusinessId
+	}
+	return ""
+}
+
+func (x *FeedStep) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 type Instance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Summary       *View                  `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
@@ -4456,7 +5026,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4468,7 +5038,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4481,7 +5051,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Instance) GetSummary() *View {
@@ -4527,7 +5097,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4539,7 +5109,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4552,7 +5122,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Wait) GetKind() string {
@@ -4636,7 +5206,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4648,7 +5218,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4661,7 +5231,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Journal) GetEvents() []*Event {
@@ -4704,7 +5274,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4716,7 +5286,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4729,7 +5299,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -4848,7 +5418,7 @@ type MessageStatus struct {
 
 func (x *MessageStatus) Reset() {
 	*x = MessageStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4860,7 +5430,7 @@ func (x *MessageStatus) String() string {
 func (*MessageStatus) ProtoMessage() {}
 
 func (x *MessageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4873,7 +5443,7 @@ func (x *MessageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageStatus.ProtoReflect.Descriptor instead.
 func (*MessageStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *MessageStatus) GetKey() uint64 {
@@ -4942,7 +5512,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5524,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5537,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Delivery) GetProcessId() string {
@@ -5000,7 +5570,7 @@ type SignalStatus struct {
 
 func (x *SignalStatus) Reset() {
 	*x = SignalStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5012,7 +5582,7 @@ func (x *SignalStatus) String() string {
 func (*SignalStatus) ProtoMessage() {}
 
 func (x *SignalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +5595,7 @@ func (x *SignalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalStatus.ProtoReflect.Descriptor instead.
 func (*SignalStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SignalStatus) GetKey() uint64 {
@@ -5086,7 +5656,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5098,7 +5668,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5111,7 +5681,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Keys) GetKeys() []uint64 {
@@ -5136,7 +5706,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5148,7 +5718,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5161,7 +5731,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Cluster) GetId() string {
@@ -5218,7 +5788,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5230,7 +5800,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5243,7 +5813,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Node) GetId() uint64 {
@@ -5316,7 +5886,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5328,7 +5898,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5341,7 +5911,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -5383,11 +5953,11 @@ var File_millrace_v1_api_proto protoreflect.FileDescriptor
 
 const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15millrace/v1/api.proto\x12\vmillrace.v1\"@\n" +
+	"\x15millrace/v1/api.proto\x12\vmillrace.v1\x1a\x17millrace/v1/views.proto\"@\n" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"D\n" +
 	"\rResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\xa4\x0e\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\xfa\x0f\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -5396,7 +5966,11 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\apublish\x18\x04 \x01(\v2\x14.millrace.v1.PublishH\x00R\apublish\x12=\n" +
 	"\fcomplete_job\x18\x05 \x01(\v2\x18.millrace.v1.CompleteJobH\x00R\vcompleteJob\x12@\n" +
 	"\ractivate_jobs\x18\x06 \x01(\v2\x19.millrace.v1.ActivateJobsH\x00R\factivateJobs\x121\n" +
-	"\bget_view\x18\a \x01(\v2\x14.millrace.v1.GetViewH\x00R\agetView\x126\n" +
+	"\bget_view\x18\a \x01(\v2\x14.millrace.v1.GetViewH\x00R\agetView\x12-\n" +
+	"\x06search\x18< \x01(\v2\x13.millrace.v1.SearchH\x00R\x06search\x12*\n" +
+	"\x05count\x18= \x01(\v2\x12.millrace.v1.CountH\x00R\x05count\x12C\n" +
+	"\x0eget_definition\x18> \x01(\v2\x1a.millrace.v1.GetDefinitionH\x00R\rgetDefinition\x124\n" +
+	"\tread_feed\x18? \x01(\v2\x15.millrace.v1.ReadFeedH\x00R\breadFeed\x126\n" +
 	"\tbroadcast\x18\b \x01(\v2\x16.millrace.v1.BroadcastH\x00R\tbroadcast\x12=\n" +
 	"\fsend_message\x18\t \x01(\v2\x18.millrace.v1.SendMessageH\x00R\vsendMessage\x12-\n" +
 	"\x06cancel\x18\n" +
@@ -5428,7 +6002,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"getCluster\x12L\n" +
 	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecision\x12=\n" +
 	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResourceB\x04\n" +
-	"\x02op\"\x9a\x06\n" +
+	"\x02op\"\x9e\a\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
@@ -5439,7 +6013,10 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"definition\x124\n" +
 	"\tuser_task\x18\x1e \x01(\v2\x15.millrace.v1.UserTaskH\x00R\buserTask\x12'\n" +
 	"\x04jobs\x18\x06 \x01(\v2\x11.millrace.v1.JobsH\x00R\x04jobs\x12'\n" +
-	"\x04view\x18\a \x01(\v2\x11.millrace.v1.ViewH\x00R\x04view\x129\n" +
+	"\x04view\x18\a \x01(\v2\x11.millrace.v1.ViewH\x00R\x04view\x12*\n" +
+	"\x05found\x18< \x01(\v2\x12.millrace.v1.FoundH\x00R\x05found\x12-\n" +
+	"\x06counts\x18= \x01(\v2\x13.millrace.v1.CountsH\x00R\x06counts\x12'\n" +
+	"\x04feed\x18? \x01(\v2\x11.millrace.v1.FeedH\x00R\x04feed\x129\n" +
 	"\n" +
 	"deployment\x18\b \x01(\v2\x17.millrace.v1.DeploymentH\x00R\n" +
 	"deployment\x123\n" +
@@ -5727,7 +6304,49 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\bended_at\x18\a \x01(\x03R\aendedAt\x12!\n" +
 	"\fhas_incident\x18\b \x01(\bR\vhasIncident\x12.\n" +
 	"\x13parent_instance_key\x18\x1e \x01(\x04R\x11parentInstanceKey\x12=\n" +
-	"\x1bparent_element_instance_key\x18\x1f \x01(\x04R\x18parentElementInstanceKey\"~\n" +
+	"\x1bparent_element_instance_key\x18\x1f \x01(\x04R\x18parentElementInstanceKey\"\xb7\x01\n" +
+	"\x05Found\x12'\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.millrace.v1.ItemR\x05items\x12&\n" +
+	"\x04next\x18\x02 \x01(\v2\x12.millrace.v1.PlaceR\x04next\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x14\n" +
+	"\x05exact\x18\x04 \x01(\bR\x05exact\x121\n" +
+	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\x90\x02\n" +
+	"\x04Item\x12(\n" +
+	"\x05place\x18\x01 \x01(\v2\x12.millrace.v1.PlaceR\x05place\x12-\n" +
+	"\binstance\x18\x02 \x01(\v2\x11.millrace.v1.ViewR\binstance\x126\n" +
+	"\aelement\x18\x03 \x01(\v2\x1c.millrace.v1.ElementInstanceR\aelement\x121\n" +
+	"\bvariable\x18\x04 \x01(\v2\x15.millrace.v1.VariableR\bvariable\x122\n" +
+	"\tuser_task\x18\x05 \x01(\v2\x15.millrace.v1.UserTaskR\buserTask\x12\x10\n" +
+	"\x03xml\x18\x06 \x01(\fR\x03xml\"\xa9\x01\n" +
+	"\x06Counts\x12>\n" +
+	"\vdefinitions\x18\x01 \x03(\v2\x1c.millrace.v1.DefinitionCountR\vdefinitions\x12,\n" +
+	"\x05hours\x18\x02 \x03(\v2\x16.millrace.v1.HourCountR\x05hours\x121\n" +
+	"\bcoverage\x18\x03 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xfc\x01\n" +
+	"\x0fDefinitionCount\x127\n" +
+	"\n" +
+	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
+	"definition\x12\x16\n" +
+	"\x06active\x18\x02 \x01(\x04R\x06active\x12\x1c\n" +
+	"\tcompleted\x18\x03 \x01(\x04R\tcompleted\x12\x1e\n" +
+	"\n" +
+	"terminated\x18\x04 \x01(\x04R\n" +
+	"terminated\x12#\n" +
+	"\rwith_incident\x18\x05 \x01(\x04R\fwithIncident\x125\n" +
+	"\belements\x18\x06 \x03(\v2\x19.millrace.v1.ElementCountR\belements\"\xbe\x01\n" +
+	"\x04Feed\x12+\n" +
+	"\x05steps\x18\x01 \x03(\v2\x15.millrace.v1.FeedStepR\x05steps\x12+\n" +
+	"\x04next\x18\x02 \x01(\v2\x17.millrace.v1.FeedCursorR\x04next\x12+\n" +
+	"\x04rest\x18\x03 \x01(\v2\x17.millrace.v1.FeedCursorR\x04rest\x12\x1b\n" +
+	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12\x12\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xb3\x01\n" +
+	"\bFeedStep\x12!\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x127\n" +
+	"\n" +
+	"definition\x18\x02 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
+	"definition\x12\x1f\n" +
+	"\vbusiness_id\x18\x03 \x01(\tR\n" +
+	"businessId\x12*\n" +
+	"\x06events\x18\x04 \x03(\v2\x12.millrace.v1.EventR\x06events\"~\n" +
 	"\bInstance\x12+\n" +
 	"\asummary\x18\x01 \x01(\v2\x11.millrace.v1.ViewR\asummary\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x12'\n" +
@@ -5854,7 +6473,7 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(State)(0),                // 1: millrace.v1.State
@@ -5914,107 +6533,149 @@ var file_millrace_v1_api_proto_goTypes = []any{
 	(*Job)(nil),               // 55: millrace.v1.Job
 	(*UserTask)(nil),          // 56: millrace.v1.UserTask
 	(*View)(nil),              // 57: millrace.v1.View
-	(*Instance)(nil),          // 58: millrace.v1.Instance
-	(*Wait)(nil),              // 59: millrace.v1.Wait
-	(*Journal)(nil),           // 60: millrace.v1.Journal
-	(*Event)(nil),             // 61: millrace.v1.Event
-	(*MessageStatus)(nil),     // 62: millrace.v1.MessageStatus
-	(*Delivery)(nil),          // 63: millrace.v1.Delivery
-	(*SignalStatus)(nil),      // 64: millrace.v1.SignalStatus
-	(*Keys)(nil),              // 65: millrace.v1.Keys
-	(*Cluster)(nil),           // 66: millrace.v1.Cluster
-	(*Node)(nil),              // 67: millrace.v1.Node
-	(*Shard)(nil),             // 68: millrace.v1.Shard
+	(*Found)(nil),             // 58: millrace.v1.Found
+	(*Item)(nil),              // 59: millrace.v1.Item
+	(*Counts)(nil),            // 60: millrace.v1.Counts
+	(*DefinitionCount)(nil),   // 61: millrace.v1.DefinitionCount
+	(*Feed)(nil),              // 62: millrace.v1.Feed
+	(*FeedStep)(nil),          // 63: millrace.v1.FeedStep
+	(*Instance)(nil),          // 64: millrace.v1.Instance
+	(*Wait)(nil),              // 65: millrace.v1.Wait
+	(*Journal)(nil),           // 66: millrace.v1.Journal
+	(*Event)(nil),             // 67: millrace.v1.Event
+	(*MessageStatus)(nil),     // 68: millrace.v1.MessageStatus
+	(*Delivery)(nil),          // 69: millrace.v1.Delivery
+	(*SignalStatus)(nil),      // 70: millrace.v1.SignalStatus
+	(*Keys)(nil),              // 71: millrace.v1.Keys
+	(*Cluster)(nil),           // 72: millrace.v1.Cluster
+	(*Node)(nil),              // 73: millrace.v1.Node
+	(*Shard)(nil),             // 74: millrace.v1.Shard
+	(*Search)(nil),            // 75: millrace.v1.Search
+	(*Count)(nil),             // 76: millrace.v1.Count
+	(*GetDefinition)(nil),     // 77: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 78: millrace.v1.ReadFeed
+	(*Place)(nil),             // 79: millrace.v1.Place
+	(*Coverage)(nil),          // 80: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 81: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 82: millrace.v1.Variable
+	(*HourCount)(nil),         // 83: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 84: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 85: millrace.v1.FeedCursor
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
-	6,  // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
-	7,  // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
-	8,  // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
-	10, // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
-	15, // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
-	14, // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
-	35, // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	11, // 7: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
-	12, // 8: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
-	13, // 9: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
-	16, // 10: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
-	17, // 11: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
-	18, // 12: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
-	19, // 13: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
-	20, // 14: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
-	21, // 15: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
-	25, // 16: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
-	27, // 17: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
-	28, // 18: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
-	29, // 19: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
-	31, // 20: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
-	32, // 21: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
-	33, // 22: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
-	36, // 23: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
-	37, // 24: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
-	38, // 25: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
-	39, // 26: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
-	40, // 27: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
-	41, // 28: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
-	49, // 29: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
-	47, // 30: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	0,  // 31: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	42, // 32: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	56, // 33: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	54, // 34: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	57, // 35: millrace.v1.Response.view:type_name -> millrace.v1.View
-	43, // 36: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	58, // 37: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	60, // 38: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	62, // 39: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	64, // 40: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	65, // 41: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	66, // 42: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	50, // 43: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	48, // 44: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	9,  // 45: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	22, // 46: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	24, // 47: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	23, // 48: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	26, // 49: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	30, // 50: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	30, // 51: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	34, // 52: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	9,  // 53: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	42, // 54: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	44, // 55: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	45, // 56: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	46, // 57: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	46, // 58: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	44, // 59: millrace.v1.StoredResource.requirements:type_name -> millrace.v1.Requirements
-	45, // 60: millrace.v1.StoredResource.decision:type_name -> millrace.v1.Decision
-	45, // 61: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	51, // 62: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	45, // 63: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	52, // 64: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	53, // 65: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	52, // 66: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	55, // 67: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	42, // 68: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	2,  // 69: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	42, // 70: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	1,  // 71: millrace.v1.View.state:type_name -> millrace.v1.State
-	42, // 72: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	57, // 73: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	59, // 74: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	61, // 75: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	56, // 76: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	3,  // 77: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	63, // 78: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	67, // 79: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	68, // 80: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	4,  // 81: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	5,  // 82: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	82, // [82:83] is the sub-list for method output_type
-	81, // [81:82] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	6,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
+	7,   // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
+	8,   // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
+	10,  // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
+	15,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
+	14,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
+	35,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
+	75,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	76,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	77,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	78,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	11,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
+	12,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
+	13,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
+	16,  // 14: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
+	17,  // 15: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
+	18,  // 16: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
+	19,  // 17: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
+	20,  // 18: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
+	21,  // 19: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
+	25,  // 20: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
+	27,  // 21: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
+	28,  // 22: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
+	29,  // 23: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
+	31,  // 24: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
+	32,  // 25: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
+	33,  // 26: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
+	36,  // 27: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
+	37,  // 28: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
+	38,  // 29: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
+	39,  // 30: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
+	40,  // 31: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
+	41,  // 32: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
+	49,  // 33: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
+	47,  // 34: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
+	0,   // 35: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	42,  // 36: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	56,  // 37: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	54,  // 38: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	57,  // 39: millrace.v1.Response.view:type_name -> millrace.v1.View
+	58,  // 40: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	60,  // 41: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	62,  // 42: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	43,  // 43: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	64,  // 44: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	66,  // 45: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	68,  // 46: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	70,  // 47: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	71,  // 48: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	72,  // 49: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	50,  // 50: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	48,  // 51: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	9,   // 52: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	22,  // 53: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	24,  // 54: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	23,  // 55: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	26,  // 56: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	30,  // 57: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	30,  // 58: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	34,  // 59: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	9,   // 60: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	42,  // 61: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	44,  // 62: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	45,  // 63: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	46,  // 64: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	46,  // 65: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	44,  // 66: millrace.v1.StoredResource.requirements:type_name -> millrace.v1.Requirements
+	45,  // 67: millrace.v1.StoredResource.decision:type_name -> millrace.v1.Decision
+	45,  // 68: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	51,  // 69: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	45,  // 70: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	52,  // 71: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	53,  // 72: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	52,  // 73: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	55,  // 74: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	42,  // 75: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	2,   // 76: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	42,  // 77: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	1,   // 78: millrace.v1.View.state:type_name -> millrace.v1.State
+	42,  // 79: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	59,  // 80: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	79,  // 81: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	80,  // 82: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	79,  // 83: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	57,  // 84: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	81,  // 85: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	82,  // 86: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	56,  // 87: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	61,  // 88: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	83,  // 89: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	80,  // 90: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	42,  // 91: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	84,  // 92: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	63,  // 93: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	85,  // 94: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	85,  // 95: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	42,  // 96: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	67,  // 97: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	57,  // 98: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	65,  // 99: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	67,  // 100: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	56,  // 101: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	3,   // 102: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	69,  // 103: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	73,  // 104: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	74,  // 105: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	4,   // 106: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	5,   // 107: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	107, // [107:108] is the sub-list for method output_type
+	106, // [106:107] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -6022,12 +6683,17 @@ func file_millrace_v1_api_proto_init() {
 	if File_millrace_v1_api_proto != nil {
 		return
 	}
+	file_millrace_v1_views_proto_init()
 	file_millrace_v1_api_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Start)(nil),
 		(*Request_Publish)(nil),
 		(*Request_CompleteJob)(nil),
 		(*Request_ActivateJobs)(nil),
 		(*Request_GetView)(nil),
+		(*Request_Search)(nil),
+		(*Request_Count)(nil),
+		(*Request_GetDefinition)(nil),
+		(*Request_ReadFeed)(nil),
 		(*Request_Broadcast)(nil),
 		(*Request_SendMessage)(nil),
 		(*Request_Cancel)(nil),
@@ -6058,6 +6724,9 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_UserTask)(nil),
 		(*Response_Jobs)(nil),
 		(*Response_View)(nil),
+		(*Response_Found)(nil),
+		(*Response_Counts)(nil),
+		(*Response_Feed)(nil),
 		(*Response_Deployment)(nil),
 		(*Response_Instance)(nil),
 		(*Response_Journal)(nil),
@@ -6076,7 +6745,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   65,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

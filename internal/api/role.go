@@ -29,6 +29,8 @@ func (r *Request) Role() Role {
 		return RoleRead
 	case *Request_GetMessage, *Request_GetSignal, *Request_GetCluster, *Request_EvaluateDecision, *Request_GetResource, *Request_GetUserTask:
 		return RoleRead
+	case *Request_Search, *Request_Count, *Request_GetDefinition, *Request_ReadFeed:
+		return RoleRead
 	case *Request_Start, *Request_Publish, *Request_Broadcast, *Request_SendMessage:
 		return RoleWrite
 	case *Request_ActivateJobs, *Request_CompleteJob, *Request_FailJob, *Request_ThrowError, *Request_UpdateJob:

@@ -1,6 +1,7 @@
 package bpmn
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -62,8 +63,13 @@ func (p *parser) allowExtensions(n *node, tags ...string) {
 	}
 }
 
+var capital = regexp.MustCompile("[A-Z]")
+
+// typeOf turns sendTask into SEND_TASK.
+func typeOf(tag string) string { return strings.ToUpper(capital.ReplaceAllString(tag, "_$0")) }
+
 func (p *parser) element(n *node) *Element {
-	e := &Element{ID: p.identify(n)}
+	e := &Element{ID: p.identify(n), Name: n.attr("name"), Type: typeOf(n.Name.Local)}
 	switch tag := n.Name.Local; tag {
 	case "startEvent", "endEvent", "intermediateCatchEvent", "intermediateThrowEvent", "boundaryEvent":
 		p.event(e, n)

@@ -66,7 +66,7 @@ func (g *graph) fill(scope *Element, n *node) {
 
 func (g *graph) place(e *Element, n *node, scope *Element) {
 	if loop := loopOf(n); loop != nil && e.Kind != unsupported {
-		scope = g.add(&Element{ID: e.ID, Kind: MultiInstance, Loop: g.loop(loop, e)}, n, scope)
+		scope = g.add(&Element{ID: e.ID, Name: e.Name, Type: "MULTI_INSTANCE_BODY", Kind: MultiInstance, Loop: g.loop(loop, e)}, n, scope)
 	}
 	g.add(e, n, scope)
 	if e.IsScope() {

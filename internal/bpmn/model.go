@@ -81,9 +81,11 @@ const (
 
 // An Element is a node of the process graph.
 type Element struct {
-	Index              int
-	ID                 string
-	Kind               Kind
+	Index int
+	ID    string
+	Kind  Kind
+	// Name and Type are for readers. The type is Camunda's word for the tag, such as SEND_TASK.
+	Name, Type         string
 	Incoming, Outgoing []*Flow
 	Inputs, Outputs    []Mapping
 	// Scope is the process, subprocess or multi-instance body around the element.

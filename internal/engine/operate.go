@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/steward"
 )
 
 // These are for an operator, and speak of this node alone. Each is safe on any
@@ -40,6 +41,26 @@ func (e *Engine) Digest(group uint64, done func(applied, digest uint64, err erro
 			done(0, 0, errNoCluster)
 		} else {
 			e.host.Digest(group, done)
+		}
+	})
+}
+
+// SteerView gives an order to the view of this node's replica of a shard. If the
+// replica is reopened meanwhile, done is never called.
+func (e *Engine) SteerView(group uint64, order steward.ViewOrder, done func(steward.ViewStatus, error)) {
+	e.loop.Post(func() {
+		err := errNoCluster
+		if e.host != nil {
+			err = e.host.Visit(group, func(m replica.Machine) {
+				if s, ok := m.(*steward.Steward); ok {
+					done(s.SteerView(order), nil)
+				} else {
+					done(steward.ViewStatus{}, errors.New("the catalog has no view: name a shard"))
+				}
+			})
+		}
+		if err != nil {
+			done(steward.ViewStatus{}, err)
 		}
 	})
 }

@@ -74,6 +74,14 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 		} else {
 			e.send(id, wire.Call_READ, marshal(req), deadline, done)
 		}
+	case *api.Request_Search:
+		e.search(req, done)
+	case *api.Request_Count:
+		e.count(req, done)
+	case *api.Request_GetDefinition:
+		e.getDefinition(op.GetDefinition.DefinitionKey, done)
+	case *api.Request_ReadFeed:
+		e.send(m.Owner(op.ReadFeed.Cursor.Progress.FirstSlot).Id, wire.Call_READ, marshal(req), deadline, done)
 	case *api.Request_GetInstance:
 		e.getInstance(ctx, op.GetInstance, done)
 	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:

@@ -144,6 +144,14 @@ func (c *check) op() {
 	case *api.Request_GetView:
 		c.key("instance key", op.GetView.InstanceKey)
 		c.position("least version", op.GetView.MinVersion)
+	case *api.Request_Search:
+		c.search(op.Search)
+	case *api.Request_Count:
+		c.counting(op.Count)
+	case *api.Request_GetDefinition:
+		c.key("process definition key", op.GetDefinition.DefinitionKey)
+	case *api.Request_ReadFeed:
+		c.readFeed(op.ReadFeed)
 	case *api.Request_GetInstance:
 		c.key("instance key", op.GetInstance.InstanceKey)
 		c.await(op.GetInstance.Await)

@@ -11,6 +11,7 @@ package keys
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -55,6 +56,9 @@ func Valid(key uint64) bool { return key > 0 && key < 1<<63 }
 // Slot returns the slot of key.
 func Slot(key uint64) uint32 { return uint32(key >> slotShift) }
 
+// Block returns the block of key.
+func Block(key uint64) uint64 { return key >> memberBits & (1<<blockBits - 1) }
+
 // Head returns the first key of key's block.
 func Head(key uint64) uint64 { return key &^ memberMask }
 
@@ -64,12 +68,13 @@ func Next(key uint64) (uint64, bool) { return key + 1, key&memberMask != memberM
 // AppendByAge appends key in a form that sorts older keys first, whatever their
 // slot. Rows keyed this way are written at the end of their table, where the
 // storage engine rarely has to merge them with old ones.
-func AppendByAge(dst []byte, key uint64) []byte {
-	return binary.BigEndian.AppendUint64(dst, key<<(64-slotShift)|key>>slotShift)
-}
+func AppendByAge(dst []byte, key uint64) []byte { return binary.BigEndian.AppendUint64(dst, Age(key)) }
 
 // FromAge undoes AppendByAge.
-func FromAge(b []byte) uint64 {
-	v := binary.BigEndian.Uint64(b)
-	return v>>(64-slotShift) | v<<slotShift
-}
+func FromAge(b []byte) uint64 { return OfAge(binary.BigEndian.Uint64(b)) }
+
+// Age returns a number that is less for an older key.
+func Age(key uint64) uint64 { return bits.RotateLeft64(key, 64-slotShift) }
+
+// OfAge undoes Age.
+func OfAge(age uint64) uint64 { return bits.RotateLeft64(age, slotShift) }

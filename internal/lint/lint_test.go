@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"folder", "reload", "auth/authtest"},
 	{"api", "certs", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest", "dmn/dmntest"},
 	{"cycle", "tracing"},
-	{"record", "auth", "gateway/serve", "bpmn", "dmn", "mesh", "loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
+	{"record", "auth", "gateway/serve", "bpmn", "dmn", "index", "search", "mesh", "loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
 	{"wire", "backup", "deployment", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
 	{"shard", "replica", "login"},
 	{"view", "router"},
@@ -42,7 +42,7 @@ var layers = [][]string{
 
 var (
 	// Every replica must get the same result from these, so they have no way out.
-	pure        = []string{"variables", "feel", "cycle", "bpmn", "dmn", "process", "shard", "view"}
+	pure        = []string{"variables", "feel", "cycle", "bpmn", "dmn", "process", "shard", "index", "search", "view"}
 	impureRoots = []string{"os", "net", "syscall", "math/rand", "crypto/rand", "sync"}
 	// FEEL reuses machines and loads zones lazily, neither of which can change a result.
 	harmless = map[string][]string{"feel": {"sync.Pool", "sync.OnceValue", "sync.OnceValues"}}

@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/steward"
 )
 
 // routes adds what speaks of this node alone to the routes that any node answers.
@@ -86,5 +87,11 @@ func (s self) Digest(ctx context.Context, shard uint64) (rest.Digest, error) {
 func (s self) AcceptLoss(ctx context.Context, shard uint64) (rest.AcceptedLoss, error) {
 	return await(ctx, func(done func(rest.AcceptedLoss, error)) {
 		s.engine.AcceptLoss(shard, func(silent []uint64, err error) { done(rest.AcceptedLoss{WipeBeforeRestart: silent}, err) })
+	})
+}
+
+func (s self) SteerView(ctx context.Context, shard uint64, order string) (rest.ViewStatus, error) {
+	return await(ctx, func(done func(rest.ViewStatus, error)) {
+		s.engine.SteerView(shard, steward.ViewOrder(order), func(status steward.ViewStatus, err error) { done(rest.ViewStatus(status), err) })
 	})
 }

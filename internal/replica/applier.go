@@ -248,12 +248,25 @@ func (a *applier) writeCheckpoint(frozen *store.Checkpoint, at store.Position) {
 	})
 }
 
+var errNotRunning = errors.New("this node has no running replica of that shard")
+
+// Visit has f called with the machine of this node's replica of a group, on its loop.
+func (h *Host) Visit(id uint64, f func(Machine)) error {
+	g := h.byID[id]
+	if g == nil || g.run == nil {
+		return errNotRunning
+	}
+	a := g.applier
+	a.Post(func() { f(a.machine) })
+	return nil
+}
+
 // Digest hashes the state of this node's replica of a group, and calls done on
 // another loop. Replicas that have applied the same index have the same digest.
 func (h *Host) Digest(id uint64, done func(applied, digest uint64, err error)) {
 	g := h.byID[id]
 	if g == nil || g.run == nil {
-		done(0, 0, errors.New("this node has no running replica of that shard"))
+		done(0, 0, errNotRunning)
 		return
 	}
 	a := g.applier

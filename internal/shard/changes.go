@@ -3,6 +3,8 @@ package shard
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/process"
 )
 
 // The commit order says which journals grew in each commit. Views follow it at
@@ -12,26 +14,27 @@ import (
 const (
 	// MinChangeLife is the least time that a change is kept, however short the retention.
 	MinChangeLife = int64(time.Minute / time.Millisecond)
-	// maxSummaries lets a view fall some seconds behind a storm at no cost.
-	maxSummaries = 100_000
-	trimEvery    = 10 * second
+	trimEvery     = 10 * second
 )
 
-// A Change says that an instance's journal reached a version. Version zero says
-// that the instance was deleted.
-type Change struct{ Instance, Version uint64 }
+// A Change says that a step took an instance's journal to a version, with so many
+// events. Version zero says that the instance was deleted.
+type Change struct{ Instance, Version, Events uint64 }
+
+// Listen has the shard call f with an instance after each of its steps, and with nil
+// once it is deleted. f must not keep the instance, nor call the shard.
+func (s *Shard) Listen(f func(key uint64, inst *process.Instance)) { s.listener = f }
 
 func (s *Shard) noteStep(i *instance) {
-	s.noteChange(i.Key, i.Version)
-	if len(s.summaries) < maxSummaries {
-		s.summaries[i.Key] = i.Summary()
-	} else {
-		delete(s.summaries, i.Key)
-	}
+	s.noteChange(Change{i.Key, i.Version, i.Version - i.noted}, i.Instance)
+	i.noted = i.Version
 }
 
-func (s *Shard) noteChange(instance, version uint64) {
-	s.changes = binary.AppendUvarint(binary.BigEndian.AppendUint64(s.changes, instance), version)
+func (s *Shard) noteChange(c Change, inst *process.Instance) {
+	s.changes = binary.AppendUvarint(binary.AppendUvarint(binary.BigEndian.AppendUint64(s.changes, c.Instance), c.Version), c.Events)
+	if s.listener != nil {
+		s.listener(c.Instance, inst)
+	}
 }
 
 func (s *Shard) saveChanges() {
@@ -68,11 +71,15 @@ func (s *Shard) trimChanges(through uint64) (deleted int) {
 // LastChange returns the number of the newest row of the commit order.
 func (s *Shard) LastChange() uint64 { return s.meta.LastChange }
 
+// TrimmedChange returns the number of the newest row that is no longer kept.
+func (s *Shard) TrimmedChange() uint64 { return s.meta.TrimmedChange }
+
 // AppendChanges appends the changes of one row of the commit order.
 func (s *Shard) AppendChanges(dst []Change, row uint64) []Change {
 	for b := s.rows.Get(in(tableChange).number(row)); len(b) > 0; {
 		version, n := binary.Uvarint(b[8:])
-		dst, b = append(dst, Change{number(b), version}), b[8+n:]
+		events, m := binary.Uvarint(b[8+n:])
+		dst, b = append(dst, Change{number(b), version, events}), b[8+n+m:]
 	}
 	return dst
 }

@@ -47,6 +47,8 @@ type instance struct {
 	head   head
 	// held says that a reply may be waiting for it; see holds.go.
 	held bool
+	// noted is the version that the commit order has for it.
+	noted uint64
 	// weight is what the cache has counted for it.
 	weight int
 }
@@ -94,6 +96,7 @@ func (s *Shard) instance(key uint64) *instance {
 		*f, i.tailAt = value, i.tailAt+n
 	}
 	s.fold(i, key)
+	i.noted = i.Version
 	i.held = i.NearsSignal()
 	s.instances.add(i)
 	return i

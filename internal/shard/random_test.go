@@ -297,7 +297,7 @@ func (s *storm) mustReplayAlike() {
 			case 1, 2:
 				r.checkpoint()
 			case 3, 4, 5, 6, 7:
-				r.Summary(pick(s, s.instances...))
+				r.Visit(pick(s, s.instances...), func(Kept) {})
 			}
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
-	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/record"
 )
 
@@ -74,19 +73,6 @@ func (s *Shard) Active(key uint64) bool {
 
 // Definition returns a definition that the shard has logged.
 func (s *Shard) Definition(key uint64) *api.Definition { return s.model(key).definition }
-
-// Summary returns the fold of an instance's journal in brief, if it is kept.
-func (s *Shard) Summary(key uint64) (process.Summary, bool) {
-	if summary, ok := s.summaries[key]; ok {
-		delete(s.summaries, key)
-		return summary, true
-	}
-	defer s.instances.release()
-	if i := s.instance(key); i != nil {
-		return i.Summary(), true
-	}
-	return process.Summary{}, false
-}
 
 func (s *Shard) events(i *instance, from uint64, limit int) []*api.Event {
 	var page []*api.Event

@@ -72,10 +72,8 @@ type Shard struct {
 	interests map[string]*record.Interest
 	passes    passList
 
-	encoded []byte
-	// summaries has the instances that have moved since Summary was asked for them,
-	// which saves the view from folding them once more.
-	summaries map[uint64]process.Summary
+	encoded  []byte
+	listener func(uint64, *process.Instance)
 
 	// The commit under way.
 	effects    Effects
@@ -104,7 +102,6 @@ func Open(rows *store.Store, config Config) (*Shard, error) {
 		meta:      load[record.Meta](rows, in(tableMeta)),
 		models:    map[uint64]*model{},
 		instances: newInstanceCache(config.CacheBytes),
-		summaries: map[uint64]process.Summary{},
 		interests: map[string]*record.Interest{},
 	}
 	if s.meta == nil {

@@ -141,8 +141,7 @@ func (s *Shard) forgetJournal(key uint64) {
 	}
 	s.rows.Delete(in(tableInstance).key(key))
 	s.instances.drop(key)
-	delete(s.summaries, key)
-	s.noteChange(key, 0)
+	s.noteChange(Change{Instance: key}, nil)
 }
 
 // clearAnnex deletes the first rows of an instance's annex that lie before end.

@@ -149,9 +149,9 @@ func (w *world) openStore(disk *inode, shard int) *store.Store {
 func namesParcel(row []byte) bool { return bytes.Contains(row, []byte("parcel-")) }
 
 // spareRows waits for the checkpoints, and returns the rows of all replicas beyond
-// those that an empty shard has: its own state, its model and its view's cursor.
+// those that an empty shard has: its own state, its model and its view's state.
 func (w *world) spareRows() (spare [][]byte) {
-	ownTables := []byte{1, 2, store.Local | 1}
+	ownTables := []byte{1, 2, store.Local | 3}
 	w.sleep(2 * w.sizes.CheckpointEvery)
 	for _, n := range w.nodes {
 		for _, s := range w.layout().Shards {

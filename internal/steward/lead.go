@@ -38,10 +38,11 @@ type lead struct {
 	// scheduledAt is a version of the catalog whose schedules the shard has.
 	scheduledAt uint64
 
-	postman *postman
-	jobs    *jobs
-	readers *readers
-	endings *endings
+	postman   *postman
+	jobs      *jobs
+	readers   *readers
+	inquiries *inquiries
+	endings   *endings
 }
 
 type heldReply struct {
@@ -52,7 +53,8 @@ type heldReply struct {
 
 func newLead(s *Steward) *lead {
 	l := &lead{Steward: s, held: map[uint64][]heldReply{}, alarm: shard.Never}
-	l.postman, l.jobs, l.readers = newPostman(l), newJobs(l), &readers{lead: l, from: s.shard.LastChange()}
+	l.postman, l.jobs, l.readers = newPostman(l), newJobs(l), &readers{lead: l}
+	l.inquiries = &inquiries{lead: l}
 	l.endings = &endings{lead: l, waiting: map[uint64][]awaiter{}}
 	l.tick()
 	return l
@@ -63,6 +65,7 @@ func (l *lead) end() {
 	l.dropHeld(func(heldReply) bool { return true })
 	l.jobs.end()
 	l.readers.end()
+	l.inquiries.end()
 	l.endings.end()
 }
 
@@ -91,7 +94,7 @@ func (l *lead) tick() {
 	l.work()
 	l.postman.tick()
 	l.jobs.expire(now)
-	l.readers.retry()
+	l.readers.expire(now)
 	l.endings.expire(now)
 	l.after(tick, l.tick)
 }
@@ -114,6 +117,7 @@ func (l *lead) committed(at replica.Stamp, results []shard.Result, replies []rep
 		}
 	}
 	l.Meter.add(&effects.Tally)
+	l.readers.committed()
 	l.postman.send(effects.Mail)
 	l.endings.committed()
 	l.seat.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.Backlog().NextTimer)) * time.Millisecond)

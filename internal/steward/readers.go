@@ -6,6 +6,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/wire"
 )
 
@@ -16,13 +17,11 @@ const (
 	maxReaders = 10_000
 )
 
-// readers answers from the view, once it has got far enough.
+// readers sums up instances, once their journals are long enough.
 type readers struct {
 	*lead
-	// from is where the commit order stood when this term began. An earlier leader's
-	// view may have shown that much, and no later answer may show less.
-	from    uint64
 	waiting []reader
+	changes []shard.Change
 }
 
 type reader struct {
@@ -37,36 +36,41 @@ func (r *readers) read(req *api.GetView, reply replica.Reply) {
 	case len(r.waiting) < maxReaders:
 		r.waiting = append(r.waiting, one)
 	default:
-		reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many readers wait for its view"})
+		reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many readers wait for a version"})
 	}
 }
 
 func (r *readers) answer(one reader) bool {
-	if r.view.Position() < r.from {
-		return false
-	}
-	summary := r.view.Instance(one.InstanceKey)
-	switch {
-	case summary != nil && summary.JournalVersion >= one.MinVersion:
-		one.reply(&wire.Reply{Response: &api.Response{Result: &api.Response_View{View: summary}}})
-	case summary == nil && (one.MinVersion == 0 || !r.view.Behind()):
+	var summary *api.View
+	switch kept := r.shard.Visit(one.InstanceKey, func(kept shard.Kept) { summary = kept.View() }); {
+	case !kept:
 		one.reply(&wire.Reply{Response: api.Failure(api.Code_NOT_FOUND,
-			"the view has no process instance with key %d: it never existed, is no longer kept, or is too new; minVersion=1 waits for a new one", one.InstanceKey)})
+			"there is no process instance with key %d: it never existed, or is no longer kept", one.InstanceKey)})
+	case summary.JournalVersion >= one.MinVersion:
+		one.reply(&wire.Reply{Response: &api.Response{Result: &api.Response_View{View: summary}}})
 	default:
 		return false
 	}
 	return true
 }
 
-func (r *readers) retry() {
-	now := r.Runtime.Now()
-	r.waiting = slices.DeleteFunc(r.waiting, func(one reader) bool {
-		if now-one.since > readerWait {
-			one.reply(&wire.Reply{Status: wire.Reply_NOT_YET})
-			return true
-		}
-		return r.answer(one)
-	})
+// committed answers those whose instances the last commit moved.
+func (r *readers) committed() {
+	if len(r.waiting) == 0 {
+		return
+	}
+	r.changes = r.shard.AppendChanges(r.changes[:0], r.shard.LastChange())
+	reached := make(map[uint64]uint64, len(r.changes))
+	for _, c := range r.changes {
+		reached[c.Instance] = c.Version
+	}
+	r.waiting = slices.DeleteFunc(r.waiting, func(one reader) bool { return reached[one.InstanceKey] >= one.MinVersion && r.answer(one) })
+}
+
+func (r *readers) expire(now time.Duration) {
+	for ; len(r.waiting) > 0 && now-r.waiting[0].since > readerWait; r.waiting = r.waiting[1:] {
+		r.waiting[0].reply(&wire.Reply{Status: wire.Reply_NOT_YET})
+	}
 }
 
 func (r *readers) end() {

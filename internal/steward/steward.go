@@ -7,7 +7,6 @@ package steward
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
@@ -19,13 +18,7 @@ import (
 	"github.com/millrace-io/millrace/internal/wire"
 )
 
-const (
-	// The view is advanced in slices, between which writes get their turn.
-	viewEvery, viewSlice = 50 * time.Millisecond, 512
-	commandsPerBreath    = 100
-	// maxViewLag is in shard time, which races ahead while a replica catches up.
-	maxViewLag = shard.MinChangeLife / 2
-)
+const commandsPerBreath = 100
 
 // A Node is what a steward needs of the node around it. Its methods are safe on any loop.
 type Node interface {
@@ -58,10 +51,8 @@ type Steward struct {
 	shard *shard.Shard
 	view  *view.View
 
-	viewPosted bool
-	// viewBehindAt is the shard time at which the view last fell behind.
-	viewBehindAt int64
-	results      []shard.Result
+	viewPosted, viewPaused bool
+	results                []shard.Result
 
 	leases map[uint64]lease
 	// lead is nil on a follower.
@@ -76,20 +67,12 @@ func Open(seat replica.Seat, config Config) (*Steward, error) {
 		return nil, err
 	}
 	s := &Steward{Config: config, seat: seat, loop: seat.Loop(), shard: state, view: view.Open(state, seat.Store()), leases: map[uint64]lease{}}
-	s.followJournals(viewEvery)
+	s.tendView()
 	return s, nil
 }
 
 // Apply implements replica.Machine.
 func (s *Steward) Apply(at replica.Stamp, commands [][]byte, replies []replica.Reply) {
-	// The shard may be about to trim changes that the view has not seen.
-	for s.view.Behind() && at.Latest-s.viewBehindAt > maxViewLag {
-		s.view.Advance(viewSlice)
-	}
-	if !s.view.Behind() {
-		s.viewBehindAt = at.Latest
-	}
-
 	s.shard.Begin(at.Earliest, at.Latest)
 	s.results = s.results[:0]
 	for i, command := range commands {
@@ -108,22 +91,7 @@ func (s *Steward) Apply(at replica.Stamp, commands [][]byte, replies []replica.R
 	if s.lead != nil {
 		s.lead.committed(at, s.results, replies, effects)
 	}
-	s.followJournals(viewEvery)
-}
-
-func (s *Steward) followJournals(after time.Duration) {
-	if s.viewPosted || !s.view.Behind() {
-		return
-	}
-	s.viewPosted = true
-	s.loop.After(after, func() {
-		s.viewPosted = false
-		s.view.Advance(viewSlice)
-		if s.lead != nil {
-			s.lead.readers.retry()
-		}
-		s.followJournals(0)
-	})
+	s.tendView()
 }
 
 // Query implements replica.Machine.
@@ -137,6 +105,10 @@ func (s *Steward) Query(call *wire.Call, reply replica.Reply) {
 		reply(&wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")})
 	case req.GetGetInstance().GetAwait() != nil:
 		s.lead.endings.await(&req, reply)
+	case req.GetSearch() != nil || req.GetCount() != nil:
+		s.lead.inquiries.ask(&req, reply)
+	case req.GetReadFeed() != nil:
+		reply(&wire.Reply{Response: s.view.Feed(req.GetReadFeed())})
 	case req.GetGetView() != nil:
 		s.lead.readers.read(req.GetGetView(), reply)
 	default:

@@ -1,99 +1,189 @@
-// Package view builds what readers see of a shard's instances. It follows the
-// shard's commit order by a cursor of its own, after the writes are answered.
+// Package view answers for many instances at once: searches, counts and the change feed.
 //
-// Every replica builds its own view, so a new leader has little to catch up on.
-// The rows are checkpointed with the shard's, but are no part of its state.
+// It keeps an index of its shard, which it brings up to date after the writes are
+// answered. The index only says where to look. What a reader is shown comes from the
+// journals, so the index is small and can always be made again.
+//
+// Every replica has its own, so a new leader has little to catch up on. Its rows are
+// checkpointed with the shard's, but are no part of the shard's state.
 package view
 
 import (
-	"encoding/binary"
-	"fmt"
-	"slices"
-
 	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/index"
+	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/store"
 )
 
+var stateKey = []byte{store.Local | 3}
+
+// One call of Advance does at most so much of each kind of work, which takes a few milliseconds.
 const (
-	tableCursor   = store.Local | 1
-	tableInstance = store.Local | 2 // instance, by age
+	foldsPerSlice = 256
+	pagesPerSlice = 128
+	dropsPerSlice = 1024
 )
 
 // A View belongs to the goroutine of its shard.
 type View struct {
-	shard  *shard.Shard
-	rows   *store.Store
-	cursor uint64
+	shard *shard.Shard
+	rows  *store.Store
+	state record.ViewState
+	// These are nil where the state has no generation.
+	serving, building *index.Index
+	// littered says that rows of earlier generations may be left.
+	littered bool
 
-	// Scratch.
+	heard batch
+	// The shard's steps since the change unheard are all in heard, unless it is deaf.
+	// Those between the cursor and there are found through the commit order.
+	unheard uint64
+	deaf    bool
 	changes []shard.Change
-	done    map[uint64]struct{}
-	row     []byte
 }
 
-// Open returns the view of s that rows hold.
+// Open returns the view of s that rows hold, and has it listen to s.
 func Open(s *shard.Shard, rows *store.Store) *View {
-	v := &View{shard: s, rows: rows, done: map[uint64]struct{}{}}
-	v.cursor, _ = binary.Uvarint(rows.Get([]byte{tableCursor}))
+	v := &View{shard: s, rows: rows, unheard: s.LastChange(), littered: true}
+	if v.state.UnmarshalVT(rows.Get(stateKey)) != nil || v.state.Format != index.Format {
+		v.startOver()
+	} else if v.state.FirstSlot != s.Slots.First || v.state.LastSlot != s.Slots.Last {
+		v.inherit()
+	}
+	v.state.Format, v.state.FirstSlot, v.state.LastSlot = index.Format, s.Slots.First, s.Slots.Last
+	v.openIndexes()
+	s.Listen(v.hear)
 	return v
 }
 
-// Position returns the last row of the commit order that the view reflects.
-func (v *View) Position() uint64 { return v.cursor }
-
-// Behind reports whether the shard has changes that the view lacks.
-func (v *View) Behind() bool { return v.cursor < v.shard.LastChange() }
-
-// Advance follows the commit order for about limit changes.
-func (v *View) Advance(limit int) {
-	v.changes = v.changes[:0]
-	for v.Behind() && len(v.changes) < limit {
-		v.cursor++
-		v.changes = v.shard.AppendChanges(v.changes, v.cursor)
+func (v *View) openIndexes() {
+	v.serving, v.building = nil, nil
+	if v.state.Serving != 0 {
+		v.serving = index.Open(v.rows, v.state.Serving)
 	}
-	clear(v.done)
-	for _, c := range v.changes {
-		if _, done := v.done[c.Instance]; !done {
-			v.done[c.Instance] = struct{}{}
-			v.project(c.Instance)
-		}
+	if v.state.Building != 0 {
+		v.building = index.Open(v.rows, v.state.Building)
 	}
-	v.rows.Put([]byte{tableCursor}, binary.AppendUvarint(nil, v.cursor))
 }
 
-// project takes in all of an instance's journal so far, which may be more than
-// the change that led here.
-func (v *View) project(instance uint64) {
-	summary, kept := v.shard.Summary(instance)
-	if !kept {
-		v.rows.Delete(rowKey(instance))
+// inherit takes over the view of the shard that this one is a half of.
+func (v *View) inherit() {
+	if v.state.Serving != 0 {
+		v.state.PruneFrom = new(uint64)
+	}
+	if v.state.Building != 0 {
+		v.Rebuild()
+	}
+}
+
+// Rebuild begins a new index from the journals. The present one answers until it is done.
+func (v *View) Rebuild() {
+	v.state.Building, v.state.BuiltTo = max(v.state.Serving, v.state.Building)+1, 0
+	v.openIndexes()
+}
+
+// startOver gives up an index that cannot be brought up to date.
+func (v *View) startOver() {
+	v.Rebuild()
+	v.state.Serving, v.state.PruneFrom, v.state.Cursor = 0, nil, v.shard.LastChange()
+	v.serving = nil
+}
+
+// Reflects reports whether the index can answer, with the commit order up to a change.
+func (v *View) Reflects(change uint64) bool { return v.serving != nil && v.state.Cursor >= change }
+
+// Countable reports whether the index has only this shard's instances.
+func (v *View) Countable() bool { return v.state.PruneFrom == nil }
+
+// Lag returns how many changes the index lacks.
+func (v *View) Lag() uint64 { return v.shard.LastChange() - v.state.Cursor }
+
+// Rebuilding reports whether a new index is being made.
+func (v *View) Rebuilding() bool { return v.building != nil }
+
+// Busy reports whether Advance has more to do than to take in new steps.
+func (v *View) Busy() bool {
+	return v.deaf || v.state.Cursor < v.unheard || v.Rebuilding() || !v.Countable() || v.littered
+}
+
+// Follow takes in the steps that the view has heard of. That is cheap, and all there
+// is to do unless the view is busy.
+func (v *View) Follow() {
+	if v.deaf {
+		v.unheard, v.deaf = v.shard.LastChange(), false
+	}
+	v.apply(&v.heard)
+	if v.state.Cursor >= v.unheard {
+		v.state.Cursor = v.shard.LastChange()
+	}
+	state, _ := v.state.MarshalVT()
+	v.rows.Put(stateKey, state)
+}
+
+// Advance does a slice of whatever keeps the view busy, and follows.
+func (v *View) Advance() {
+	// Nothing may be folded before an older step of the same instance is applied.
+	v.Follow()
+	switch {
+	case v.state.Cursor < min(v.unheard, v.shard.TrimmedChange()):
+		v.startOver()
+	case v.state.Cursor < v.unheard:
+		v.catchUp()
+	case !v.Countable():
+		v.prune()
+	case v.Rebuilding():
+		v.build()
+	case v.littered:
+		v.littered = v.serving.DropOlder(dropsPerSlice)
+	default:
 		return
 	}
-	// The row's key and the shard's models have the rest.
-	row := summary.View(0)
-	row.Definition = &api.Definition{Key: summary.DefinitionKey}
-	size := row.SizeVT()
-	v.row = slices.Grow(v.row[:0], size)[:size]
-	_, _ = row.MarshalToSizedBufferVT(v.row)
-	v.rows.Put(rowKey(instance), v.row)
+	v.Follow()
 }
 
-// Instance returns the view of an instance, or nil if the view has not reached it.
-func (v *View) Instance(key uint64) *api.View {
-	row := v.rows.Get(rowKey(key))
-	if row == nil {
-		return nil
+func (v *View) catchUp() {
+	for v.changes = v.changes[:0]; v.state.Cursor < v.unheard && len(v.changes) < foldsPerSlice; {
+		v.state.Cursor++
+		v.changes = v.shard.AppendChanges(v.changes, v.state.Cursor)
 	}
-	summary := new(api.View)
-	if err := summary.UnmarshalVT(row); err != nil {
-		panic(fmt.Sprintf("view: unreadable row of instance %d: %v", key, err))
+	for _, c := range v.changes {
+		v.heard.add(c.Instance, nil)
 	}
-	summary.InstanceKey, summary.Definition = key, v.shard.Definition(summary.Definition.Key)
-	return summary
 }
 
-func rowKey(instance uint64) []byte {
-	return keys.AppendByAge(append(make([]byte, 0, 9), tableInstance), instance)
+func (v *View) prune() {
+	if next, more := v.serving.Prune(v.shard.Slots, *v.state.PruneFrom, pagesPerSlice); more {
+		v.state.PruneFrom = &next
+	} else {
+		v.state.PruneFrom = nil
+	}
+}
+
+func (v *View) build() {
+	instances, more := v.shard.InstancesAfter(v.state.BuiltTo, foldsPerSlice)
+	var found batch
+	for _, key := range instances {
+		found.add(key, nil)
+		v.state.BuiltTo = key
+	}
+	v.building.Apply(found.updates(v.shard))
+	if !more {
+		v.state.Serving, v.state.Building, v.littered = v.state.Building, 0, true
+		v.openIndexes()
+	}
+}
+
+func (v *View) apply(b *batch) {
+	updates := b.updates(v.shard)
+	for _, x := range [...]*index.Index{v.serving, v.building} {
+		if x != nil {
+			x.Apply(updates)
+		}
+	}
+	b.clear()
+}
+
+func (v *View) coverage(change uint64) *api.Coverage {
+	return &api.Coverage{Position: []*api.Progress{{FirstSlot: v.shard.Slots.First, LastSlot: v.shard.Slots.Last, Change: change}}}
 }

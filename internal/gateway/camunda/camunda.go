@@ -2,13 +2,15 @@
 // speak its APIs.
 package camunda
 
+import "github.com/millrace-io/millrace/internal/api"
+
 // Version is the version of the APIs that are followed. Clients choose their
 // features by the versions in the topology, so it is not Millrace's own.
 const Version = "8.8.0"
 
 // DefaultTenant is the only tenant. Others are refused, lest they believe that
 // they are kept apart.
-const DefaultTenant = "<default>"
+const DefaultTenant = api.DefaultTenant
 
 // IsDefaultTenant reports whether a request that names this tenant can be served.
 func IsDefaultTenant(id string) bool { return id == "" || id == DefaultTenant }

@@ -56,6 +56,18 @@ func (c *call) query(name string) uint64 {
 	return 0
 }
 
+// flag returns otherwise for a parameter that is absent or empty.
+func (c *call) flag(name string, otherwise bool) bool {
+	text := c.r.URL.Query().Get(name)
+	if text == "" {
+		return otherwise
+	}
+	if text != "true" && text != "false" {
+		c.invalid("%s is %.40q: it must be true or false", name, text)
+	}
+	return text == "true"
+}
+
 func (c *call) number(name, text string) uint64 {
 	n, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {

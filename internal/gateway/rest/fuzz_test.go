@@ -40,7 +40,7 @@ func FuzzBodies(f *testing.F) {
 		passed = nil
 		w := answer(h, r)
 		require.Contains(t, []int{200, 204, 400, 413}, w.Code)
-		require.True(t, w.Code == 204 || json.Valid(w.Body.Bytes()))
+		require.True(t, w.Code == 204 || w.Header().Get("Content-Type") == xmlType || json.Valid(w.Body.Bytes()))
 		require.Equal(t, w.Code < 300, passed != nil)
 		if passed != nil {
 			require.NoError(t, protorange.Range(passed.ProtoReflect(), func(path protopath.Values) error {

@@ -187,10 +187,12 @@ type Event struct {
 
 func journalOf(resp *api.Response) Journal {
 	j := resp.GetJournal()
-	return Journal{list(j.GetEvents(), func(e *api.Event) Event {
-		return Event{
-			e.Version, e.Type, timeOf(e.Time), e.ElementId, e.RequestId, e.Variables, e.Local,
-			Subject{Key(e.Key), e.Name, e.CorrelationKey, optionalTime(e.DueAt), e.Retries, e.ErrorMessage},
-		}
-	}), j.GetJournalVersion()}
+	return Journal{list(j.GetEvents(), eventOf), j.GetJournalVersion()}
+}
+
+func eventOf(e *api.Event) Event {
+	return Event{
+		e.Version, e.Type, timeOf(e.Time), e.ElementId, e.RequestId, e.Variables, e.Local,
+		Subject{Key(e.Key), e.Name, e.CorrelationKey, optionalTime(e.DueAt), e.Retries, e.ErrorMessage},
+	}
 }

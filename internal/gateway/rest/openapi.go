@@ -17,9 +17,6 @@ type dict = map[string]any
 func openAPI() dict {
 	s := schemas{}
 	paths := dict{
-		searchPath: dict{"post": dict{
-			"summary": "Search instances", "responses": dict{"501": s.problem("Search is not implemented.")},
-		}},
 		"/openapi.json": page("This document", nil),
 		"/healthz":      page("Whether the node is alive", nil),
 		"/readyz":       page("Whether every replica of the node is caught up and voting", dict{"503": dict{"description": "Not yet."}}),
@@ -67,8 +64,13 @@ func (s schemas) operation(r route) dict {
 	op := dict{"operationId": operationID(r.summary), "summary": r.summary, "parameters": parameters(r), "responses": responses}
 	if r.reply.body == nil {
 		responses["204"] = dict{"description": "Acknowledged."}
+	} else if r.reply.body == reflect.TypeFor[xmlDocument]() {
+		responses["200"] = dict{"description": "OK.", "content": dict{xmlType: dict{"schema": dict{"type": "string"}}}}
 	} else {
 		responses["200"] = dict{"description": "OK.", "content": s.content(jsonType, r.reply.body)}
+	}
+	if r.path == feedPath {
+		responses["409"] = s.problem("Refused: events after the cursor are no longer kept.")
 	}
 	if r.request.body == nil {
 		return op
@@ -109,6 +111,23 @@ var queryDocs = map[string]string{
 	"from":       "The first version wanted.",
 	"limit":      "The most events wanted: 1,000 by default, and no more than 10,000.",
 	"after":      "The last key of the page before.",
+
+	"processDefinitionKey": "The default is all.",
+	"hours":                "How many hours to look ahead, the present one included: 168 by default, and no more than 8,784.",
+	"minPosition":          minPositionDoc,
+	"truncateValues":       "Cuts values to 8,191 bytes. The default is true.",
+	"cursor":               "A cursor that the feed gave. The default is the beginning, for all shards.",
+	"acceptLoss":           "Passes over events that are no longer kept.",
+}
+
+func querySchema(name string) dict {
+	switch name {
+	case "minPosition", "cursor":
+		return dict{"type": "string"}
+	case "truncateValues", "acceptLoss":
+		return dict{"type": "boolean"}
+	}
+	return digits
 }
 
 func parameters(r route) []dict {
@@ -118,7 +137,7 @@ func parameters(r route) []dict {
 		all = append(all, pathParameter(name))
 	}
 	for _, name := range r.request.query {
-		all = append(all, dict{"name": name, "in": "query", "description": queryDocs[name], "schema": digits})
+		all = append(all, dict{"name": name, "in": "query", "description": queryDocs[name], "schema": querySchema(name)})
 	}
 	if r.role > api.RoleRead && r.path != activationPath {
 		all = append(all, dict{
@@ -153,7 +172,7 @@ var (
 	}
 
 	jsonKinds = map[reflect.Kind]string{
-		reflect.String: "string", reflect.Bool: "boolean", reflect.Slice: "array", reflect.Struct: "object",
+		reflect.String: "string", reflect.Bool: "boolean", reflect.Slice: "array", reflect.Struct: "object", reflect.Map: "object",
 		reflect.Int: "integer", reflect.Int32: "integer", reflect.Int64: "integer", reflect.Uint32: "integer", reflect.Uint64: "integer",
 	}
 )
@@ -161,6 +180,9 @@ var (
 func (s schemas) of(t reflect.Type) dict {
 	if special, ok := specialSchemas[t]; ok {
 		return maps.Clone(special)
+	}
+	if kind, ok := filterKinds[t]; ok {
+		return filterSchema(kind)
 	}
 	switch t.Kind() {
 	case reflect.Pointer:

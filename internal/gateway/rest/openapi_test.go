@@ -58,7 +58,9 @@ func (d document) requireDescribes(t *testing.T, r *http.Request, body string, w
 		}
 	}
 	require.Contains(t, op.Responses, strconv.Itoa(w.Code))
-	if w.Body.Len() > 0 {
+	if w.Header().Get("Content-Type") == xmlType {
+		require.Contains(t, op.Responses[strconv.Itoa(w.Code)].Content, xmlType)
+	} else if w.Body.Len() > 0 {
 		var got any
 		require.NoError(t, json.Unmarshal(w.Body.Bytes(), &got))
 		d.requireMatch(t, op.Responses[strconv.Itoa(w.Code)].Content[w.Header().Get("Content-Type")].Schema, got)

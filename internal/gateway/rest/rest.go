@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"reflect"
 	"strconv"
 
 	"github.com/millrace-io/millrace/internal/api"
@@ -22,10 +23,6 @@ func New(backend api.Backend) *Mux {
 	mux, document := newMux(), openAPI()
 	mux.Handle("GET", "/openapi.json", api.RoleRead, func(w http.ResponseWriter, _ *http.Request) {
 		send(w, http.StatusOK, jsonType, document)
-	})
-	mux.Handle("POST", searchPath, api.RoleRead, func(w http.ResponseWriter, r *http.Request) {
-		refuse(w, r, problem(http.StatusNotImplemented, "NOT_IMPLEMENTED",
-			"search (POST %s) is not implemented: list keys with GET /api/v1/shards/{id}/instances", searchPath))
 	})
 	for _, route := range routes {
 		mux.Handle(route.method, route.path, route.role, func(w http.ResponseWriter, r *http.Request) { route.serve(backend, w, r) })
@@ -50,6 +47,8 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 		refuse(w, r, problemOf(resp))
 	case route.reply.render == nil:
 		w.WriteHeader(http.StatusNoContent)
+	case route.reply.body == reflect.TypeFor[xmlDocument]():
+		write(w, http.StatusOK, xmlType, route.reply.render(resp).(xmlDocument))
 	default:
 		send(w, http.StatusOK, jsonType, route.reply.render(resp))
 	}
@@ -66,8 +65,12 @@ func send(w http.ResponseWriter, status int, contentType string, document any) {
 			problem(http.StatusInternalServerError, "INTERNAL", "cannot encode the reply: %v", err))
 		return
 	}
+	write(w, status, contentType, body.Bytes())
+}
+
+func write(w http.ResponseWriter, status int, contentType string, body []byte) {
 	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Length", strconv.Itoa(body.Len()))
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(status)
-	_, _ = w.Write(body.Bytes()) // A client that has gone cannot be told so.
+	_, _ = w.Write(body) // A client that has gone cannot be told so.
 }

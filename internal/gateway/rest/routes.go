@@ -7,8 +7,6 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
 )
 
-const searchPath = "/v2/process-instances/search"
-
 // routes drives both the handler and the OpenAPI document, so that they cannot part.
 var routes = []route{
 	{"POST", "/v2/deployments", api.RoleAdmin, "Deploy resources",
@@ -43,6 +41,21 @@ var routes = []route{
 	{"GET", "/api/v1/signals/{key}", api.RoleRead, "Read the status of a signal", withQuery(getSignal), replyOf(signalStatusOf)},
 	{"GET", "/api/v1/shards/{id}/instances", api.RoleRead, "List the instances of a shard", withQuery(listInstances, "after"), replyOf(keysOf)},
 	{"GET", "/api/v1/cluster", api.RoleRead, "Read the nodes and shards", withQuery(getCluster), replyOf(clusterOf)},
+
+	{"POST", "/v2/process-instances/search", api.RoleRead, "Search instances", withBody(searchInstances), replyOf(instancePageOf)},
+	{"POST", "/v2/process-definitions/search", api.RoleRead, "Search definitions", withBody(searchDefinitions), replyOf(definitionPageOf)},
+	{"POST", "/v2/incidents/search", api.RoleRead, "Search incidents", withBody(searchIncidents), replyOf(incidentPageOf)},
+	{"POST", "/v2/process-instances/{key}/incidents/search", api.RoleRead, "Search the incidents of an instance",
+		withBody(searchIncidentsOfInstance), replyOf(incidentPageOf)},
+	{"POST", "/v2/element-instances/search", api.RoleRead, "Search element instances", withBody(searchElements), replyOf(elementPageOf)},
+	{"POST", "/v2/variables/search", api.RoleRead, "Search variables", withBody(searchVariables).and("truncateValues"), replyOf(variablePageOf)},
+	{"GET", "/v2/process-definitions/{key}", api.RoleRead, "Read a definition", withQuery(getDefinition), replyOf(processDefinitionReply)},
+	{"GET", "/v2/process-definitions/{key}/xml", api.RoleRead, "Read the XML of a definition", withQuery(getDefinition), replyOf(xmlOf)},
+	{"POST", "/v2/process-definitions/{key}/statistics/element-instances", api.RoleRead, "Count the elements of a definition",
+		withBody(countElements), replyOf(statisticsOf)},
+	{"GET", "/api/v1/counts", api.RoleRead, "Count instances", withQuery(countInstances, "processDefinitionKey", "minPosition"), replyOf(countsOf)},
+	{"GET", "/api/v1/timers", api.RoleRead, "Count timers by hour", withQuery(countTimers, "hours", "minPosition"), replyOf(timersOf)},
+	{"GET", feedPath, api.RoleRead, "Read the change feed", withQuery(readFeed, "cursor", "limit", "acceptLoss"), replyOf(feedOf)},
 }
 
 // activationPath is the one write that takes no request id.
@@ -79,6 +92,12 @@ func withBody[Body any](parse func(*call, *Body) *api.Request) request {
 
 func withQuery(parse func(*call) *api.Request, names ...string) request {
 	return request{parse: parse, query: names}
+}
+
+// and adds parameters of the query to a request with a body.
+func (r request) and(names ...string) request {
+	r.query = names
+	return r
 }
 
 func replyOf[Body any](render func(*api.Response) Body) reply {

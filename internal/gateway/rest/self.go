@@ -16,6 +16,8 @@ type Self interface {
 	Trouble(ctx context.Context) string
 	Replica(ctx context.Context, shard uint64) (Replica, error)
 	Digest(ctx context.Context, shard uint64) (Digest, error)
+	// SteerView takes "pause", "resume", "rebuild", or nothing.
+	SteerView(ctx context.Context, shard uint64, order string) (ViewStatus, error)
 	AcceptLoss(ctx context.Context, shard uint64) (AcceptedLoss, error)
 }
 
@@ -39,7 +41,24 @@ type AcceptedLoss struct {
 	WipeBeforeRestart []uint64 `json:"wipeBeforeRestart" doc:"The nodes that were not heard. They must not return with their present disks."`
 }
 
+// A ViewStatus says how the index of one replica is.
+type ViewStatus struct {
+	Lag        uint64 `json:"lag" doc:"The commits that it has yet to take in."`
+	Paused     bool   `json:"paused"`
+	Rebuilding bool   `json:"rebuilding"`
+}
+
+func steerView(order string) func(Self, context.Context, uint64) (ViewStatus, error) {
+	return func(self Self, ctx context.Context, shard uint64) (ViewStatus, error) {
+		return self.SteerView(ctx, shard, order)
+	}
+}
+
 var selfRoutes = []selfRoute{
+	onReplica("GET", "/api/v1/shards/{id}/view", api.RoleRead, "Read the state of the local view", steerView("")),
+	onReplica("POST", "/api/v1/shards/{id}/view/pause", api.RoleAdmin, "Pause the local view", steerView("pause")),
+	onReplica("POST", "/api/v1/shards/{id}/view/resume", api.RoleAdmin, "Resume the local view", steerView("resume")),
+	onReplica("POST", "/api/v1/shards/{id}/view/rebuild", api.RoleAdmin, "Rebuild the local view", steerView("rebuild")),
 	onReplica("GET", "/api/v1/shards/{id}/replica", api.RoleRead, "Read the local replica of a shard", Self.Replica),
 	onReplica("GET", "/api/v1/shards/{id}/digest", api.RoleAdmin, "Hash the local replica of a shard", Self.Digest),
 	onReplica("POST", "/api/v1/shards/{id}/accept-data-loss", api.RoleAdmin, "Accept the loss of unproven writes", Self.AcceptLoss),

@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+func search[Page any](d door, what string, filter object) Page {
+	d.t.Helper()
+	return answer[Page](d, post(object{"filter": filter}, "/v2/%s/search", what))
+}
+
+func keysOf(views []rest.View) (keys []rest.Key) {
+	for _, v := range views {
+		keys = append(keys, v.ProcessInstanceKey)
+	}
+	return keys
+}
+
+// useViewRoutes expects one order, which waits for its job.
+func useViewRoutes(d door, definition rest.Key) {
+	t := d.t
+	require.Equal(t, orderModel, d.must(get("/v2/process-definitions/%d/xml", definition)).body)
+	require.Equal(t, 404, d.send(get("/v2/process-definitions/999")).status)
+	require.Equal(t,
+		[]rest.ProcessDefinition{read[rest.ProcessDefinition](d, "/v2/process-definitions/%d", definition)},
+		search[rest.DefinitionPage](d, "process-definitions", object{"processDefinitionId": "order", "isLatestVersion": true}).Items)
+
+	instance := search[rest.InstancePage](d, "process-instances", object{"state": "ACTIVE"}).Items[0]
+	require.Equal(t, d.instance(instance.ProcessInstanceKey).View, instance)
+	element := search[rest.ElementPage](d, "element-instances", object{"type": "SERVICE_TASK"}).Items[0]
+	require.Equal(t, instance.StartDate, element.StartDate)
+	label := search[rest.VariablePage](d, "variables", object{"name": "label"}).Items[0]
+	require.Equal(t, []any{`"O-1"`, element.ElementInstanceKey}, []any{label.Value, label.ScopeKey})
+	require.Empty(t, search[rest.IncidentPage](d, "incidents", nil).Items)
+	require.Empty(t, search[rest.IncidentPage](d, fmt.Sprintf("process-instances/%d/incidents", instance.ProcessInstanceKey), nil).Items)
+
+	require.Equal(t, []rest.ElementStatistics{{ElementID: element.ElementID, Active: 1}},
+		answer[rest.Statistics](d, post(nil, "/v2/process-definitions/%d/statistics/element-instances", definition)).Items)
+	require.EqualValues(t, 1, read[rest.Counts](d, "/api/v1/counts").Definitions[0].Active)
+	require.Empty(t, read[rest.Timers](d, "/api/v1/timers").Hours)
+	require.NotEmpty(t, read[rest.Feed](d, "/api/v1/feed").Rest)
+	shard := d.cluster().Shards[0].ID
+	for _, order := range []string{"pause", "resume", "rebuild"} {
+		require.Equal(t, order == "pause", answer[rest.ViewStatus](d, post(nil, "/api/v1/shards/%d/view/%s", shard, order)).Paused)
+	}
+	await(t, "the view is rebuilt", func() bool { return !read[rest.ViewStatus](d, "/api/v1/shards/%d/view", shard).Rebuilding })
+}
+
+func (d door) startNamed(businessID string) rest.Key {
+	start := object{"processDefinitionId": "order", "businessId": businessID, "variables": order{ref: businessID}.variables()}
+	return answer[rest.Started](d, post(start, "/v2/process-instances")).ProcessInstanceKey
+}
+
+func TestPagesGoOnAcrossAFailover(t *testing.T) {
+	c := found(t, 3)
+	var started, seen []rest.Key
+	for i := range 60 {
+		started = append(started, c.door(i).startNamed(fmt.Sprint("o-", i)))
+	}
+	ask := object{"filter": object{"state": "ACTIVE"}, "page": object{"limit": 7}}
+	for turn, more := 0, true; more; turn++ {
+		if turn == 3 {
+			c.Nodes[2].Kill()
+		}
+		var page rest.InstancePage
+		await(t, "every shard answers", func() bool {
+			page = answer[rest.InstancePage](c.door(turn%2), post(ask, "/v2/process-instances/search"))
+			return len(page.MissingShards) == 0
+		})
+		require.Equal(t, []any{uint64(60), false}, []any{page.Page.TotalItems, page.Page.HasMoreTotalItems})
+		seen, more = append(seen, keysOf(page.Items)...), page.Page.HasMore
+		ask["page"], ask["minPosition"] = object{"limit": 7, "after": page.Page.EndCursor}, page.Position
+	}
+	require.ElementsMatch(t, started, seen)
+}
+
+func TestAStalledViewIsNamedAndHoldsNothingUp(t *testing.T) {
+	c := found(t, 3)
+	d, key := c.door(0), c.door(0).startNamed("first")
+	var stalled rest.Shard
+	for _, shard := range d.cluster().Shards {
+		if shard.FirstKey <= key && key <= shard.LastKey {
+			stalled = shard
+		}
+	}
+	steer := func(order string) {
+		for node := range c.Nodes {
+			c.door(node).must(post(nil, "/api/v1/shards/%d/view/%s", stalled.ID, order))
+		}
+	}
+	steer("pause")
+	d.finish(key, order{ref: "first"})
+
+	page := search[rest.InstancePage](d, "process-instances", nil)
+	require.Equal(t, []uint64{stalled.ID}, page.MissingShards)
+	require.True(t, page.Page.HasMoreTotalItems)
+	require.Empty(t, page.Items)
+	page = search[rest.InstancePage](d, "process-instances", object{"processDefinitionId": "order", "businessId": "first"})
+	require.Equal(t, "COMPLETED", page.Items[0].State)
+	require.NotContains(t, page.Position, ",", "a look-up asked more than one shard")
+
+	steer("resume")
+	require.EqualValues(t, 1, read[rest.Counts](d, "/api/v1/counts").Definitions[0].Completed)
+}

@@ -1,0 +1,115 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/search"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+// gatherPatience covers an election, and is how long a dead shard holds up the others' answer.
+const gatherPatience = 4 * time.Second
+
+var allSlots = keys.Range{Last: keys.Slots - 1}
+
+// A gathering asks the shards that hold some slots, on the control loop. Each answers
+// for the slots that it holds now, so one that has split leaves some to be asked again.
+type gathering struct {
+	engine   *Engine
+	body     []byte
+	deadline time.Duration
+	open     int
+	coverage *api.Coverage
+	// absorb takes one shard's answer and returns what that reflects.
+	absorb func(*api.Response) *api.Coverage
+	done   func()
+}
+
+func (e *Engine) gather(req *api.Request, slots keys.Range, g *gathering) {
+	g.engine, g.body, g.deadline = e, marshal(req), e.Runtime.Now()+gatherPatience
+	e.loop.Post(func() { g.ask(slots) })
+}
+
+func (g *gathering) ask(slots keys.Range) {
+	g.open++
+	for first := slots.First; first <= slots.Last; {
+		owner := g.engine.copy.Map().Owner(first)
+		part := keys.Range{First: first, Last: min(slots.Last, owner.LastSlot)}
+		g.open, first = g.open+1, part.Last+1
+		g.engine.send(owner.Id, wire.Call_READ, g.body, g.deadline, func(response *api.Response) { g.answered(part, response) })
+	}
+	g.close()
+}
+
+func (g *gathering) answered(part keys.Range, response *api.Response) {
+	defer g.close()
+	if response.Code != api.Code_OK {
+		for first := part.First; first <= part.Last; {
+			owner := g.engine.copy.Map().Owner(first)
+			g.coverage.MissingShards, first = append(g.coverage.MissingShards, owner.Id), owner.LastSlot+1
+		}
+		return
+	}
+	progress := g.absorb(response).Position[0]
+	g.coverage.Position = append(g.coverage.Position, progress)
+	g.ask(keys.Range{First: progress.LastSlot + 1, Last: part.Last})
+}
+
+func (g *gathering) close() {
+	if g.open--; g.open == 0 {
+		slices.SortFunc(g.coverage.Position, func(a, b *api.Progress) int { return cmp.Compare(a.FirstSlot, b.FirstSlot) })
+		g.coverage.MissingShards = slices.Compact(slices.Sorted(slices.Values(g.coverage.MissingShards)))
+		g.done()
+	}
+}
+
+func (e *Engine) search(req *api.Request, done func(*api.Response)) {
+	op := req.GetSearch()
+	if op.Kind == api.Search_DEFINITIONS {
+		done(found(searchDefinitions(e.copy.Map(), op)))
+		return
+	}
+	all := &api.Found{Exact: true, Coverage: new(api.Coverage)}
+	e.gather(req, slotsOf(search.NewFilter(op.Conditions), e.copy.Map().Cluster), &gathering{
+		coverage: all.Coverage,
+		absorb: func(response *api.Response) *api.Coverage {
+			search.MergeFound(op, all, response.GetFound())
+			return response.GetFound().Coverage
+		},
+		done: func() {
+			all.Exact = all.Exact && len(all.Coverage.MissingShards) == 0
+			done(found(all))
+		},
+	})
+}
+
+func found(f *api.Found) *api.Response { return &api.Response{Result: &api.Response_Found{Found: f}} }
+
+// slotsOf returns the slots in which a filter can find anything.
+func slotsOf(f search.Filter, salt uint64) keys.Range {
+	var slot uint32
+	if c, ok := f.Listed(search.KeyFields...); ok && len(c.Operands) == 1 && keys.Valid(uint64(c.Operands[0].Number)) {
+		slot = keys.Slot(uint64(c.Operands[0].Number))
+	} else if c, ok := f.Listed(api.FieldBusinessID); ok && len(c.Operands) == 1 {
+		slot = keys.SlotOf(salt, c.Operands[0].Text)
+	} else {
+		return allSlots
+	}
+	return keys.Range{First: slot, Last: slot}
+}
+
+func (e *Engine) count(req *api.Request, done func(*api.Response)) {
+	all := &api.Counts{Coverage: new(api.Coverage)}
+	e.gather(req, allSlots, &gathering{
+		coverage: all.Coverage,
+		absorb: func(response *api.Response) *api.Coverage {
+			search.MergeCounts(all, response.GetCounts())
+			return response.GetCounts().Coverage
+		},
+		done: func() { done(&api.Response{Result: &api.Response_Counts{Counts: all}}) },
+	})
+}

@@ -1,0 +1,37 @@
+package gatewaytest
+
+import "github.com/millrace-io/millrace/internal/api"
+
+// sampleOfViews answers as if one of two shards were missing.
+func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
+	progress := &api.Progress{LastSlot: 99, Change: 12}
+	coverage := &api.Coverage{Position: []*api.Progress{progress}, MissingShards: []uint64{2}}
+	switch {
+	case req.GetCount() != nil:
+		return &api.Response{Result: &api.Response_Counts{Counts: &api.Counts{
+			Definitions: []*api.DefinitionCount{{
+				Definition: instance.Definition, Active: 5, Completed: 4, Terminated: 3, WithIncident: 1,
+				Elements: []*api.ElementCount{{ElementId: "book", Active: 5, Incidents: 1}},
+			}},
+			Hours: []*api.HourCount{{Hour: Time - 50, Timers: 7}}, Coverage: coverage,
+		}}}
+	case req.GetReadFeed() != nil:
+		return &api.Response{Result: &api.Response_Feed{Feed: &api.Feed{
+			Steps: []*api.FeedStep{{InstanceKey: Key, Definition: instance.Definition, Events: journalPage(2, nil).Events}},
+			Next:  &api.FeedCursor{Progress: progress, Steps: 1}, Rest: &api.FeedCursor{Progress: &api.Progress{FirstSlot: 100, LastSlot: 199}},
+		}}}
+	}
+	place := &api.Place{StartedAt: Time, Key: Key}
+	found := &api.Found{Total: 1, Exact: true, Coverage: coverage, Items: []*api.Item{{
+		Place: place, Instance: instance, Xml: []byte("<definitions/>\n"),
+		Element: &api.ElementInstance{
+			Key: 6, ElementId: "book", Name: "Book", Type: "SERVICE_TASK", StartedAt: Time,
+			Incident: &api.Incident{Key: 5, Type: "JOB_NO_RETRIES", Message: "no ship", RaisedAt: Time, JobKey: 7},
+		},
+		Variable: &api.Variable{Name: "port", Value: []byte(`"Oslo"`), ScopeKey: Key},
+	}}}
+	if req.GetSearch().GetLimit() == 1 && req.GetSearch().From == nil {
+		found.Next, found.Exact = place, false
+	}
+	return &api.Response{Result: &api.Response_Found{Found: found}}
+}

@@ -1,0 +1,153 @@
+package rest
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+const minPositionDoc = "The position of an earlier answer, which this one must reach."
+
+// Coverage says what an answer reflects.
+type Coverage struct {
+	Position      string   `json:"position" doc:"FIRST-LAST:N for each shard that answered: its slots, and the commits that this reflects."`
+	MissingShards []uint64 `json:"missingShards" doc:"The shards that did not answer, and are left out."`
+}
+
+const progressFormat = "%d-%d:%d"
+
+func progressOf(p *api.Progress) string {
+	return fmt.Sprintf(progressFormat, p.FirstSlot, p.LastSlot, p.Change)
+}
+
+func parseProgress(text string) (p *api.Progress, ok bool) {
+	p = new(api.Progress)
+	_, err := fmt.Sscanf(text, progressFormat, &p.FirstSlot, &p.LastSlot, &p.Change)
+	return p, err == nil && progressOf(p) == text
+}
+
+func coverageOf(c *api.Coverage) Coverage {
+	return Coverage{strings.Join(list(c.GetPosition(), progressOf), ","), ids(c.GetMissingShards())}
+}
+
+func (c *call) position(token string) []*api.Progress {
+	if token == "" {
+		return nil
+	}
+	return list(strings.Split(token, ","), func(part string) *api.Progress {
+		p, ok := parseProgress(part)
+		if !ok {
+			c.invalid("minPosition has %.40q: send the position of an earlier answer", part)
+		}
+		return p
+	})
+}
+
+func (c *call) count(count *api.Count) *api.Request {
+	count.MinPosition = c.position(c.r.URL.Query().Get("minPosition"))
+	return &api.Request{Op: &api.Request_Count{Count: count}}
+}
+
+func countInstances(c *call) *api.Request {
+	return c.count(&api.Count{DefinitionKey: c.query("processDefinitionKey")})
+}
+
+// Counts says how many instances there are, and where.
+type Counts struct {
+	Definitions []DefinitionCount `json:"definitions" doc:"Those that have instances, in the order of their keys."`
+	Coverage
+}
+
+// A DefinitionCount counts the instances of a definition that are kept.
+type DefinitionCount struct {
+	Definition
+	Active       uint64         `json:"active"`
+	Completed    uint64         `json:"completed"`
+	Terminated   uint64         `json:"terminated"`
+	WithIncident uint64         `json:"withIncident" doc:"These count as active too."`
+	Elements     []ElementCount `json:"elements" doc:"Those that are active somewhere."`
+}
+
+// An ElementCount says how often an element is active.
+type ElementCount struct {
+	ElementID string `json:"elementId"`
+	Active    uint64 `json:"active"`
+	Incidents uint64 `json:"incidents" doc:"These count as active too."`
+}
+
+func countsOf(resp *api.Response) Counts {
+	counts := resp.GetCounts()
+	return Counts{list(counts.GetDefinitions(), func(d *api.DefinitionCount) DefinitionCount {
+		elements := list(d.Elements, func(e *api.ElementCount) ElementCount { return ElementCount{e.ElementId, e.Active, e.Incidents} })
+		return DefinitionCount{definitionOf(d.Definition), d.Active, d.Completed, d.Terminated, d.WithIncident, elements}
+	}), coverageOf(counts.GetCoverage())}
+}
+
+type statisticsRequest struct {
+	Filter filter `json:"filter,omitempty" doc:"Must be empty."`
+}
+
+func countElements(c *call, b *statisticsRequest) *api.Request {
+	for _, member := range b.Filter {
+		if !unset(member) {
+			c.invalid("statistics cannot be filtered: leave the filter out, or search element instances")
+		}
+	}
+	key := c.path("key")
+	if key == 0 {
+		c.invalid("the process definition key is 0: it must be a positive 64-bit integer")
+	}
+	return c.count(&api.Count{DefinitionKey: key})
+}
+
+// Statistics are the counts of one definition's elements, in Camunda's words.
+type Statistics struct {
+	Items []ElementStatistics `json:"items"`
+	Coverage
+}
+
+// ElementStatistics says how often an element is active.
+type ElementStatistics struct {
+	ElementID string `json:"elementId"`
+	Active    uint64 `json:"active" doc:"Without an incident."`
+	Incidents uint64 `json:"incidents"`
+	Completed uint64 `json:"completed" doc:"Always 0: only what is active is counted."`
+	Canceled  uint64 `json:"canceled" doc:"Always 0."`
+}
+
+func statisticsOf(resp *api.Response) Statistics {
+	counts := countsOf(resp)
+	statistics := Statistics{[]ElementStatistics{}, counts.Coverage}
+	for _, d := range counts.Definitions {
+		for _, e := range d.Elements {
+			statistics.Items = append(statistics.Items, ElementStatistics{ElementID: e.ElementID, Active: e.Active - e.Incidents, Incidents: e.Incidents})
+		}
+	}
+	return statistics
+}
+
+func countTimers(c *call) *api.Request {
+	const week = 7 * 24
+	return c.count(&api.Count{TimerHours: uint32(min(cmp.Or(c.query("hours"), week), math.MaxUint32))})
+}
+
+// Timers says when timers are due.
+type Timers struct {
+	Hours []HourCount `json:"hours" doc:"Those that have timers, in order."`
+	Coverage
+}
+
+// An HourCount counts the timers due in one hour, the back-offs of jobs among them.
+type HourCount struct {
+	Hour   Time   `json:"hour" doc:"When it begins."`
+	Timers uint64 `json:"timers"`
+}
+
+func timersOf(resp *api.Response) Timers {
+	counts := resp.GetCounts()
+	hours := list(counts.GetHours(), func(h *api.HourCount) HourCount { return HourCount{timeOf(h.Hour), h.Timers} })
+	return Timers{hours, coverageOf(counts.GetCoverage())}
+}

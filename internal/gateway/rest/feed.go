@@ -1,0 +1,67 @@
+package rest
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+const feedPath = "/api/v1/feed"
+
+func readFeed(c *call) *api.Request {
+	return &api.Request{Op: &api.Request_ReadFeed{ReadFeed: &api.ReadFeed{
+		Cursor: c.feedCursor(), Limit: uint32(min(c.query("limit"), math.MaxUint32)), AcceptLoss: c.flag("acceptLoss", false),
+	}}}
+}
+
+func (c *call) feedCursor() *api.FeedCursor {
+	text := c.r.URL.Query().Get("cursor")
+	if text == "" {
+		return nil
+	}
+	before, after, _ := strings.Cut(text, ".")
+	progress, ok := parseProgress(before)
+	steps, err := strconv.ParseUint(after, 10, 32)
+	if !ok || err != nil {
+		c.invalid("cursor is %.40q: send one that the feed gave, or none for the beginning", text)
+	}
+	return &api.FeedCursor{Progress: progress, Steps: uint32(steps)}
+}
+
+func feedCursorOf(cursor *api.FeedCursor) string {
+	if cursor == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s.%d", progressOf(cursor.Progress), cursor.Steps)
+}
+
+// A Feed is a page of the events of one shard.
+type Feed struct {
+	Events   []FeedEvent `json:"events"`
+	Cursor   string      `json:"cursor" doc:"Where to go on."`
+	Rest     string      `json:"rest,omitempty" doc:"The cursor for those of the slots asked for that other shards hold. Follow it too."`
+	CaughtUp bool        `json:"caughtUp" doc:"The shard has no later events yet."`
+	Lost     bool        `json:"lost" doc:"Events were passed over, as acceptLoss allows."`
+}
+
+// A FeedEvent is an event and the instance whose journal it is in.
+type FeedEvent struct {
+	ProcessInstanceKey Key    `json:"processInstanceKey"`
+	BusinessID         string `json:"businessId,omitempty"`
+	Definition
+	Event
+}
+
+func feedOf(resp *api.Response) Feed {
+	f := resp.GetFeed()
+	feed := Feed{[]FeedEvent{}, feedCursorOf(f.GetNext()), feedCursorOf(f.GetRest()), f.GetCaughtUp(), f.GetLost()}
+	for _, step := range f.GetSteps() {
+		for _, e := range step.Events {
+			feed.Events = append(feed.Events, FeedEvent{Key(step.InstanceKey), step.BusinessId, definitionOf(step.Definition), eventOf(e)})
+		}
+	}
+	return feed
+}

@@ -1,0 +1,165 @@
+package rest
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// A filter has the members that api.Fields lists for its kind of search. Each kind
+// has a type of its own, by which the OpenAPI document finds them.
+type (
+	filter           = map[string]json.RawMessage
+	instanceFilter   filter
+	definitionFilter filter
+	incidentFilter   filter
+	elementFilter    filter
+	variableFilter   filter
+)
+
+var filterKinds = map[reflect.Type]api.Search_Kind{
+	reflect.TypeFor[instanceFilter]():   api.Search_INSTANCES,
+	reflect.TypeFor[definitionFilter](): api.Search_DEFINITIONS,
+	reflect.TypeFor[incidentFilter]():   api.Search_INCIDENTS,
+	reflect.TypeFor[elementFilter]():    api.Search_ELEMENTS,
+	reflect.TypeFor[variableFilter]():   api.Search_VARIABLES,
+}
+
+var operators = map[string]api.Condition_Operator{
+	"$eq": api.Condition_IN, "$in": api.Condition_IN, "$neq": api.Condition_NOT_IN, "$notIn": api.Condition_NOT_IN,
+	"$like": api.Condition_LIKE, "$exists": api.Condition_PRESENT,
+	"$gt": api.Condition_ABOVE, "$gte": api.Condition_AT_LEAST, "$lt": api.Condition_BELOW, "$lte": api.Condition_AT_MOST,
+}
+
+// unset reports whether a member is one that generated clients send when it is not used.
+func unset(member json.RawMessage) bool {
+	return len(member) == 0 || slices.Contains([]string{"null", "[]", "{}"}, string(bytes.Join(bytes.Fields(member), nil)))
+}
+
+func (c *call) conditions(kind api.Search_Kind, f filter) (all []*api.Condition) {
+	for _, field := range slices.Sorted(maps.Keys(f)) {
+		switch datatype := api.Fields[kind][field]; {
+		case unset(f[field]):
+		case datatype == 0:
+			c.invalid("this search cannot filter by %.40q: leave it out", field)
+		case field == api.FieldVariables:
+			all = append(all, c.variableConditions(f[field])...)
+		default:
+			all = append(all, c.comparisons(field, datatype, f[field])...)
+		}
+	}
+	return all
+}
+
+func (c *call) variableConditions(member json.RawMessage) (all []*api.Condition) {
+	var variables []struct {
+		Name  string
+		Value json.RawMessage
+	}
+	if json.Unmarshal(member, &variables) != nil {
+		c.invalid("filter.variables must be a list of objects with a name and a value")
+	}
+	for _, v := range variables {
+		if unset(v.Value) {
+			c.invalid("filter.variables names %.40q without a value: give its JSON as a string", v.Name)
+		}
+		for _, condition := range c.comparisons(api.FieldVariables, api.Text, v.Value) {
+			condition.Variable = v.Name
+			all = append(all, condition)
+		}
+	}
+	return all
+}
+
+// comparisons reads a member that is a value, or an object of operators.
+func (c *call) comparisons(field string, datatype api.Datatype, member json.RawMessage) (all []*api.Condition) {
+	var byOperator filter
+	if json.Unmarshal(member, &byOperator) != nil {
+		byOperator = filter{"$eq": member}
+	}
+	for _, name := range slices.Sorted(maps.Keys(byOperator)) {
+		operator, known := operators[name]
+		condition, values := &api.Condition{Field: field, Operator: operator}, []json.RawMessage{byOperator[name]}
+		switch {
+		case unset(values[0]):
+			continue
+		case !known:
+			c.invalid("filter.%s has the operator %.40q, which is not supported", field, name)
+		case name == "$exists":
+			if c.operand(field+".$exists", api.Truth, values[0]).Number == 0 {
+				condition.Operator = api.Condition_ABSENT
+			}
+			values = nil
+		case (name == "$in" || name == "$notIn") && json.Unmarshal(byOperator[name], &values) != nil:
+			c.invalid("filter.%s.%s must be a list", field, name)
+		}
+		condition.Operands = list(values, func(v json.RawMessage) *api.Operand { return c.operand(field, datatype, v) })
+		all = append(all, condition)
+	}
+	return all
+}
+
+var datatypes = map[api.Datatype]struct {
+	expected string
+	schema   dict
+}{
+	api.Text:   {"a string", dict{"type": "string"}},
+	api.Number: {"an integer", dict{"type": "integer"}},
+	api.Key:    {"a key", digits},
+	api.Time:   {"a time such as 2026-03-01T12:00:00Z", dict{"type": "string", "format": "date-time"}},
+	api.Truth:  {"true or false", dict{"type": "boolean"}},
+}
+
+func (c *call) operand(field string, datatype api.Datatype, value json.RawMessage) *api.Operand {
+	var operand api.Operand
+	var err error
+	switch datatype {
+	case api.Text:
+		err = json.Unmarshal(value, &operand.Text)
+	case api.Time:
+		var t time.Time
+		err = json.Unmarshal(value, &t)
+		operand.Number = t.UnixMilli()
+	case api.Truth:
+		var truth bool
+		if err = json.Unmarshal(value, &truth); truth {
+			operand.Number = 1
+		}
+	default:
+		err = json.Unmarshal(bytes.Trim(value, `"`), &operand.Number)
+	}
+	if err != nil {
+		c.invalid("filter.%s must be %s", field, datatypes[datatype].expected)
+	}
+	return &operand
+}
+
+func filterSchema(kind api.Search_Kind) dict {
+	properties := dict{}
+	for field, datatype := range api.Fields[kind] {
+		properties[field] = comparisonSchema(datatype)
+	}
+	if value, ok := properties[api.FieldVariables]; ok {
+		properties[api.FieldVariables] = dict{"type": "array", "items": dict{
+			"type": "object", "required": []string{"name", "value"}, "properties": dict{"name": dict{"type": "string"}, "value": value},
+		}}
+	}
+	return dict{"type": "object", "properties": properties, "additionalProperties": false}
+}
+
+func comparisonSchema(datatype api.Datatype) dict {
+	one := datatypes[datatype].schema
+	many := dict{"type": "array", "items": one}
+	properties := dict{"$eq": one, "$neq": one, "$in": many, "$notIn": many, "$exists": datatypes[api.Truth].schema}
+	if datatype == api.Text {
+		properties["$like"] = one
+	} else {
+		maps.Copy(properties, dict{"$gt": one, "$gte": one, "$lt": one, "$lte": one})
+	}
+	return dict{"oneOf": []dict{one, {"type": "object", "properties": properties, "additionalProperties": false}}}
+}

@@ -1,0 +1,130 @@
+package rest
+
+import (
+	"cmp"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// The pages of each kind of search.
+type (
+	InstancePage   Page[View]
+	DefinitionPage Page[ProcessDefinition]
+	IncidentPage   Page[Incident]
+	ElementPage    Page[ElementInstance]
+	VariablePage   Page[Variable]
+)
+
+func instancePageOf(resp *api.Response) InstancePage {
+	return InstancePage(pageOf(resp, func(item *api.Item) View { return viewOf(item.Instance) }))
+}
+
+// A ProcessDefinition is one version of a process.
+type ProcessDefinition struct {
+	ProcessDefinitionKey Key    `json:"processDefinitionKey"`
+	ProcessDefinitionID  string `json:"processDefinitionId"`
+	Name                 string `json:"name" doc:"The same as processDefinitionId."`
+	Version              int32  `json:"version"`
+	ResourceName         string `json:"resourceName"`
+	TenantID             string `json:"tenantId"`
+	HasStartForm         bool   `json:"hasStartForm" doc:"Always false."`
+}
+
+func processDefinitionOf(item *api.Item) ProcessDefinition {
+	d := item.Instance.Definition
+	return ProcessDefinition{Key(d.Key), d.ProcessId, d.ProcessId, d.Version, d.ResourceName, defaultTenant, false}
+}
+
+func definitionPageOf(resp *api.Response) DefinitionPage {
+	return DefinitionPage(pageOf(resp, processDefinitionOf))
+}
+
+func getDefinition(c *call) *api.Request {
+	return &api.Request{Op: &api.Request_GetDefinition{GetDefinition: &api.GetDefinition{DefinitionKey: c.path("key")}}}
+}
+
+func processDefinitionReply(resp *api.Response) ProcessDefinition {
+	return processDefinitionOf(resp.GetFound().Items[0])
+}
+
+// An xmlDocument is sent as it is.
+type xmlDocument []byte
+
+const xmlType = "text/xml"
+
+func xmlOf(resp *api.Response) xmlDocument { return resp.GetFound().Items[0].Xml }
+
+// An Owner is the instance that something found belongs to.
+type Owner struct {
+	ProcessInstanceKey Key    `json:"processInstanceKey"`
+	JournalVersion     uint64 `json:"journalVersion" doc:"The last event of the instance that this item reflects."`
+	BusinessID         string `json:"businessId,omitempty"`
+	Definition
+}
+
+func ownerOf(v *api.View) Owner {
+	return Owner{Key(v.InstanceKey), v.JournalVersion, v.BusinessId, definitionOf(v.Definition)}
+}
+
+// An Incident is an open incident.
+type Incident struct {
+	IncidentKey        Key    `json:"incidentKey"`
+	State              string `json:"state" doc:"Always ACTIVE."`
+	ErrorType          string `json:"errorType"`
+	ErrorMessage       string `json:"errorMessage"`
+	CreationTime       Time   `json:"creationTime"`
+	ElementID          string `json:"elementId"`
+	ElementInstanceKey Key    `json:"elementInstanceKey"`
+	JobKey             Key    `json:"jobKey,omitzero"`
+	Owner
+}
+
+func incidentPageOf(resp *api.Response) IncidentPage {
+	return IncidentPage(pageOf(resp, func(item *api.Item) Incident {
+		e, i := item.Element, item.Element.Incident
+		return Incident{
+			Key(i.Key), api.OnlyState[api.Search_INCIDENTS], i.Type, i.Message, timeOf(i.RaisedAt),
+			e.ElementId, Key(e.Key), Key(i.JobKey), ownerOf(item.Instance),
+		}
+	}))
+}
+
+// An ElementInstance is an active element.
+type ElementInstance struct {
+	ElementInstanceKey Key    `json:"elementInstanceKey" doc:"0 if it has none."`
+	State              string `json:"state" doc:"Always ACTIVE."`
+	ElementID          string `json:"elementId"`
+	ElementName        string `json:"elementName" doc:"Its id, if it has no name."`
+	Type               string `json:"type"`
+	StartDate          Time   `json:"startDate"`
+	HasIncident        bool   `json:"hasIncident"`
+	IncidentKey        Key    `json:"incidentKey,omitzero"`
+	Owner
+}
+
+func elementPageOf(resp *api.Response) ElementPage {
+	return ElementPage(pageOf(resp, func(item *api.Item) ElementInstance {
+		e := item.Element
+		return ElementInstance{
+			Key(e.Key), api.OnlyState[api.Search_ELEMENTS], e.ElementId, cmp.Or(e.Name, e.ElementId), e.Type, timeOf(e.StartedAt),
+			e.Incident != nil, Key(e.Incident.GetKey()), ownerOf(item.Instance),
+		}
+	}))
+}
+
+// A Variable is a variable of an instance or of one of its active elements.
+type Variable struct {
+	Name        string `json:"name"`
+	Value       string `json:"value" doc:"Its JSON text."`
+	IsTruncated bool   `json:"isTruncated"`
+	ScopeKey    Key    `json:"scopeKey" doc:"The key of the instance or the element, or 0 if that has none."`
+	VariableKey Key    `json:"variableKey" doc:"The same as scopeKey."`
+	Owner
+}
+
+func variablePageOf(resp *api.Response) VariablePage {
+	return VariablePage(pageOf(resp, func(item *api.Item) Variable {
+		v := item.Variable
+		return Variable{v.Name, string(v.Value), v.Truncated, Key(v.ScopeKey), Key(v.ScopeKey), ownerOf(item.Instance)}
+	}))
+}

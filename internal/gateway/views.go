@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"cmp"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+)
+
+const (
+	defaultItems, maxItems = 100, 1000
+	defaultFeedPage        = 1000
+	maxTimerHours          = 366 * 24
+	// Each condition is tried on every instance that a search passes.
+	maxConditions, maxOperands = 32, 1000
+)
+
+func (c *check) search(s *api.Search) {
+	s.Limit = min(cmp.Or(s.Limit, defaultItems), maxItems)
+	c.minPosition(s.MinPosition)
+	if api.Fields[s.Kind] == nil {
+		c.invalid("there is no search of kind %d", s.Kind)
+	}
+	operands := 0
+	for _, condition := range s.Conditions {
+		operands += len(condition.Operands)
+		c.condition(s.Kind, condition)
+	}
+	if len(s.Conditions) > maxConditions || operands > maxOperands {
+		c.invalid("the filter has %d conditions with %d values: give at most %d with %d", len(s.Conditions), operands, maxConditions, maxOperands)
+	}
+}
+
+func (c *check) condition(kind api.Search_Kind, condition *api.Condition) {
+	datatype := api.Fields[kind][condition.Field]
+	if datatype == 0 {
+		c.invalid("this search cannot filter by %.40q: leave it out", condition.Field)
+	}
+	if condition.Field == api.FieldVariables {
+		c.required("name of a variable to filter by", condition.Variable)
+	}
+	switch condition.Operator {
+	case api.Condition_IN, api.Condition_NOT_IN, api.Condition_PRESENT, api.Condition_ABSENT:
+	case api.Condition_LIKE, api.Condition_ABOVE, api.Condition_AT_LEAST, api.Condition_BELOW, api.Condition_AT_MOST:
+		if len(condition.Operands) != 1 || (datatype == api.Text) != (condition.Operator == api.Condition_LIKE) {
+			c.invalid("%s cannot be compared like that: $like takes one text, and $gt, $gte, $lt and $lte one number or time", condition.Field)
+		} else {
+			c.optional("pattern", condition.Operands[0].Text)
+		}
+	default:
+		c.invalid("there is no operator %d", condition.Operator)
+	}
+	if condition.Field == api.FieldState {
+		c.states(kind, condition)
+	}
+}
+
+// states refuses a state that could never be found, lest an empty answer be believed.
+func (c *check) states(kind api.Search_Kind, condition *api.Condition) {
+	only, knowsNoPast := api.OnlyState[kind]
+	for _, operand := range condition.Operands {
+		_, known := api.State_value[operand.Text]
+		switch {
+		case knowsNoPast && (operand.Text != only || condition.Operator != api.Condition_IN):
+			c.invalid("this search finds only what is %s: filter by no other state, and read the instance's journal for its past", only)
+		case !knowsNoPast && !known && condition.Operator != api.Condition_LIKE:
+			c.invalid("the state is %.40q: give ACTIVE, COMPLETED or TERMINATED", operand.Text)
+		}
+	}
+}
+
+func (c *check) counting(count *api.Count) {
+	c.position("process definition key", count.DefinitionKey)
+	c.minPosition(count.MinPosition)
+	count.TimerHours = min(count.TimerHours, maxTimerHours)
+}
+
+func (c *check) readFeed(r *api.ReadFeed) {
+	r.Limit = min(cmp.Or(r.Limit, defaultFeedPage), MaxJournalPage)
+	if r.Cursor.GetProgress() == nil {
+		r.Cursor = &api.FeedCursor{Progress: &api.Progress{LastSlot: keys.Slots - 1}}
+	}
+	c.slots("cursor", r.Cursor.Progress)
+}
+
+func (c *check) minPosition(position []*api.Progress) {
+	for _, p := range position {
+		c.slots("position", p)
+	}
+}
+
+func (c *check) slots(what string, p *api.Progress) {
+	if p.FirstSlot > p.LastSlot || p.LastSlot >= keys.Slots {
+		c.invalid("the %s names the slots %d to %d: send it as an answer gave it", what, p.FirstSlot, p.LastSlot)
+	}
+}

@@ -1,0 +1,118 @@
+package index
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+)
+
+// A Kind is a kind of thing that can be true of an instance. The values are stored.
+type Kind uint8
+
+// The kinds, and what the value of a term is for each.
+const (
+	State    Kind = iota // an api.State
+	Troubled             // nothing: it has an incident
+	Element              // an active element's index
+	Incident             // the index of an element with an incident
+	Task                 // the index of an element with an open user task
+	Timer                // the hour in which a timer is due
+)
+
+// A Term is something that is true of an instance, perhaps several times. It has a
+// kind, a definition unless it is a Timer, and a value. Terms sort in that order.
+type Term uint64
+
+const (
+	kindShift, definitionShift = 56, 24
+	kindBits                   = 3
+)
+
+// NewTerm returns a term. The definition of a Timer is zero.
+func NewTerm(kind Kind, definition, value uint64) Term {
+	return Term(uint64(kind)<<kindShift | definition<<definitionShift | value)
+}
+
+// Kind returns the term's kind.
+func (t Term) Kind() Kind { return Kind(t >> kindShift) }
+
+// Definition returns the key of the term's definition.
+func (t Term) Definition() uint64 { return uint64(uint32(t >> definitionShift)) }
+
+// Value returns the term's value.
+func (t Term) Value() uint64 {
+	if t.Kind() == Timer {
+		return uint64(t) & (1<<kindShift - 1)
+	}
+	return uint64(t) & (1<<definitionShift - 1)
+}
+
+// An Entry is all that the index has of an instance, in about 20 bytes of varints:
+//
+//	start | end - start + 1, or 0 | definition | (value and kind | times)...
+type Entry []byte
+
+// AppendEntry encodes an entry. It sorts terms, in which one may come many times.
+func AppendEntry(dst []byte, startedAt, endedAt int64, definition uint64, terms []Term) []byte {
+	life := int64(0)
+	if endedAt != 0 {
+		life = endedAt - startedAt + 1
+	}
+	for _, n := range [...]uint64{uint64(startedAt), uint64(life), definition} {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	slices.Sort(terms)
+	for len(terms) > 0 {
+		times := 1
+		for times < len(terms) && terms[times] == terms[0] {
+			times++
+		}
+		dst = binary.AppendUvarint(dst, terms[0].Value()<<kindBits|uint64(terms[0].Kind()))
+		dst, terms = binary.AppendUvarint(dst, uint64(times)), terms[times:]
+	}
+	return dst
+}
+
+func (e *Entry) take() uint64 {
+	n, size := binary.Uvarint(*e)
+	*e = (*e)[size:]
+	return n
+}
+
+// Times returns when the instance started, and when it ended or else zero.
+func (e Entry) Times() (startedAt, endedAt int64) {
+	startedAt = int64(e.take())
+	if life := int64(e.take()); life > 0 {
+		endedAt = startedAt + life - 1
+	}
+	return startedAt, endedAt
+}
+
+// Terms yields each term once, with how often it is true. An empty entry has none.
+func (e Entry) Terms() iter.Seq2[Term, int64] {
+	return func(yield func(Term, int64) bool) {
+		rest := e
+		rest.take()
+		rest.take()
+		for definition := rest.take(); len(rest) > 0; {
+			n := rest.take()
+			term := NewTerm(Timer, 0, n>>kindBits)
+			if kind := Kind(n & (1<<kindBits - 1)); kind != Timer {
+				term = NewTerm(kind, definition, n>>kindBits)
+			}
+			if !yield(term, int64(rest.take())) {
+				return
+			}
+		}
+	}
+}
+
+// HasAny reports whether the entry has one of some terms, which are sorted.
+func (e Entry) HasAny(terms []Term) bool {
+	for term := range e.Terms() {
+		if _, found := slices.BinarySearch(terms, term); found {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,62 @@
+package process
+
+import (
+	"iter"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+// An ActiveElement lets a reader see a token. It is valid until the next step.
+type ActiveElement struct{ token *token }
+
+// Breadth returns how many elements and waits are open.
+func (inst *Instance) Breadth() int { return len(inst.tokens) + len(inst.waits) }
+
+// ActiveElements yields the active elements, oldest first.
+func (inst *Instance) ActiveElements() iter.Seq[ActiveElement] {
+	return func(yield func(ActiveElement) bool) {
+		for _, t := range inst.tokens {
+			if !yield(ActiveElement{t}) {
+				return
+			}
+		}
+	}
+}
+
+// Scopes yields the process itself, and then the active elements.
+func (inst *Instance) Scopes() iter.Seq[ActiveElement] {
+	return func(yield func(ActiveElement) bool) {
+		if yield(ActiveElement{&inst.root}) {
+			inst.ActiveElements()(yield)
+		}
+	}
+}
+
+// Element returns the element of the model.
+func (a ActiveElement) Element() *bpmn.Element { return a.token.element }
+
+// Version returns that of the event which activated it, or zero for the process.
+func (a ActiveElement) Version() uint64 { return a.token.id }
+
+// Key returns the key by which clients address it, or zero.
+func (a ActiveElement) Key() uint64 { return a.token.key }
+
+// HasIncident reports whether it is stuck.
+func (a ActiveElement) HasIncident() bool { return a.token.incident != nil }
+
+// Variables yields the names and values of its own variables.
+func (a ActiveElement) Variables() iter.Seq2[[]byte, []byte] { return a.token.variables.all() }
+
+// Variable returns the value of one of its own variables, or nil.
+func (a ActiveElement) Variable(name string) []byte { return a.token.variables.get(name) }
+
+// Describe returns it as a reader gets it, less its start, which only the journal has.
+func (a ActiveElement) Describe() *api.ElementInstance {
+	t := a.token
+	shown := &api.ElementInstance{Key: t.key, ElementId: t.element.ID, Name: t.element.Name, Type: t.element.Type}
+	if i := t.incident; i != nil {
+		shown.Incident = &api.Incident{Key: i.key, Type: i.kind, Message: i.message, RaisedAt: i.raisedAt, JobKey: t.job.key}
+	}
+	return shown
+}

@@ -1,0 +1,113 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// These let a view read the shard. None changes a row.
+
+// Kept is an instance during a visit. Its variables must be copied to outlast that.
+type Kept struct {
+	*process.Instance
+	shard  *Shard
+	stored *instance
+}
+
+// Visit calls f with an instance if it is kept, and reports whether it is. f must not
+// call the shard for another.
+func (s *Shard) Visit(key uint64, f func(Kept)) bool {
+	defer s.instances.release()
+	i := s.instance(key)
+	if i != nil {
+		f(Kept{i.Instance, s, i})
+	}
+	return i != nil
+}
+
+// Definition returns the definition that the instance runs now.
+func (k Kept) Definition() *api.Definition { return k.shard.Definition(k.DefinitionKey) }
+
+// View sums the instance up.
+func (k Kept) View() *api.View {
+	view := k.Summary().View(k.Key)
+	view.Definition = k.Definition()
+	return view
+}
+
+// Events returns events from a version on: up to limit, and fewer if they are large.
+func (k Kept) Events(from uint64, limit int) []*api.Event {
+	return k.shard.events(k.stored, from, limit)
+}
+
+// Model returns the process of a definition that the shard has logged.
+func (s *Shard) Model(definition uint64) *bpmn.Process { return s.model(definition).Process }
+
+// Owner returns the key of the instance that a key would belong to.
+func (s *Shard) Owner(member uint64) uint64 {
+	defer s.instances.release()
+	key, _ := s.owner(member)
+	return key
+}
+
+// LastKey returns a key that no instance is younger than.
+func (s *Shard) LastKey() uint64 { return keys.New(s.Slots.Last, s.meta.Block) }
+
+// InstancesAfter returns some of the oldest instances that are younger than a key, and
+// whether there may be more.
+func (s *Shard) InstancesAfter(key uint64, limit int) (instances []uint64, more bool) {
+	// A scan sorts all the rows in its range that await a checkpoint, so it has a near end.
+	from, near := after(in(tableInstance).key(key)), keys.Block(key)+4*uint64(limit)
+	found := s.firstKeys(from, in(tableInstance).key(keys.New(0, near)), limit)
+	more = len(found) == limit || near <= s.meta.Block
+	if len(found) == 0 {
+		found = s.firstKeys(from, in(tableInstance).end(), 1)
+		more = len(found) > 0
+	}
+	for _, row := range found {
+		instances = append(instances, keys.FromAge(row[1:]))
+	}
+	return instances, more
+}
+
+// StartedAs returns instances that were started with a business id, of one process or
+// of any. Some may no longer be kept. It stops once it has limit.
+func (s *Shard) StartedAs(processID, businessID string, limit int) (instances []uint64) {
+	slot := keys.SlotOf(s.Salt, businessID)
+	processIDs := []string{processID}
+	if processID == "" {
+		processIDs = s.processesIn(slot)
+	}
+	for _, id := range processIDs {
+		latest := load[record.Answer](s.rows, startKey(slot, startByBusinessID, id, businessID))
+		if latest == nil {
+			continue
+		}
+		instances = append(instances, latest.Key)
+		earlier := startKey(slot, startEarlier, id, businessID)
+		s.rows.Scan(earlier, earlier.end(), func(_, value []byte) bool {
+			var answer record.Answer
+			decode(value, &answer)
+			instances = append(instances, answer.Key)
+			return len(instances) < limit
+		})
+	}
+	return instances
+}
+
+// processesIn returns the processes that have business ids in a slot, at the cost of one seek for each.
+func (s *Shard) processesIn(slot uint32) (ids []string) {
+	all := in(tableStart).slot(slot).kind(startByBusinessID)
+	for from := rowKey(bytes.Clone(all)); ; {
+		found := s.firstKeys(from, all.end(), 1)
+		if len(found) == 0 {
+			return ids
+		}
+		ids, from = append(ids, textAt(found[0], len(all))), found[0][:skipText(found[0], len(all))].end()
+	}
+}

@@ -1,0 +1,56 @@
+package view
+
+import (
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/index"
+	"github.com/millrace-io/millrace/internal/search"
+)
+
+// Count answers from the index's counters. The view must be countable.
+func (v *View) Count(req *api.Count, now int64) *api.Counts {
+	counts := &api.Counts{Coverage: v.coverage(v.state.Cursor)}
+	if req.TimerHours > 0 {
+		for _, c := range v.serving.Counts(index.NewTerm(index.Timer, 0, 0), index.NewTerm(index.Timer, 0, uint64(now/hour)+uint64(req.TimerHours))) {
+			counts.Hours = append(counts.Hours, &api.HourCount{Hour: int64(c.Term.Value()) * hour, Timers: uint64(c.Times)})
+		}
+		return counts
+	}
+	for _, c := range v.serving.Counts(0, index.NewTerm(index.Task, 0, 0)) {
+		if req.DefinitionKey == 0 || req.DefinitionKey == c.Term.Definition() {
+			search.MergeCounts(counts, &api.Counts{Definitions: []*api.DefinitionCount{v.describeCount(c)}})
+		}
+	}
+	return counts
+}
+
+func (v *View) describeCount(c index.Count) *api.DefinitionCount {
+	d, times := &api.DefinitionCount{Definition: v.shard.Definition(c.Term.Definition())}, uint64(c.Times)
+	switch kind, state := c.Term.Kind(), api.State(c.Term.Value()); {
+	case kind == index.Element || kind == index.Incident:
+		d.Elements = countElement(v.element(c.Term), kind, times)
+	case kind == index.Troubled:
+		d.WithIncident = times
+	case state == api.State_ACTIVE:
+		d.Active = times
+	case state == api.State_COMPLETED:
+		d.Completed = times
+	default:
+		d.Terminated = times
+	}
+	return d
+}
+
+// countElement counts the items of a multi-instance, and the body around them, which has
+// the same id, only if it has an incident.
+func countElement(e *bpmn.Element, kind index.Kind, times uint64) []*api.ElementCount {
+	switch body := e.Kind == bpmn.MultiInstance; {
+	case kind == index.Element && body:
+		return nil
+	case kind == index.Element:
+		return []*api.ElementCount{{ElementId: e.ID, Active: times}}
+	case body:
+		return []*api.ElementCount{{ElementId: e.ID, Active: times, Incidents: times}}
+	}
+	return []*api.ElementCount{{ElementId: e.ID, Incidents: times}}
+}

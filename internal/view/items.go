@@ -1,0 +1,204 @@
+package view
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/search"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+// maxShownValue is where Camunda cuts a variable's value.
+const maxShownValue = 8191
+
+// items yields what an instance has for the page, in order.
+func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
+	return func(yield func(*api.Item) bool) {
+		if s.filter.Judge(search.OfDefinition(kept.Definition()), ofOwner(kept.Instance)) == search.Fails {
+			return
+		}
+		var summary *api.View
+		emit := func(item *api.Item, rank uint64, name string) bool {
+			if item.Place = (&api.Place{StartedAt: kept.StartedAt, Key: kept.Key, Rank: rank, Name: name}); search.Skips(s.req, item.Place) {
+				return true
+			}
+			if summary == nil {
+				summary = kept.View()
+			}
+			item.Instance = summary
+			return yield(item)
+		}
+		switch s.req.Kind {
+		case api.Search_INSTANCES:
+			if s.admits(ofTimes(kept.StartedAt, kept.EndedAt), ofInstance(kept.Instance)) {
+				emit(new(api.Item), 0, "")
+			}
+		case api.Search_VARIABLES:
+			s.variables(kept, emit)
+		default:
+			s.elements(kept, emit)
+		}
+	}
+}
+
+// admits leaves out of account the fields of the instance and its definition, which have passed already.
+func (s *Search) admits(facts ...search.Facts) bool { return s.filter.Judge(facts...) != search.Fails }
+
+type emitter func(item *api.Item, rank uint64, name string) (more bool)
+
+// passed reports whether all of an element's items were on earlier pages.
+func (s *Search) passed(kept shard.Kept, rank uint64) bool {
+	return s.req.From.GetKey() == kept.Key && rank < s.req.From.Rank
+}
+
+func (s *Search) elements(kept shard.Kept, emit emitter) {
+	for active := range kept.ActiveElements() {
+		if s.passed(kept, active.Version()) || s.req.Kind == api.Search_INCIDENTS && !active.HasIncident() {
+			continue
+		}
+		shown := active.Describe()
+		if !s.admits(ofElement(active.Element()), ofElementInstance(shown)) {
+			continue
+		}
+		if s.req.Kind == api.Search_ELEMENTS {
+			s.work += workOfFold
+			shown.StartedAt = kept.Events(active.Version(), 1)[0].Time
+		}
+		if s.admits(ofTimes(shown.StartedAt, 0)) && !emit(&api.Item{Element: shown}, active.Version(), "") {
+			return
+		}
+	}
+}
+
+func (s *Search) variables(kept shard.Kept, emit emitter) {
+	for scope := range kept.Scopes() {
+		if s.passed(kept, scope.Version()) {
+			continue
+		}
+		var found []*api.Variable
+		for name, value := range scope.Variables() {
+			if v := (&api.Variable{Name: string(name), Value: value, ScopeKey: scope.Key()}); s.admits(ofVariable(v)) {
+				found = append(found, v)
+			}
+		}
+		slices.SortFunc(found, func(a, b *api.Variable) int { return cmp.Compare(a.Name, b.Name) })
+		for _, v := range found {
+			if v.Truncated = s.req.Truncate && len(v.Value) > maxShownValue; v.Truncated {
+				v.Value = v.Value[:maxShownValue]
+			}
+			if v.Value = bytes.ToValidUTF8(v.Value, nil); !emit(&api.Item{Variable: v}, scope.Version(), v.Name) {
+				return
+			}
+		}
+	}
+}
+
+func ofOwner(inst *process.Instance) search.Facts {
+	return func(c search.Condition) search.Verdict {
+		switch c.Field {
+		case api.FieldInstanceKey:
+			return c.Number(int64(inst.Key))
+		case api.FieldBusinessID:
+			return c.Texts(inst.BusinessID)
+		}
+		return search.Unknown
+	}
+}
+
+func ofTimes(startedAt, endedAt int64) search.Facts {
+	return func(c search.Condition) search.Verdict {
+		switch c.Field {
+		case api.FieldStartDate:
+			return c.Number(startedAt)
+		case api.FieldEndDate:
+			return c.Optional(endedAt)
+		}
+		return search.Unknown
+	}
+}
+
+func ofInstance(inst *process.Instance) search.Facts {
+	each := func(text func(process.ActiveElement) string) (texts []string) {
+		for active := range inst.ActiveElements() {
+			texts = append(texts, text(active))
+		}
+		return texts
+	}
+	return func(c search.Condition) search.Verdict {
+		switch c.Field {
+		case api.FieldState:
+			return c.Texts(inst.State.String())
+		case api.FieldHasIncident:
+			return c.Truth(inst.Summary().HasIncident)
+		case api.FieldParentKey:
+			return c.Optional(int64(inst.Summary().View(inst.Key).ParentInstanceKey))
+		case api.FieldElementID:
+			return c.Texts(each(func(a process.ActiveElement) string { return a.Element().ID })...)
+		case api.FieldErrorMessage:
+			return c.Texts(each(func(a process.ActiveElement) string { return a.Describe().Incident.GetMessage() })...)
+		case api.FieldVariables:
+			var values []string
+			for scope := range inst.Scopes() {
+				values = append(values, string(scope.Variable(c.Variable)))
+			}
+			return c.Texts(values...)
+		}
+		return search.Unknown
+	}
+}
+
+func ofElement(e *bpmn.Element) search.Facts {
+	return func(c search.Condition) search.Verdict {
+		switch c.Field {
+		case api.FieldElementID:
+			return c.Texts(e.ID)
+		case api.FieldElementName:
+			return c.Texts(cmp.Or(e.Name, e.ID))
+		case api.FieldType:
+			return c.Texts(e.Type)
+		}
+		return search.Unknown
+	}
+}
+
+// ofElementInstance leaves out the state, which the gateway has seen to.
+func ofElementInstance(e *api.ElementInstance) search.Facts {
+	return func(c search.Condition) search.Verdict {
+		switch c.Field {
+		case api.FieldElementInstanceKey:
+			return c.Optional(int64(e.Key))
+		case api.FieldHasIncident:
+			return c.Truth(e.Incident != nil)
+		case api.FieldIncidentKey:
+			return c.Optional(int64(e.Incident.GetKey()))
+		case api.FieldJobKey:
+			return c.Optional(int64(e.Incident.GetJobKey()))
+		case api.FieldErrorType:
+			return c.Texts(e.Incident.GetType())
+		case api.FieldErrorMessage:
+			return c.Texts(e.Incident.GetMessage())
+		case api.FieldCreationTime:
+			return c.Optional(e.Incident.GetRaisedAt())
+		}
+		return search.Unknown
+	}
+}
+
+func ofVariable(v *api.Variable) search.Facts {
+	return func(c search.Condition) search.Verdict {
+		switch c.Field {
+		case api.FieldName:
+			return c.Texts(v.Name)
+		case api.FieldValue:
+			return c.Texts(string(v.Value))
+		case api.FieldScopeKey:
+			return c.Optional(int64(v.ScopeKey))
+		}
+		return search.Unknown
+	}
+}

@@ -1,0 +1,106 @@
+package view
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/index"
+	"github.com/millrace-io/millrace/internal/search"
+)
+
+// A clause is some terms, of which an instance must have one to be worth a look.
+type clause struct {
+	terms            []index.Term
+	instances, times int64
+	// decisive says that the terms stand for exactly what the filter asks, so that times is the total.
+	decisive bool
+}
+
+// clauses turns a filter into what the index knows, the rarest first.
+func (v *View) clauses(kind api.Search_Kind, f search.Filter) []clause {
+	switch kind {
+	case api.Search_INCIDENTS:
+		return []clause{v.clause(kind, index.Incident, f)}
+	case api.Search_USER_TASKS:
+		return []clause{v.clause(kind, index.Task, f)}
+	case api.Search_ELEMENTS:
+		if f.Judge(withoutIncident) == search.Fails {
+			return []clause{v.clause(kind, index.Incident, f)}
+		}
+		return []clause{v.clause(kind, index.Element, f)}
+	case api.Search_VARIABLES:
+		all := v.clause(kind, index.State, f)
+		all.decisive = false
+		return []clause{all}
+	}
+	return v.instanceClauses(f)
+}
+
+func (v *View) instanceClauses(f search.Filter) []clause {
+	const kind = api.Search_INSTANCES
+	clauses := []clause{v.clause(kind, index.State, f)}
+	if f.Judge(withoutIncident) == search.Fails {
+		clauses = append(clauses, v.clause(kind, index.Troubled, f))
+	}
+	// Each condition on elements may be met by another of an instance's elements.
+	others := slices.DeleteFunc(slices.Clone(f), func(c search.Condition) bool { return c.Field == api.FieldElementID })
+	for _, c := range f {
+		if c.Field == api.FieldElementID && !c.Negative() {
+			at := v.clause(kind, index.Element, append(slices.Clip(others), c))
+			// An instance that is at two of the elements must not count twice.
+			oneEach := len(slices.CompactFunc(slices.Clone(at.terms), func(a, b index.Term) bool { return a.Definition() == b.Definition() })) == len(at.terms)
+			at.decisive, at.times = at.decisive && oneEach && len(others) == len(f)-1, at.instances
+			clauses = append(clauses, at)
+		}
+	}
+	slices.SortStableFunc(clauses, func(a, b clause) int { return int(a.instances - b.instances) })
+	return clauses
+}
+
+// withoutIncident is the facts of whatever has no incident.
+func withoutIncident(c search.Condition) search.Verdict {
+	switch c.Field {
+	case api.FieldHasIncident:
+		return c.Truth(false)
+	case api.FieldErrorMessage:
+		return c.Texts()
+	}
+	return search.Unknown
+}
+
+// clause gathers the terms of a kind that do not rule a filter out.
+func (v *View) clause(kind api.Search_Kind, of index.Kind, f search.Filter) clause {
+	c := clause{decisive: true}
+	for _, count := range v.serving.Counts(index.NewTerm(of, 0, 0), index.NewTerm(of+1, 0, 0)) {
+		verdict := f.Judge(search.OfDefinition(v.shard.Definition(count.Term.Definition())), v.ofTerm(kind, count.Term))
+		if verdict != search.Fails {
+			c.terms, c.decisive = append(c.terms, count.Term), c.decisive && verdict == search.Passes
+			c.instances, c.times = c.instances+count.Instances, c.times+count.Times
+		}
+	}
+	return c
+}
+
+// ofTerm returns what a term tells of the items that have it.
+func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
+	return func(c search.Condition) search.Verdict {
+		switch of := term.Kind(); {
+		case c.Field == api.FieldState && kind != api.Search_INSTANCES:
+			return c.Texts(api.OnlyState[kind])
+		case c.Field == api.FieldState && of == index.State:
+			return c.Texts(api.State(term.Value()).String())
+		case c.Field == api.FieldState:
+			return c.Texts(api.State_ACTIVE.String())
+		case c.Field == api.FieldHasIncident && (of == index.Troubled || of == index.Incident):
+			return c.Truth(true)
+		case of == index.State || of == index.Troubled:
+			return search.Unknown
+		}
+		return ofElement(v.element(term))(c)
+	}
+}
+
+func (v *View) element(term index.Term) *bpmn.Element {
+	return v.shard.Model(term.Definition()).Elements[term.Value()]
+}

@@ -1,0 +1,212 @@
+package view
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+)
+
+// A walk takes a shard through random steps, restarts, stalls, rebuilds and a split. It
+// holds the view to what reading every instance from the shard gives.
+type walk struct {
+	*fixture
+	rand *rand.Rand
+	// started is in order.
+	started []uint64
+}
+
+func TestViewAgreesWithReadingEveryInstance(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := &walk{fixture: newFixture(t), rand: rand.New(rand.NewPCG(seed, 0))}
+			for round := range 24 {
+				for range 200 {
+					w.step()
+				}
+				if round == 12 {
+					w.keep([]keys.Range{lowHalf, highHalf}[seed%2])
+				}
+				w.disturb()
+				w.compare()
+			}
+		})
+	}
+}
+
+func (w *walk) step() {
+	w.now += w.rand.Int64N(3)
+	if id := fmt.Sprint("S-", w.requests); w.rand.IntN(3) == 0 || len(w.started) == 0 {
+		if w.requests++; w.slots.Contains(keys.SlotOf(0, id)) {
+			w.started = append(w.started, w.start(1+w.rand.Uint64N(2), id, fmt.Sprintf(`{"size":%d}`, w.rand.IntN(40))))
+		}
+		return
+	}
+	key := w.started[max(0, len(w.started)-1-int(w.rand.ExpFloat64()*60))]
+	switch jobs, luck := w.jobs(key), w.rand.IntN(20); {
+	case len(jobs) == 0:
+	case luck == 0:
+		w.cancel(key)
+	case luck == 1:
+		w.fail(jobs[0], "broken")
+	case luck == 2:
+		w.Advance()
+	default:
+		w.complete(jobs[w.rand.IntN(len(jobs))])
+	}
+}
+
+func (w *walk) disturb() {
+	switch w.rand.IntN(8) {
+	case 0:
+		w.reopen()
+	case 1:
+		w.checkpoint()
+	case 2:
+		w.Rebuild()
+		w.Advance()
+	case 3:
+		w.reopen()
+		w.pass(2 * retention) // The commit order is trimmed past the view.
+	default:
+		w.pass(w.rand.Int64N(3 * hour))
+	}
+	for !w.Reflects(w.shard.LastChange()) {
+		w.Advance()
+	}
+}
+
+func waitsOf(i *api.Instance, kinds ...string) []*api.Wait {
+	return slices.DeleteFunc(slices.Clone(i.Waits), func(w *api.Wait) bool { return !slices.Contains(kinds, w.Kind) })
+}
+
+// In these models each active element has just one wait or incident.
+func timesAt(i *api.Instance, elements ...string) (times int) {
+	for _, w := range i.Waits {
+		if slices.Contains(elements, w.ElementId) {
+			times++
+		}
+	}
+	return times
+}
+
+func once(truth bool) int { return map[bool]int{true: 1}[truth] }
+
+// A question is a search, and how many items it should find in an instance.
+type question struct {
+	kind       api.Search_Kind
+	conditions []*api.Condition
+	items      func(*api.Instance) int
+}
+
+func (w *walk) questions(moment int64) []question {
+	const instances = api.Search_INSTANCES
+	filter := func(conditions ...*api.Condition) []*api.Condition { return conditions }
+	size := is(api.FieldVariables, "7")
+	size.Variable = "size"
+	return []question{
+		{instances, nil, func(*api.Instance) int { return 1 }},
+		{instances, filter(is(api.FieldProcessID, "order"), is(api.FieldState, "ACTIVE")), func(i *api.Instance) int {
+			return once(i.Summary.Definition.Key == order && i.Summary.State == api.State_ACTIVE)
+		}},
+		{instances, filter(where(api.FieldState, api.Condition_NOT_IN, "ACTIVE")), func(i *api.Instance) int { return once(i.Summary.EndedAt != 0) }},
+		{instances, filter(is(api.FieldHasIncident, true)), func(i *api.Instance) int { return once(i.Summary.HasIncident) }},
+		{instances, filter(is(api.FieldHasIncident, false)), func(i *api.Instance) int { return once(!i.Summary.HasIncident) }},
+		{instances, filter(is(api.FieldElementID, "label")), func(i *api.Instance) int { return min(1, timesAt(i, "label")) }},
+		{instances, filter(is(api.FieldElementID, "label", "pack")), func(i *api.Instance) int { return min(1, timesAt(i, "label", "pack")) }},
+		{instances, filter(is(api.FieldElementID, "label"), is(api.FieldElementID, "pack")), func(i *api.Instance) int {
+			return min(1, timesAt(i, "label"), timesAt(i, "pack"))
+		}},
+		{instances, filter(where(api.FieldElementID, api.Condition_NOT_IN, "pack")), func(i *api.Instance) int { return once(timesAt(i, "pack") == 0) }},
+		{instances, filter(where(api.FieldStartDate, api.Condition_ABOVE, moment)), func(i *api.Instance) int { return once(i.Summary.StartedAt > moment) }},
+		{instances, filter(where(api.FieldStartDate, api.Condition_AT_MOST, moment)), func(i *api.Instance) int { return once(i.Summary.StartedAt <= moment) }},
+		{instances, filter(where(api.FieldEndDate, api.Condition_BELOW, moment)), func(i *api.Instance) int {
+			return once(i.Summary.EndedAt != 0 && i.Summary.EndedAt < moment)
+		}},
+		{instances, filter(where(api.FieldBusinessID, api.Condition_LIKE, "S-*7?")), func(i *api.Instance) int {
+			id := i.Summary.BusinessId
+			return once(strings.HasSuffix(id[:len(id)-1], "7"))
+		}},
+		{instances, filter(size), func(i *api.Instance) int { return once(string(i.Variables) == `{"size":7}`) }},
+		{api.Search_INCIDENTS, nil, func(i *api.Instance) int { return len(waitsOf(i, "INCIDENT")) }},
+		{api.Search_ELEMENTS, filter(is(api.FieldType, "SEND_TASK")), func(i *api.Instance) int { return timesAt(i, "label") }},
+		{api.Search_ELEMENTS, filter(is(api.FieldHasIncident, true)), func(i *api.Instance) int { return len(waitsOf(i, "INCIDENT")) }},
+		{api.Search_VARIABLES, filter(is(api.FieldValue, "7")), func(i *api.Instance) int { return once(string(i.Variables) == `{"size":7}`) }},
+	}
+}
+
+func (w *walk) compare() {
+	var kept []*api.Instance
+	for _, key := range w.started {
+		if i := w.instance(key); i != nil {
+			kept = append(kept, i)
+		}
+	}
+	for n, q := range w.questions(kept[w.rand.IntN(len(kept))].Summary.StartedAt) {
+		var want []uint64
+		req := &api.Search{Kind: q.kind, Conditions: q.conditions, NewestFirst: w.rand.IntN(2) == 0, Limit: 1 + w.rand.Uint32N(300)}
+		for _, i := range kept {
+			want = append(want, slices.Repeat([]uint64{i.Summary.InstanceKey}, q.items(i))...)
+		}
+		if req.NewestFirst {
+			slices.Reverse(want)
+		}
+		require.Equal(w.t, want, w.turnPages(req, len(want)), "question %d", n)
+	}
+	for !w.Countable() {
+		w.Advance()
+	}
+	w.compareCounts(kept)
+}
+
+// turnPages cuts some of the searches short, as a shard does that runs out of time.
+func (w *walk) turnPages(req *api.Search, total int) (instances []uint64) {
+	for {
+		s := w.Search(req)
+		for !s.Step() && w.rand.IntN(2) == 0 {
+		}
+		found := s.Found()
+		require.LessOrEqual(w.t, len(found.Items), int(req.Limit))
+		require.LessOrEqual(w.t, int(found.Total), total)
+		require.True(w.t, !found.Exact || int(found.Total) == total)
+		if instances, req.From = append(instances, instancesOf(found.Items)...), found.Next; found.Next == nil {
+			return instances
+		}
+	}
+}
+
+func (w *walk) compareCounts(kept []*api.Instance) {
+	want, got := map[string]uint64{}, map[string]uint64{}
+	for _, i := range kept {
+		id := i.Summary.Definition.ProcessId
+		want[fmt.Sprint(id, i.Summary.State)]++
+		want[id+" troubled"] += uint64(once(i.Summary.HasIncident))
+		for _, wait := range i.Waits {
+			want[id+" at "+wait.ElementId]++
+			want[id+" stuck at "+wait.ElementId] += uint64(once(wait.Kind == "INCIDENT"))
+			want[fmt.Sprint("due ", wait.DueAt/hour*hour)] += uint64(once(wait.Kind == "TIMER"))
+		}
+	}
+	for _, d := range w.Count(new(api.Count), w.now).Definitions {
+		id := d.Definition.ProcessId
+		got[id+"ACTIVE"], got[id+"COMPLETED"], got[id+"TERMINATED"], got[id+" troubled"] = d.Active, d.Completed, d.Terminated, d.WithIncident
+		for _, e := range d.Elements {
+			got[id+" at "+e.ElementId], got[id+" stuck at "+e.ElementId] = e.Active, e.Incidents
+		}
+	}
+	for _, h := range w.Count(&api.Count{TimerHours: 4}, w.now).Hours {
+		got[fmt.Sprint("due ", h.Hour)] = h.Timers
+	}
+	for _, counts := range []map[string]uint64{want, got} {
+		maps.DeleteFunc(counts, func(_ string, n uint64) bool { return n == 0 })
+	}
+	require.Equal(w.t, want, got)
+}
