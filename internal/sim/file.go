@@ -70,7 +70,7 @@ func (f *file) reserve(size int) (err error) {
 
 func (f *file) Sync() error {
 	return f.volume.change(syncing, f.name, func() error {
-		if !f.volume.skipsSyncs || path.Base(path.Dir(f.name)) != "log" {
+		if f.inode.cheated = f.volume.skipsSyncs && path.Base(path.Dir(f.name)) == "log"; !f.inode.cheated {
 			f.inode.sync()
 		}
 		return nil

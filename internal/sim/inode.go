@@ -16,6 +16,9 @@ type inode struct {
 	data     []byte
 	reserved int
 	writes   []overwrite
+	// cheated says that a sync was skipped on purpose. Such a file loses all its unsynced
+	// writes: a tear can spare every one, and leave the checks nothing to catch.
+	cheated bool
 
 	// entries is nil in a file. Replaying renamings on synced gives entries.
 	entries, synced map[string]*inode
@@ -80,7 +83,7 @@ func (n *inode) cloneOnce(clones map[*inode]*inode) *inode {
 		return c
 	}
 	c := &inode{
-		data: bytes.Clone(n.data), reserved: n.reserved, writes: slices.Clone(n.writes),
+		data: bytes.Clone(n.data), reserved: n.reserved, cheated: n.cheated, writes: slices.Clone(n.writes),
 		entries: maps.Clone(n.entries), synced: maps.Clone(n.synced), renamings: slices.Clone(n.renamings),
 	}
 	clones[n] = c
@@ -101,7 +104,7 @@ func (n *inode) losePower(name string, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, xxhash.Sum64String(name)))
 	tears := random.IntN(2) == 0
 	if !n.isDir() {
-		n.loseWrites(random, tears)
+		n.loseWrites(random, tears && !n.cheated)
 		return
 	}
 	kept := 0
