@@ -52,7 +52,7 @@ func leadsBeyondItsFlows(e *Element) bool {
 func staysInItsScope(e *Element) bool {
 	switch e.Kind {
 	case StartEvent, EndEvent, CatchEvent, BoundaryEvent, JobTask, ScriptTask, ReceiveTask, PassThrough, ExclusiveGateway, ParallelGateway, EventGateway,
-		HumanTask, SignalThrow, CallActivity:
+		HumanTask, SignalThrow, CallActivity, DecisionTask:
 		return true
 	}
 	return false

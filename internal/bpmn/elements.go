@@ -13,7 +13,6 @@ import (
 var remedies = map[string]string{
 	"adHocSubProcess":             "model its activities with gateways",
 	"transaction":                 "use a subprocess with an error boundary event and compensation",
-	"businessRuleTask":            "use a service task or a FEEL script task",
 	"complexGateway":              "use exclusive, inclusive and parallel gateways",
 	"standardLoopCharacteristics": "loop with an exclusive gateway, or make the activity multi-instance",
 	"conditionalEventDefinition":  "send a message when the condition holds, and catch that",
@@ -73,7 +72,7 @@ func (p *parser) element(n *node) *Element {
 	switch tag := n.Name.Local; tag {
 	case "startEvent", "endEvent", "intermediateCatchEvent", "intermediateThrowEvent", "boundaryEvent":
 		p.event(e, n)
-	case "serviceTask", "sendTask", "scriptTask", "receiveTask", "manualTask", "task":
+	case "serviceTask", "sendTask", "scriptTask", "businessRuleTask", "receiveTask", "manualTask", "task":
 		p.task(e, n)
 	case "callActivity":
 		p.callActivity(e, n)
@@ -122,6 +121,9 @@ func (p *parser) task(e *Element, n *node) {
 		e.Kind, e.Trigger = ReceiveTask, p.correlatedMessage(n)
 	case tag == "task", tag == "manualTask":
 		e.Kind = PassThrough
+	case tag == "businessRuleTask" && n.extension("calledDecision") != nil:
+		e.Kind, e.Decision = DecisionTask, p.calledDecision(n.extension("calledDecision"))
+		allowed = append(allowed, "calledDecision", "taskHeaders")
 	case tag == "scriptTask" && script != nil:
 		e.Kind, e.Script = ScriptTask, p.script(script)
 		allowed = append(allowed, "script", "taskHeaders")

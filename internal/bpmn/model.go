@@ -77,6 +77,8 @@ const (
 	HumanTask
 	// SignalThrow is a signal end or throw event. One for a message is a JobTask.
 	SignalThrow
+	// DecisionTask is a business rule task that calls a decision. One that a job worker runs is a JobTask.
+	DecisionTask
 )
 
 // An Element is a node of the process graph.
@@ -126,6 +128,7 @@ type Element struct {
 	Script   *Script
 	Call     *Call
 	UserTask *UserTask
+	Decision *CalledDecision
 	// Default is the flow that a gateway takes if no condition holds.
 	Default *Flow
 }

@@ -91,6 +91,8 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		for _, e := range process.Elements {
 			if e.Call != nil {
 				p.need(r, e, "process", e.Call.Process)
+			} else if e.Decision != nil {
+				p.need(r, e, "decision", e.Decision.Binding)
 			} else if e.UserTask != nil {
 				p.need(r, e, "form", e.UserTask.Form)
 			}

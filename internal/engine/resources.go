@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/feel"
 	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/variables"
 )
@@ -61,12 +64,22 @@ func (e *Engine) evaluateDecision(op *api.EvaluateDecision, done func(*api.Respo
 	e.consult(l, weigh(len(op.Variables)), done)
 }
 
+// A requestScope is the variables of a request to evaluate a decision.
+type requestScope struct {
+	variables.Index
+	seed feel.Seed
+}
+
+// Seed implements feel.Seeded.
+func (s requestScope) Seed() feel.Seed { return s.seed }
+
 func (e *Engine) evaluate(r *catalog.Resource, doc []byte) *api.Response {
 	graph, err := r.Graph()
 	if err != nil {
 		return api.Failure(api.Code_INVALID_STATE, "this node cannot read a file that another accepted, so upgrade it: %v", err)
 	}
-	evaluation := graph.Decision(r.Decision.Id).Evaluate(variables.IndexOf(doc), e.Runtime.Wall()).Explain(func(id string) *api.Decision {
+	scope := requestScope{variables.IndexOf(doc), feel.Seed{xxhash.Sum64String(e.idPrefix), e.lastID.Add(1)}}
+	evaluation := graph.Decision(r.Decision.Id).Evaluate(scope, e.Runtime.Wall()).Explain(func(id string) *api.Decision {
 		return r.Decisions[slices.IndexFunc(r.Decisions, func(d *api.Decision) bool { return d.Id == id })]
 	})
 	evaluation.Decision = r.Decision

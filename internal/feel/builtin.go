@@ -31,11 +31,8 @@ type builtin struct {
 // builtins holds the overloads of each name. A call uses the first whose parameters fit.
 var builtins = indexBuiltins(slices.Concat(
 	booleanFunctions, contextFunctions, conversionFunctions, listFunctions, numericFunctions,
-	patternFunctions, rangeFunctions, stringFunctions, temporalFunctions,
+	patternFunctions, randomFunctions, rangeFunctions, stringFunctions, temporalFunctions,
 ))
-
-// randomFunctions are in Camunda's dialect but cannot be offered.
-var randomFunctions = []string{"uuid", "random number"}
 
 func indexBuiltins(definitions []definition) map[string][]builtin {
 	index := map[string][]builtin{}

@@ -25,8 +25,6 @@ func (c *compiler) call(n callNode) code {
 		return c.builtinCall(n, overloads)
 	case isLocal:
 		return c.literalCall(n)
-	case slices.Contains(randomFunctions, callee.name):
-		panic(refuse(n.offset, "%s() would differ between replicas: create the value in a client or job worker and pass it as a variable", callee.name))
 	}
 	panic(refuse(n.offset, "there is no function %.40q: %s", callee.name, suggestBuiltin(callee.name)))
 }

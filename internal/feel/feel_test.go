@@ -21,6 +21,8 @@ func (s jsonScope) Variable(name string) ([]byte, bool) {
 	return raw, ok
 }
 
+func (jsonScope) Seed() Seed { return Seed{1, 2, 3} }
+
 // The examples in testdata see these variables and this clock.
 var (
 	testScope = jsonScope{

@@ -47,7 +47,7 @@ func TestEveryFunctionOfTheOracleIsKnown(t *testing.T) {
 			arguments = append(arguments, strings.Replace(parameter, "scala", "scale", 1)+": 1")
 		}
 		_, err := Compile(name + "(" + strings.Join(arguments, ",") + ")")
-		assert.Equal(t, slices.Contains(randomFunctions, name), err != nil, "%s: %v", signature, err)
+		assert.NoError(t, err, signature)
 	}
 }
 

@@ -105,7 +105,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		return inst.applyCompletion(t, e)
 	case elementTerminated:
 		return inst.removeToken(t)
-	case scriptEvaluated, jobCompleted, childCompleted:
+	case scriptEvaluated, jobCompleted, childCompleted, decisionEvaluated:
 		inst.applyResult(t, e.destination, e.variables)
 	case incidentRaised:
 		inst.applyIncident(t, e, now)
@@ -123,7 +123,10 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		inst.takeOwnKey(t, e)
 		inst.openWait(t, ChildWait, e, now)
 		return t.element.Call != nil
-	case callFailed:
+	case decisionRequested:
+		inst.openWait(t, DecisionWait, e, now)
+		return t.element.Decision != nil
+	case callFailed, decisionFailed:
 		inst.finish(t)
 		t.finished = false // Resolving its incident enters it again.
 	case thrownToParent:

@@ -55,6 +55,8 @@ func (r *Runner) enter(t *token) {
 			r.enterTerminateEnd(t)
 		case bpmn.Compensate:
 			r.enterCompensate(t)
+		case bpmn.DecisionTask:
+			f = r.enterDecision(t)
 		case bpmn.CallActivity:
 			f = r.enterCall(t)
 		case bpmn.HumanTask:

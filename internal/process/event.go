@@ -72,6 +72,9 @@ const (
 	userTaskUpdated
 	userTaskCompleted
 	userTaskCanceled
+	decisionRequested
+	decisionEvaluated
+	decisionFailed
 )
 
 var eventKinds = [...]struct {
@@ -142,6 +145,9 @@ var eventKinds = [...]struct {
 	userTaskUpdated:     {name: "USER_TASK_UPDATED", request: true},
 	userTaskCompleted:   {name: "USER_TASK_COMPLETED", request: true},
 	userTaskCanceled:    {name: "USER_TASK_CANCELED"},
+	decisionRequested:   {name: "DECISION_REQUESTED"},
+	decisionEvaluated:   {name: "DECISION_EVALUATED"},
+	decisionFailed:      {name: "DECISION_FAILED"},
 }
 
 // An event holds what a reader is shown without needing the state before it,
@@ -152,7 +158,7 @@ type event struct {
 	element *bpmn.Element
 	// subject is the ID of the token or wait that the event is about.
 	subject uint64
-	// key is a job's, an incident's, a message's, a signal's, a user task's, a new
+	// key is a job's, an incident's, a message's, a signal's, a user task's, a decision's, a new
 	// scope's, or that of the other instance in a call or of the definition migrated to.
 	key uint64
 	// tokenKey is set by the event that gives the subject its key.

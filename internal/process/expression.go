@@ -14,6 +14,7 @@ type expressionScope struct {
 	token *token
 	// mapped holds the results of the mappings so far.
 	mapped store
+	seed   feel.Seed
 	// result is what the token is about to add to its body's output collection.
 	result []byte
 }
@@ -32,13 +33,22 @@ func (s *expressionScope) Variable(name string) ([]byte, bool) {
 	return value, value != nil
 }
 
+// Seed implements feel.Seeded.
+func (s *expressionScope) Seed() feel.Seed { return s.seed }
+
+// seededScope is for one evaluation, since each adds to the step's work.
+func (r *Runner) seededScope() *expressionScope {
+	r.scope.seed = feel.Seed{r.inst.Key, r.inst.Version, uint64(r.work)}
+	return &r.scope
+}
+
 func (r *Runner) clock() time.Time { return time.UnixMilli(r.now).UTC() }
 
 func (r *Runner) evaluate(expression *feel.Expression) (feel.Value, *failure) {
 	if r.work > maxWork {
 		return nil, tooMuchWork()
 	}
-	value, steps, err := expression.Eval(&r.scope, r.clock())
+	value, steps, err := expression.Eval(r.seededScope(), r.clock())
 	r.work += expressionWork + steps*feelStepWork
 	if err != nil {
 		return nil, fail(extractValueError, "evaluating %.200q failed: %v", expression, err)

@@ -9,14 +9,16 @@ import (
 
 // The types of incident. All but the last two are Camunda's.
 const (
-	extractValueError  = "EXTRACT_VALUE_ERROR"
-	ioMappingError     = "IO_MAPPING_ERROR"
-	conditionError     = "CONDITION_ERROR"
-	jobNoRetries       = "JOB_NO_RETRIES"
-	unhandledError     = "UNHANDLED_ERROR_EVENT"
-	calledElementError = "CALLED_ELEMENT_ERROR"
-	variablesTooLarge  = "VARIABLES_TOO_LARGE"
-	tooManyTokens      = "TOO_MANY_TOKENS"
+	extractValueError       = "EXTRACT_VALUE_ERROR"
+	ioMappingError          = "IO_MAPPING_ERROR"
+	conditionError          = "CONDITION_ERROR"
+	jobNoRetries            = "JOB_NO_RETRIES"
+	unhandledError          = "UNHANDLED_ERROR_EVENT"
+	calledElementError      = "CALLED_ELEMENT_ERROR"
+	calledDecisionError     = "CALLED_DECISION_ERROR"
+	decisionEvaluationError = "DECISION_EVALUATION_ERROR"
+	variablesTooLarge       = "VARIABLES_TOO_LARGE"
+	tooManyTokens           = "TOO_MANY_TOKENS"
 )
 
 // maxErrorMessage has room for a stack trace.

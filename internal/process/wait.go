@@ -25,9 +25,11 @@ const (
 	ChildWait
 	// A ParentWait lasts while an error or an escalation is with the instances above.
 	ParentWait
+	// A DecisionWait lasts until the version of a called decision is known.
+	DecisionWait
 )
 
-var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK", "CHILD", "PARENT"}
+var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK", "CHILD", "PARENT", "DECISION"}
 
 func (k WaitKind) String() string { return waitKindNames[k] }
 
@@ -40,7 +42,7 @@ type Wait struct {
 	Pending         bool
 	OpenedAt, DueAt int64
 	// Name is a job's type, a message's or a signal's name, a timer's cycle, a called
-	// process's id, or a thrown code.
+	// process's or decision's id, or a thrown code.
 	Name           string
 	CorrelationKey string
 	JobKey         uint64

@@ -470,6 +470,7 @@ type Mail struct {
 	Call          *Call      `protobuf:"bytes,31,opt,name=call,proto3" json:"call,omitempty"`
 	Child         *ChildNews `protobuf:"bytes,32,opt,name=child,proto3" json:"child,omitempty"`
 	Throw         *Throw     `protobuf:"bytes,33,opt,name=throw,proto3" json:"throw,omitempty"`
+	Decide        *Decide    `protobuf:"bytes,20,opt,name=decide,proto3" json:"decide,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +610,13 @@ func (x *Mail) GetThrow() *Throw {
 	return nil
 }
 
+func (x *Mail) GetDecide() *Decide {
+	if x != nil {
+		return x.Decide
+	}
+	return nil
+}
+
 // Binding is how a model names another resource.
 type Binding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -687,6 +695,59 @@ func (x *Binding) GetFrom() uint64 {
 	return 0
 }
 
+// Decide goes from a business rule task's wait to its own shard, with a binding.
+type Decide struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	Wait          uint64                 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decide) Reset() {
+	*x = Decide{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decide) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decide) ProtoMessage() {}
+
+func (x *Decide) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decide.ProtoReflect.Descriptor instead.
+func (*Decide) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Decide) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *Decide) GetWait() uint64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
+
 // Caller is a call activity's wait for its child.
 type Caller struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -701,7 +762,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +774,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +787,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Caller) GetInstance() uint64 {
@@ -770,7 +831,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +843,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +856,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Call) GetCaller() *Caller {
@@ -842,7 +903,7 @@ type ChildNews struct {
 
 func (x *ChildNews) Reset() {
 	*x = ChildNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +915,7 @@ func (x *ChildNews) String() string {
 func (*ChildNews) ProtoMessage() {}
 
 func (x *ChildNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +928,7 @@ func (x *ChildNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildNews.ProtoReflect.Descriptor instead.
 func (*ChildNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChildNews) GetCaller() *Caller {
@@ -924,7 +985,7 @@ type Throw struct {
 
 func (x *Throw) Reset() {
 	*x = Throw{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +997,7 @@ func (x *Throw) String() string {
 func (*Throw) ProtoMessage() {}
 
 func (x *Throw) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1010,7 @@ func (x *Throw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throw.ProtoReflect.Descriptor instead.
 func (*Throw) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Throw) GetThrower() uint64 {
@@ -1027,7 +1088,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1100,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1113,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Schedule) GetProcessId() string {
@@ -1109,7 +1170,7 @@ type StartTimer struct {
 
 func (x *StartTimer) Reset() {
 	*x = StartTimer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1182,7 @@ func (x *StartTimer) String() string {
 func (*StartTimer) ProtoMessage() {}
 
 func (x *StartTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1195,7 @@ func (x *StartTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTimer.ProtoReflect.Descriptor instead.
 func (*StartTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StartTimer) GetElement() uint32 {
@@ -1170,7 +1231,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1243,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1256,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Confirmation) GetOutboxKey() []byte {
@@ -1232,7 +1293,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1305,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1318,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Receipt) GetPast() *Past {
@@ -1287,7 +1348,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1360,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1373,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Past) GetIds() []uint64 {
@@ -1346,7 +1407,7 @@ type Taker struct {
 
 func (x *Taker) Reset() {
 	*x = Taker{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1419,7 @@ func (x *Taker) String() string {
 func (*Taker) ProtoMessage() {}
 
 func (x *Taker) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1432,7 @@ func (x *Taker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taker.ProtoReflect.Descriptor instead.
 func (*Taker) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Taker) GetInstance() uint64 {
@@ -1425,7 +1486,7 @@ type WaitNews struct {
 
 func (x *WaitNews) Reset() {
 	*x = WaitNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1498,7 @@ func (x *WaitNews) String() string {
 func (*WaitNews) ProtoMessage() {}
 
 func (x *WaitNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1511,7 @@ func (x *WaitNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitNews.ProtoReflect.Descriptor instead.
 func (*WaitNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WaitNews) GetName() string {
@@ -1511,7 +1572,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1584,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1597,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Offer) GetName() string {
@@ -1595,7 +1656,7 @@ type Vacancy struct {
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1668,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1681,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Vacancy) GetName() string {
@@ -1674,7 +1735,7 @@ type InterestNews struct {
 
 func (x *InterestNews) Reset() {
 	*x = InterestNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1747,7 @@ func (x *InterestNews) String() string {
 func (*InterestNews) ProtoMessage() {}
 
 func (x *InterestNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1760,7 @@ func (x *InterestNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestNews.ProtoReflect.Descriptor instead.
 func (*InterestNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InterestNews) GetName() string {
@@ -1750,7 +1811,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1823,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1836,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -1819,7 +1880,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1892,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1905,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Announcement) GetName() string {
@@ -1889,7 +1950,7 @@ type Heard struct {
 
 func (x *Heard) Reset() {
 	*x = Heard{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1962,7 @@ func (x *Heard) String() string {
 func (*Heard) ProtoMessage() {}
 
 func (x *Heard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +1975,7 @@ func (x *Heard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heard.ProtoReflect.Descriptor instead.
 func (*Heard) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Heard) GetKey() uint64 {
@@ -1952,7 +2013,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2025,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2038,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reached) GetSignal() uint64 {
@@ -2045,7 +2106,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2118,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2131,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Meta) GetFormat() uint32 {
@@ -2178,7 +2239,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2251,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2264,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -2255,7 +2316,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2328,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2341,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Mailbox) GetLast() uint64 {
@@ -2341,7 +2402,7 @@ type Letter struct {
 
 func (x *Letter) Reset() {
 	*x = Letter{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2414,7 @@ func (x *Letter) String() string {
 func (*Letter) ProtoMessage() {}
 
 func (x *Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2427,7 @@ func (x *Letter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Letter.ProtoReflect.Descriptor instead.
 func (*Letter) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Letter) GetPosition() uint64 {
@@ -2439,7 +2500,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2512,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2525,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Lane) GetProcessId() string {
@@ -2562,7 +2623,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2635,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2648,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -2623,7 +2684,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2696,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2709,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Message) GetName() string {
@@ -2739,7 +2800,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2812,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2825,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -2822,7 +2883,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2895,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2908,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Broadcast) GetName() string {
@@ -2937,7 +2998,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3010,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3023,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Pass) GetSerial() uint64 {
@@ -3061,7 +3122,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\xda\x05\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\x8e\x06\n" +
 	"\x04Mail\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1c\n" +
@@ -3078,7 +3139,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\abinding\x18\x1e \x01(\v2\x1b.millrace.record.v1.BindingR\abinding\x12,\n" +
 	"\x04call\x18\x1f \x01(\v2\x18.millrace.record.v1.CallR\x04call\x123\n" +
 	"\x05child\x18  \x01(\v2\x1d.millrace.record.v1.ChildNewsR\x05child\x12/\n" +
-	"\x05throw\x18! \x01(\v2\x19.millrace.record.v1.ThrowR\x05throw\"\xb2\x02\n" +
+	"\x05throw\x18! \x01(\v2\x19.millrace.record.v1.ThrowR\x05throw\x122\n" +
+	"\x06decide\x18\x14 \x01(\v2\x1a.millrace.record.v1.DecideR\x06decide\"\xb2\x02\n" +
 	"\aBinding\x124\n" +
 	"\x04kind\x18\n" +
 	" \x01(\x0e2 .millrace.record.v1.Binding.KindR\x04kind\x12\x0e\n" +
@@ -3097,7 +3159,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\bDECISION\x10\x01\x12\b\n" +
 	"\x04FORM\x10\x02\x12\x10\n" +
 	"\fREQUIREMENTS\x10\x03\x12\x11\n" +
-	"\rSIGNAL_STARTS\x10\x1e\"h\n" +
+	"\rSIGNAL_STARTS\x10\x1e\"8\n" +
+	"\x06Decide\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\x04R\x04wait\"h\n" +
 	"\x06Caller\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x18\n" +
@@ -3334,7 +3399,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),        // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),        // 1: millrace.record.v1.Binding.Kind
@@ -3344,88 +3409,90 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Settings)(nil),         // 5: millrace.record.v1.Settings
 	(*Mail)(nil),             // 6: millrace.record.v1.Mail
 	(*Binding)(nil),          // 7: millrace.record.v1.Binding
-	(*Caller)(nil),           // 8: millrace.record.v1.Caller
-	(*Call)(nil),             // 9: millrace.record.v1.Call
-	(*ChildNews)(nil),        // 10: millrace.record.v1.ChildNews
-	(*Throw)(nil),            // 11: millrace.record.v1.Throw
-	(*Schedule)(nil),         // 12: millrace.record.v1.Schedule
-	(*StartTimer)(nil),       // 13: millrace.record.v1.StartTimer
-	(*Confirmation)(nil),     // 14: millrace.record.v1.Confirmation
-	(*Receipt)(nil),          // 15: millrace.record.v1.Receipt
-	(*Past)(nil),             // 16: millrace.record.v1.Past
-	(*Taker)(nil),            // 17: millrace.record.v1.Taker
-	(*WaitNews)(nil),         // 18: millrace.record.v1.WaitNews
-	(*Offer)(nil),            // 19: millrace.record.v1.Offer
-	(*Vacancy)(nil),          // 20: millrace.record.v1.Vacancy
-	(*InterestNews)(nil),     // 21: millrace.record.v1.InterestNews
-	(*Signal)(nil),           // 22: millrace.record.v1.Signal
-	(*Announcement)(nil),     // 23: millrace.record.v1.Announcement
-	(*Heard)(nil),            // 24: millrace.record.v1.Heard
-	(*Reached)(nil),          // 25: millrace.record.v1.Reached
-	(*Meta)(nil),             // 26: millrace.record.v1.Meta
-	(*Answer)(nil),           // 27: millrace.record.v1.Answer
-	(*Mailbox)(nil),          // 28: millrace.record.v1.Mailbox
-	(*Letter)(nil),           // 29: millrace.record.v1.Letter
-	(*Lane)(nil),             // 30: millrace.record.v1.Lane
-	(*Skip)(nil),             // 31: millrace.record.v1.Skip
-	(*Message)(nil),          // 32: millrace.record.v1.Message
-	(*Interest)(nil),         // 33: millrace.record.v1.Interest
-	(*Broadcast)(nil),        // 34: millrace.record.v1.Broadcast
-	(*Pass)(nil),             // 35: millrace.record.v1.Pass
-	(*api.Request)(nil),      // 36: millrace.v1.Request
-	(*api.Definition)(nil),   // 37: millrace.v1.Definition
-	(*api.Requirements)(nil), // 38: millrace.v1.Requirements
-	(*api.Decision)(nil),     // 39: millrace.v1.Decision
-	(*api.Delivery)(nil),     // 40: millrace.v1.Delivery
+	(*Decide)(nil),           // 8: millrace.record.v1.Decide
+	(*Caller)(nil),           // 9: millrace.record.v1.Caller
+	(*Call)(nil),             // 10: millrace.record.v1.Call
+	(*ChildNews)(nil),        // 11: millrace.record.v1.ChildNews
+	(*Throw)(nil),            // 12: millrace.record.v1.Throw
+	(*Schedule)(nil),         // 13: millrace.record.v1.Schedule
+	(*StartTimer)(nil),       // 14: millrace.record.v1.StartTimer
+	(*Confirmation)(nil),     // 15: millrace.record.v1.Confirmation
+	(*Receipt)(nil),          // 16: millrace.record.v1.Receipt
+	(*Past)(nil),             // 17: millrace.record.v1.Past
+	(*Taker)(nil),            // 18: millrace.record.v1.Taker
+	(*WaitNews)(nil),         // 19: millrace.record.v1.WaitNews
+	(*Offer)(nil),            // 20: millrace.record.v1.Offer
+	(*Vacancy)(nil),          // 21: millrace.record.v1.Vacancy
+	(*InterestNews)(nil),     // 22: millrace.record.v1.InterestNews
+	(*Signal)(nil),           // 23: millrace.record.v1.Signal
+	(*Announcement)(nil),     // 24: millrace.record.v1.Announcement
+	(*Heard)(nil),            // 25: millrace.record.v1.Heard
+	(*Reached)(nil),          // 26: millrace.record.v1.Reached
+	(*Meta)(nil),             // 27: millrace.record.v1.Meta
+	(*Answer)(nil),           // 28: millrace.record.v1.Answer
+	(*Mailbox)(nil),          // 29: millrace.record.v1.Mailbox
+	(*Letter)(nil),           // 30: millrace.record.v1.Letter
+	(*Lane)(nil),             // 31: millrace.record.v1.Lane
+	(*Skip)(nil),             // 32: millrace.record.v1.Skip
+	(*Message)(nil),          // 33: millrace.record.v1.Message
+	(*Interest)(nil),         // 34: millrace.record.v1.Interest
+	(*Broadcast)(nil),        // 35: millrace.record.v1.Broadcast
+	(*Pass)(nil),             // 36: millrace.record.v1.Pass
+	(*api.Request)(nil),      // 37: millrace.v1.Request
+	(*api.Definition)(nil),   // 38: millrace.v1.Definition
+	(*api.Requirements)(nil), // 39: millrace.v1.Requirements
+	(*api.Decision)(nil),     // 40: millrace.v1.Decision
+	(*api.Delivery)(nil),     // 41: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	36, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	37, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	6,  // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
-	14, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
+	15, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	3,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
 	4,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
 	5,  // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	12, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
-	37, // 7: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	38, // 8: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	39, // 9: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	18, // 10: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
-	19, // 11: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
-	21, // 12: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
-	22, // 13: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
-	25, // 14: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
-	20, // 15: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
-	23, // 16: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
-	18, // 17: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
+	13, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
+	38, // 7: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	39, // 8: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	40, // 9: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	19, // 10: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
+	20, // 11: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
+	22, // 12: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
+	23, // 13: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
+	26, // 14: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
+	21, // 15: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
+	24, // 16: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
+	19, // 17: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
 	7,  // 18: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
-	9,  // 19: millrace.record.v1.Mail.call:type_name -> millrace.record.v1.Call
-	10, // 20: millrace.record.v1.Mail.child:type_name -> millrace.record.v1.ChildNews
-	11, // 21: millrace.record.v1.Mail.throw:type_name -> millrace.record.v1.Throw
-	1,  // 22: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
-	0,  // 23: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	8,  // 24: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
-	8,  // 25: millrace.record.v1.ChildNews.caller:type_name -> millrace.record.v1.Caller
-	8,  // 26: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
-	4,  // 27: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	13, // 28: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	15, // 29: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	16, // 30: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.Past
-	17, // 31: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
-	17, // 32: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
-	5,  // 33: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	29, // 34: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
-	30, // 35: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
-	17, // 36: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
-	31, // 37: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
-	17, // 38: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
-	40, // 39: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	17, // 40: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
-	22, // 41: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	10, // 19: millrace.record.v1.Mail.call:type_name -> millrace.record.v1.Call
+	11, // 20: millrace.record.v1.Mail.child:type_name -> millrace.record.v1.ChildNews
+	12, // 21: millrace.record.v1.Mail.throw:type_name -> millrace.record.v1.Throw
+	8,  // 22: millrace.record.v1.Mail.decide:type_name -> millrace.record.v1.Decide
+	1,  // 23: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
+	0,  // 24: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	9,  // 25: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
+	9,  // 26: millrace.record.v1.ChildNews.caller:type_name -> millrace.record.v1.Caller
+	9,  // 27: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
+	4,  // 28: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	14, // 29: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	16, // 30: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	17, // 31: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.Past
+	18, // 32: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
+	18, // 33: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
+	5,  // 34: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	30, // 35: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
+	31, // 36: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
+	18, // 37: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
+	32, // 38: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
+	18, // 39: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
+	41, // 40: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	18, // 41: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
+	23, // 42: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -3439,7 +3506,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

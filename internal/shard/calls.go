@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/record"
@@ -40,8 +41,12 @@ func (s *Shard) callMail(call *record.Call) *record.Mail {
 func (s *Shard) call(inst *process.Instance, w *process.Wait) {
 	caller, binding, variables := inst.Call(w)
 	m := s.callMail(&record.Call{Caller: callerRecord(caller), BusinessId: inst.BusinessID, Variables: bytes.Clone(variables)})
-	m.Binding = &record.Binding{Id: w.Name, Type: record.Binding_Type(binding.Type), Tag: binding.Tag, From: inst.DefinitionKey}
+	m.Binding = bindingOf(inst, record.Binding_PROCESS, w.Name, binding)
 	s.post(m)
+}
+
+func bindingOf(inst *process.Instance, kind record.Binding_Kind, id string, b bpmn.Binding) *record.Binding {
+	return &record.Binding{Kind: kind, Id: id, Type: record.Binding_Type(b.Type), Tag: b.Tag, From: inst.DefinitionKey}
 }
 
 // callOff goes by the outbox even to this shard, to replace a call that is still there.

@@ -123,6 +123,7 @@ type cluster struct {
 	// startedBy is for the names of messages and of signals alike.
 	startedBy   map[string][]uint64
 	deployments uint64
+	dmnFiles    []*record.Model
 	schedules   []*record.Schedule
 	// committed, if set, sees every commit.
 	committed func(*replica, entry, []Result, *Effects)
@@ -234,7 +235,7 @@ func (c *cluster) must(id, place string, req *api.Request) uint64 {
 // deliver has a mail logged, and returns its confirmation unless the reply is held.
 func (c *cluster) deliver(m *record.Mail) *record.Command {
 	r := c.owner(m.Slot)
-	return r.confirmation(m, c.commit(r, c.bound(m))[0])
+	return r.confirmation(m, c.commitBound(r, m))
 }
 
 func (r *replica) confirmation(m *record.Mail, result Result) *record.Command {

@@ -37,6 +37,8 @@ func outboxKey(key rowKey, m *record.Mail) rowKey {
 		return key.kind('i').slot(m.Interest.FirstSlot).text(m.Interest.Name)
 	case m.Signal != nil:
 		return key.kind('s').number(m.Signal.Key)
+	case m.Decide != nil:
+		return key.kind('d').number(m.Decide.Instance).number(m.Decide.Wait)
 	case m.Call != nil:
 		return key.kind('c').number(m.Call.Caller.Instance).number(m.Call.Caller.Wait)
 	case m.Child != nil:
@@ -121,6 +123,8 @@ func (s *Shard) receive(m *record.Mail, definitions []uint64) (result Result) {
 		result.Receipt = &record.Receipt{Signal: s.broadcast(m.Slot, m.Announcement, definitions).Key}
 	case m.Reached != nil:
 		s.hearOfReach(m.Reached)
+	case m.Decide != nil:
+		result.Provisional = s.decide(m.Decide, definitions)
 	case m.Call != nil:
 		s.hearCall(m.Slot, m.Call, definitions)
 	case m.Child != nil:

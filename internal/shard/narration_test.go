@@ -73,7 +73,7 @@ func (s *script) answer(r *replica, req *api.Request, result Result) {
 	s.printf("%s", text)
 }
 
-var keyKinds = map[string]string{"JOB": "j", "INCIDENT": "x", "MESSAGE": "m", "SIGNAL": "g", "CALL": "i", "CHILD": "i", "USER": "u"}
+var keyKinds = map[string]string{"JOB": "j", "DECISION": "d", "INCIDENT": "x", "MESSAGE": "m", "SIGNAL": "g", "CALL": "i", "CHILD": "i", "USER": "u"}
 
 func (s *script) newEvents(instance uint64) {
 	for _, e := range s.journal(instance, s.shown[instance]+1) {
@@ -122,6 +122,8 @@ func (s *script) gist(m *record.Mail) string {
 		return "interest in " + m.Interest.Name
 	case m.Signal != nil:
 		return "signal " + s.names[m.Signal.Key]
+	case m.Decide != nil:
+		return s.names[m.Decide.Instance] + " asks for " + m.Binding.Id
 	case m.Call != nil && m.Call.Cancelled:
 		return s.names[m.Call.Caller.Instance] + " calls off its child"
 	case m.Call != nil:

@@ -82,6 +82,8 @@ func sender(c *Config, _, value []byte) uint32 {
 		return keys.Slot(m.Vacancy.Instance)
 	case m.Signal != nil:
 		return keys.Slot(m.Signal.Key)
+	case m.Decide != nil:
+		return m.Slot
 	case m.Call != nil:
 		return keys.Slot(m.Call.Caller.Instance)
 	case m.Child != nil:

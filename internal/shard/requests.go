@@ -105,6 +105,8 @@ func (x *indexer) WaitOpened(inst *process.Instance, w *process.Wait) {
 		s.awaitMessage(inst, w)
 	case process.SignalWait:
 		s.subscribe(inst, w)
+	case process.DecisionWait:
+		s.askForDecision(inst, w)
 	case process.ChildWait:
 		s.call(inst, w)
 	}

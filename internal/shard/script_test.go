@@ -65,6 +65,10 @@ func (s *script) run(_ *testing.T, d *datadriven.TestData) string {
 		s.deploy(d.CmdArgs[0].Key, d.Input)
 		return ""
 	}
+	if d.Cmd == "decisions" {
+		s.deployDecisions(d.Input)
+		return ""
+	}
 	s.do(d.Cmd, d.CmdArgs)
 	for text := range strings.Lines(d.Input) {
 		verb, args, err := datadriven.ParseLine(strings.TrimSpace(text))
@@ -146,6 +150,12 @@ func (s *script) do(verb string, args []datadriven.CmdArg) {
 		s.shards[l.number(l.words[0])-1].restart()
 	case "status":
 		s.status(l.words[0])
+	case "incidents":
+		for _, w := range s.describe(s.keys[l.words[0]]).Waits {
+			if w.Kind == "INCIDENT" {
+				s.printf("%s: %s", w.Name, w.ErrorMessage)
+			}
+		}
 	case "list":
 		s.printf("shard %s: %s", l.words[0], s.namesOf(s.shards[l.number(l.words[0])-1].listAll()))
 	case "jobs":

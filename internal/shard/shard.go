@@ -7,6 +7,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/millrace-io/millrace/internal/api"
@@ -37,7 +38,7 @@ type Result struct {
 	// Hold, if set, is a key that must appear in Effects.Released before the
 	// result may be passed on.
 	Hold uint64
-	// Provisional says that another hold may follow this one, so the command is to be repeated.
+	// Provisional says that another hold may follow this one, or that there was no time for the work, so the command is to be repeated.
 	Provisional bool
 	// NeedsModel, if set, is a definition of the command's that the shard has not
 	// logged. Nothing was done.
@@ -68,6 +69,7 @@ type Shard struct {
 
 	// Caches of rows.
 	models    map[uint64]*model
+	dmnFiles  map[uint64]*dmnFile
 	instances instanceCache
 	interests map[string]*record.Interest
 	passes    passList
@@ -76,11 +78,12 @@ type Shard struct {
 	listener func(uint64, *process.Instance)
 
 	// The commit under way.
-	effects    Effects
-	changes    []byte
-	sweeps     []sweepRow
-	localMail  []*record.Mail
-	localQuota int
+	effects      Effects
+	changes      []byte
+	sweeps       []sweepRow
+	localMail    []*record.Mail
+	localQuota   int
+	decisionWork int
 	// reviews has the instances whose holds may have ended.
 	reviews []uint64
 	// answering is the offer whose wait is being run.
@@ -100,6 +103,7 @@ func Open(rows *store.Store, config Config) (*Shard, error) {
 		Config:    config,
 		rows:      rows,
 		meta:      load[record.Meta](rows, in(tableMeta)),
+		dmnFiles:  map[uint64]*dmnFile{},
 		models:    map[uint64]*model{},
 		instances: newInstanceCache(config.CacheBytes),
 		interests: map[string]*record.Interest{},
@@ -128,13 +132,13 @@ func (s *Shard) Begin(earliest, latest int64) {
 	s.meta.Passed = max(s.meta.Passed, earliest)
 	s.meta.Now = max(s.meta.Now, latest)
 	s.effects = Effects{Mail: s.effects.Mail[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0]}
-	s.localQuota = localMailPerCommit
+	s.localQuota, s.decisionWork = localMailPerCommit, 0
 }
 
 // Apply runs one command of the commit.
 func (s *Shard) Apply(cmd *record.Command) Result {
 	for _, key := range cmd.Definitions {
-		if s.model(key) == nil {
+		if !s.hasLogged(key) {
 			return Result{NeedsModel: key}
 		}
 	}
@@ -215,9 +219,13 @@ func (s *Shard) Backlog() Backlog {
 }
 
 func (s *Shard) install(m *record.Model) {
-	if s.model(m.Definition.GetKey()) == nil {
-		s.rows.Insert(in(tableModel).number(m.Definition.GetKey()), s.encode(m))
+	if key := cmp.Or(m.Definition.GetKey(), m.Requirements.GetKey()); !s.hasLogged(key) {
+		s.rows.Insert(in(tableModel).number(key), s.encode(m))
 	}
+}
+
+func (s *Shard) hasLogged(key uint64) bool {
+	return s.models[key] != nil || s.dmnFiles[key] != nil || s.rows.Get(in(tableModel).number(key)) != nil
 }
 
 // model returns a definition that the shard has logged, or nil.

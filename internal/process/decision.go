@@ -1,0 +1,53 @@
+package process
+
+import (
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/dmn"
+)
+
+// enterDecision only asks for the decision. Which version is meant is for the
+// catalog to say, and no replica may ask that while it runs a step.
+func (r *Runner) enterDecision(t *token) *failure {
+	id, f := r.evaluateName("id of the called decision", t.element.Decision.ID)
+	if f == nil {
+		f = r.stageCatches(t)
+	}
+	if f != nil {
+		return f
+	}
+	r.emitStaged()
+	r.emitAbout(t, &event{kind: decisionRequested, name: id})
+	r.takeMail()
+	return nil
+}
+
+// Binding says which version of its decision a DecisionWait means.
+func (w *Wait) Binding() bpmn.Binding { return w.element.Decision.Binding }
+
+// Decide ends a DecisionWait, which must exist, with the result of the decision that
+// has this key. A nil decision says that there is no such version.
+func (r *Runner) Decide(inst *Instance, c Cause, waitID, key uint64, decision *dmn.Decision) []byte {
+	w := inst.Wait(waitID)
+	t, id := w.token, w.Name
+	r.begin(inst, &c)
+	if result, f := r.decide(t, id, decision); f != nil {
+		r.emitAbout(t, &event{kind: decisionFailed, key: key, name: id})
+		r.raise(t, f)
+	} else {
+		r.deliver(t, &event{kind: decisionEvaluated, key: key, name: id, variables: result})
+	}
+	return r.finish()
+}
+
+func (r *Runner) decide(t *token, id string, decision *dmn.Decision) ([]byte, *failure) {
+	if decision == nil {
+		return nil, fail(calledDecisionError, "no such version of decision %q is deployed: deploy it, then resolve this", id)
+	}
+	r.scope.reset(t)
+	outcome := decision.Evaluate(r.seededScope(), r.clock())
+	r.work += expressionWork + outcome.Steps*feelStepWork
+	if outcome.Failure != nil {
+		return nil, fail(decisionEvaluationError, "%v", outcome.Failure)
+	}
+	return document(t.element.Decision.Result, outcome.Output)
+}

@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/dmn"
+	"github.com/millrace-io/millrace/internal/dmn/dmntest"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+// deployDecisions logs nothing: a shard gets the file when it asks for it.
+func (c *cluster) deployDecisions(sketch string) {
+	c.deployments++
+	file := &record.Model{Xml: dmntest.Sketch("file", sketch), Requirements: &api.Requirements{Key: c.deployments}}
+	graph, err := dmn.Parse("sketch.dmn", file.Xml)
+	require.NoError(c.t, err)
+	for _, d := range graph.Decisions {
+		c.deployments++
+		file.Decisions = append(file.Decisions, &api.Decision{Id: d.ID, Key: c.deployments})
+		c.definitions[d.ID] = file.Requirements.Key
+	}
+	c.dmnFiles = append(c.dmnFiles, file)
+}
+
+// commitBound has a shard log a mail as a node does: again after a DMN file that it lacks.
+func (c *cluster) commitBound(r *replica, m *record.Mail) Result {
+	result := c.commit(r, c.bound(m))[0]
+	if result.NeedsModel == 0 {
+		return result
+	}
+	at := slices.IndexFunc(c.dmnFiles, func(file *record.Model) bool { return file.Requirements.Key == result.NeedsModel })
+	return c.commit(r, &record.Command{Model: c.dmnFiles[at]}, c.bound(m))[1]
+}
+
+func TestCostlyDecisionsAreSpreadOverCommits(t *testing.T) {
+	const items = 30
+	c := newCluster(t)
+	c.deployDecisions("costly: =count(for i in 1..n return i)")
+	c.deploy("p", `
+		rate: businessRuleTask; with calledDecision decisionId costly resultVariable result; each n =sizes; collect results =result
+		start -> rate -> end`)
+	key := c.must("r1", "k1", start("p", "", []byte(`{"sizes":[1`+string(slices.Repeat([]byte(",5000"), items))+`]}`)))
+	r := c.home(key)
+	c.commit(r, c.deliver(r.outbox()[0]))
+
+	commits := 0
+	for mail := r.outbox(); len(mail) > 0; mail = r.outbox() {
+		var commands []*record.Command
+		for _, m := range mail {
+			commands = append(commands, c.bound(m))
+		}
+		commits++
+		for i, result := range c.commit(r, commands...) {
+			if confirmation := r.confirmation(mail[i], result); confirmation != nil {
+				c.commit(r, confirmation)
+			}
+		}
+		require.Less(t, len(r.outbox()), len(mail), "a commit made no progress")
+	}
+	require.GreaterOrEqual(t, commits, items/5)
+	c.settle()
+	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+	require.Contains(t, string(c.describe(key).Variables), `"results":[1,5000,5000,`)
+}
+
+func TestReplicasDrawAlikeAndInstancesDoNot(t *testing.T) {
+	drawn := func() (all []string) {
+		c := newCluster(t)
+		c.deployDecisions("reference: =uuid()")
+		c.deploy("p", `
+			rate: businessRuleTask; with calledDecision decisionId reference resultVariable c; output c =c; output d =uuid()
+			twice: task; output a =uuid(); output b =uuid()
+			start -> twice -> rate -> end`)
+		for _, key := range []uint64{c.must("r1", "k1", start("p", "", nil)), c.must("r2", "k1", start("p", "", nil))} {
+			c.settle()
+			for _, value := range variables.All(c.describe(key).Variables) {
+				all = append(all, string(value))
+			}
+		}
+		return all
+	}
+	first := drawn()
+	require.Equal(t, first, drawn())
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(first))), 8)
+}
