@@ -15,6 +15,8 @@ type Cluster struct {
 	Shards []Shard
 	// CatalogReplicas are the nodes that hold membership and deployments.
 	CatalogReplicas []int64
+	// Settled says that no shard is splitting or moving, and none is about to.
+	Settled bool
 }
 
 // A Node is a member of the cluster.
@@ -29,7 +31,8 @@ type Node struct {
 	Machine, Zone string
 }
 
-// A Shard owns the instances with keys from FirstKey to LastKey, inclusive.
+// A Shard owns the instances with keys from FirstKey to LastKey, inclusive. When it splits
+// or moves, shards with new ids take its place.
 type Shard struct {
 	ID int64
 	// Leader is a node's id, or zero while there is none.
@@ -43,7 +46,7 @@ func (c *Client) Cluster(ctx context.Context) (Cluster, error) {
 	resp, err := c.call(ctx, &api.Request{Op: &api.Request_GetCluster{GetCluster: &api.GetCluster{}}}, 0)
 	cluster := resp.GetCluster()
 	return Cluster{
-		ID: cluster.GetId(), Self: int64(cluster.GetSelf()), CatalogReplicas: signed(cluster.GetCatalogReplicas()),
+		ID: cluster.GetId(), Self: int64(cluster.GetSelf()), CatalogReplicas: signed(cluster.GetCatalogReplicas()), Settled: cluster.GetSettled(),
 		Nodes: convert(cluster.GetNodes(), func(n *api.Node) Node {
 			return Node{
 				ID: int64(n.Id), Address: n.Address, GRPCAddress: n.GrpcAddress, PeerAddress: n.PeerAddress,

@@ -38,6 +38,7 @@ The same line founds the cluster, joins it, and restarts a node, even a wiped on
 	f.StringVar(&c.Zone, "zone", "", "the node's zone, to keep a shard's majority out of any one")
 	f.DurationVar(&c.DedupWindow, "dedup-window", 24*time.Hour, "how long request ids are remembered")
 	f.DurationVar(&c.Retention, "retention", 7*24*time.Hour, "how long ended instances are kept")
+	f.DurationVar(&c.ReplaceAfter, "replace-after", 5*time.Minute, "how long a node may be silent before its replicas are made again on others; 0 is for ever")
 	f.StringVar(&c.Certs, "certs", "", "the node's folder from millrace certs: turns on TLS for clients and mutual TLS between nodes")
 	f.StringVar(&c.PublicCerts, "public-certs", "", "a folder with another tls.crt and tls.key to show to clients")
 	f.StringVar(&c.Auth.Tokens, "tokens", "", "the file from millrace token: callers then need a token")

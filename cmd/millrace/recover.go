@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/millrace-io/millrace/internal/catalog"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 )
 
@@ -28,7 +27,7 @@ If one of them is gone for good, this ends the wait, on the node at --address.
 Without --accept-data-loss it only says what may be lost.`,
 		Args: cobra.NoArgs,
 	}
-	shard := cmd.Flags().Uint64("shard", 0, "the shard's id; 0 is the catalog")
+	shard := cmd.Flags().Uint64("shard", 0, "the shard's id, or the catalog's group, which is 0 until it has moved")
 	accept := cmd.Flags().Bool("accept-data-loss", false, "go on, although acknowledged writes may be lost")
 	_ = cmd.MarkFlagRequired("shard")
 	remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
@@ -82,7 +81,7 @@ func describeNodes(cluster rest.Cluster, ids []uint64) string {
 
 func describeStake(cluster rest.Cluster, shard uint64) string {
 	at := slices.IndexFunc(cluster.Shards, func(s rest.Shard) bool { return s.ID == shard })
-	if shard == catalog.Group || at < 0 {
+	if at < 0 {
 		return "the latest deployments and the nodes that joined last."
 	}
 	return fmt.Sprintf(`the latest writes to keys %d to %d:

@@ -20,7 +20,7 @@ import (
 // runRemote runs a client command line afresh, with no flags left from another.
 func runRemote(t *testing.T, addresses, line string) (string, error) {
 	cmd := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
-	cmd.AddCommand(deployCommand(), startCommand(), messageCommand(), signalCommand(),
+	cmd.AddCommand(drainCommand(), deployCommand(), startCommand(), messageCommand(), signalCommand(),
 		cancelCommand(), journalCommand(), instancesCommand(), statusCommand())
 	var out bytes.Buffer
 	cmd.SetOut(&out)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +17,7 @@ func init() { root.AddCommand(statusCommand()) }
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show the nodes and shards of the cluster",
+		Short: "Show the nodes, the shards, their balance and the moves under way",
 		Args:  cobra.NoArgs,
 	}
 	remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
@@ -30,27 +32,69 @@ func statusCommand() *cobra.Command {
 
 func describeCluster(w io.Writer, c rest.Cluster) {
 	leads, holds := map[uint64]int{}, map[uint64]int{}
+	slots := map[uint64]float64{}
 	var leaderless []rest.Shard
 	for _, shard := range c.Shards {
 		if shard.Leader == nil {
 			leaderless = append(leaderless, shard)
 		} else {
 			leads[*shard.Leader]++
+			slots[*shard.Leader] += keyShare(shard)
 		}
 		for _, node := range shard.Replicas {
 			holds[node]++
 		}
 	}
 	fmt.Fprintf(w, "Cluster %s, as node %d sees it: %d of %d shards have a leader\n\n", c.ID, c.Self, len(c.Shards)-len(leaderless), len(c.Shards))
-	tableRow(w, "NODE", "HTTP", "GRPC", "LEADS", "HOLDS", "STATE")
+	tableRow(w, "NODE", "HTTP", "GRPC", "LEADS", "OF KEYS", "HOLDS", "STATE")
 	for _, n := range c.Nodes {
-		state := n.State
-		if n.Detail != "" {
-			state += ": " + n.Detail
-		}
-		tableRow(w, n.ID, n.Address, n.GRPCAddress, leads[n.ID], holds[n.ID], state)
+		tableRow(w, n.ID, n.Address, n.GRPCAddress, leads[n.ID], fmt.Sprintf("%.1f%%", 100*slots[n.ID]), holds[n.ID], describeMember(c, n))
 	}
+	describeBalance(w, c, slots)
 	for _, shard := range leaderless {
 		fmt.Fprintf(w, "Shard %d has no leader; its replicas are on nodes %v\n", shard.ID, shard.Replicas)
+	}
+}
+
+func keyShare(shard rest.Shard) float64 { return float64(shard.LastKey-shard.FirstKey) / math.MaxInt64 }
+
+func describeMember(c rest.Cluster, n rest.Node) string {
+	state := n.State
+	switch {
+	case n.Draining && holdsAny(c, n.ID):
+		state += ", draining"
+	case n.Draining:
+		state += ", drained"
+	case n.Gone:
+		state += ", given up"
+	}
+	if n.Detail != "" {
+		state += ": " + n.Detail
+	}
+	return state
+}
+
+func describeBalance(w io.Writer, c rest.Cluster, shares map[uint64]float64) {
+	sharing, most := 0, 0.0
+	for _, n := range c.Nodes {
+		if most = max(most, shares[n.ID]); !n.Draining && !n.Gone {
+			sharing++
+		}
+	}
+	outlook := "More moves are to come"
+	if c.Settled {
+		outlook = "No move is called for"
+	}
+	fmt.Fprintf(w, "\nThe busiest node leads %.2f times the mean share of keys. %s.\n", most*float64(sharing), outlook)
+	for _, move := range c.Moves {
+		if move.Catalog {
+			fmt.Fprintf(w, "The catalog is moving from nodes %v to %v\n", move.From.Replicas, move.To[0].Replicas)
+			continue
+		}
+		var heirs []string
+		for _, heir := range move.To {
+			heirs = append(heirs, fmt.Sprintf("%d (%.1f%%) on %v", heir.ID, 100*keyShare(heir), heir.Replicas))
+		}
+		fmt.Fprintf(w, "Shard %d on nodes %v is becoming %s\n", move.From.ID, move.From.Replicas, strings.Join(heirs, ", "))
 	}
 }

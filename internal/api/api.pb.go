@@ -385,6 +385,7 @@ type Request struct {
 	//	*Request_GetSignal
 	//	*Request_ListInstances
 	//	*Request_GetCluster
+	//	*Request_Drain
 	//	*Request_EvaluateDecision
 	//	*Request_GetResource
 	Op            isRequest_Op `protobuf_oneof:"op"`
@@ -722,6 +723,15 @@ func (x *Request) GetGetCluster() *GetCluster {
 	return nil
 }
 
+func (x *Request) GetDrain() *Drain {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Drain); ok {
+			return x.Drain
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetEvaluateDecision() *EvaluateDecision {
 	if x != nil {
 		if x, ok := x.Op.(*Request_EvaluateDecision); ok {
@@ -868,6 +878,10 @@ type Request_GetCluster struct {
 	GetCluster *GetCluster `protobuf:"bytes,22,opt,name=get_cluster,json=getCluster,proto3,oneof"`
 }
 
+type Request_Drain struct {
+	Drain *Drain `protobuf:"bytes,70,opt,name=drain,proto3,oneof"`
+}
+
 type Request_EvaluateDecision struct {
 	EvaluateDecision *EvaluateDecision `protobuf:"bytes,40,opt,name=evaluate_decision,json=evaluateDecision,proto3,oneof"`
 }
@@ -937,6 +951,8 @@ func (*Request_GetSignal) isRequest_Op() {}
 func (*Request_ListInstances) isRequest_Op() {}
 
 func (*Request_GetCluster) isRequest_Op() {}
+
+func (*Request_Drain) isRequest_Op() {}
 
 func (*Request_EvaluateDecision) isRequest_Op() {}
 
@@ -5691,6 +5707,60 @@ func (x *Keys) GetKeys() []uint64 {
 	return nil
 }
 
+// Drain has a node's replicas moved to others, so that it can be stopped for good.
+type Drain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The node takes its share again instead.
+	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Drain) Reset() {
+	*x = Drain{}
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Drain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Drain) ProtoMessage() {}
+
+func (x *Drain) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Drain.ProtoReflect.Descriptor instead.
+func (*Drain) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *Drain) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Drain) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
 type Cluster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -5700,13 +5770,18 @@ type Cluster struct {
 	Shards []*Shard `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The nodes that hold membership and deployments.
 	CatalogReplicas []uint64 `protobuf:"varint,5,rep,packed,name=catalog_replicas,json=catalogReplicas,proto3" json:"catalog_replicas,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Moves           []*Move  `protobuf:"bytes,6,rep,name=moves,proto3" json:"moves,omitempty"`
+	// No move is under way, and none is called for.
+	Settled bool `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`
+	// The id of the catalog's group, which changes when it moves.
+	CatalogGroup  uint64 `protobuf:"varint,8,opt,name=catalog_group,json=catalogGroup,proto3" json:"catalog_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5718,7 +5793,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5731,7 +5806,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Cluster) GetId() string {
@@ -5769,6 +5844,89 @@ func (x *Cluster) GetCatalogReplicas() []uint64 {
 	return nil
 }
 
+func (x *Cluster) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *Cluster) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+func (x *Cluster) GetCatalogGroup() uint64 {
+	if x != nil {
+		return x.CatalogGroup
+	}
+	return 0
+}
+
+// Move replaces a shard, or the catalog's group, by new ones.
+type Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  *Shard                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    []*Shard               `protobuf:"bytes,2,rep,name=to,proto3" json:"to,omitempty"`
+	// It moves the catalog, which has no keys.
+	Catalog       bool `protobuf:"varint,3,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *Move) GetFrom() *Shard {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Move) GetTo() []*Shard {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Move) GetCatalog() bool {
+	if x != nil {
+		return x.Catalog
+	}
+	return false
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -5779,16 +5937,19 @@ type Node struct {
 	// READY, RECOVERING or UNREACHABLE.
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// Why it is not ready.
-	Detail        string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
-	Machine       string `protobuf:"bytes,7,opt,name=machine,proto3" json:"machine,omitempty"`
-	Zone          string `protobuf:"bytes,8,opt,name=zone,proto3" json:"zone,omitempty"`
+	Detail  string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
+	Machine string `protobuf:"bytes,7,opt,name=machine,proto3" json:"machine,omitempty"`
+	Zone    string `protobuf:"bytes,8,opt,name=zone,proto3" json:"zone,omitempty"`
+	// It is to hold no replicas: an operator has said so, or it has long been silent.
+	Draining      bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
+	Gone          bool `protobuf:"varint,10,opt,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5800,7 +5961,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5813,7 +5974,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Node) GetId() uint64 {
@@ -5872,6 +6033,20 @@ func (x *Node) GetZone() string {
 	return ""
 }
 
+func (x *Node) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *Node) GetGone() bool {
+	if x != nil {
+		return x.Gone
+	}
+	return false
+}
+
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -5886,7 +6061,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5898,7 +6073,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5911,7 +6086,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -5957,7 +6132,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"D\n" +
 	"\rResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\xfa\x0f\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\xa6\x10\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -5999,7 +6174,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"get_signal\x18\x14 \x01(\v2\x16.millrace.v1.GetSignalH\x00R\tgetSignal\x12C\n" +
 	"\x0elist_instances\x18\x15 \x01(\v2\x1a.millrace.v1.ListInstancesH\x00R\rlistInstances\x12:\n" +
 	"\vget_cluster\x18\x16 \x01(\v2\x17.millrace.v1.GetClusterH\x00R\n" +
-	"getCluster\x12L\n" +
+	"getCluster\x12*\n" +
+	"\x05drain\x18F \x01(\v2\x12.millrace.v1.DrainH\x00R\x05drain\x12L\n" +
 	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecision\x12=\n" +
 	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResourceB\x04\n" +
 	"\x02op\"\x9e\a\n" +
@@ -6416,13 +6592,23 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\vshards_done\x18\a \x01(\rR\n" +
 	"shardsDone\"\x1a\n" +
 	"\x04Keys\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\x04R\x04keys\"\xad\x01\n" +
+	"\x04keys\x18\x01 \x03(\x04R\x04keys\"3\n" +
+	"\x05Drain\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x95\x02\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\x04R\x04self\x12'\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x11.millrace.v1.NodeR\x05nodes\x12*\n" +
 	"\x06shards\x18\x04 \x03(\v2\x12.millrace.v1.ShardR\x06shards\x12)\n" +
-	"\x10catalog_replicas\x18\x05 \x03(\x04R\x0fcatalogReplicas\"\xd2\x01\n" +
+	"\x10catalog_replicas\x18\x05 \x03(\x04R\x0fcatalogReplicas\x12'\n" +
+	"\x05moves\x18\x06 \x03(\v2\x11.millrace.v1.MoveR\x05moves\x12\x18\n" +
+	"\asettled\x18\a \x01(\bR\asettled\x12#\n" +
+	"\rcatalog_group\x18\b \x01(\x04R\fcatalogGroup\"l\n" +
+	"\x04Move\x12&\n" +
+	"\x04from\x18\x01 \x01(\v2\x12.millrace.v1.ShardR\x04from\x12\"\n" +
+	"\x02to\x18\x02 \x03(\v2\x12.millrace.v1.ShardR\x02to\x12\x18\n" +
+	"\acatalog\x18\x03 \x01(\bR\acatalog\"\x82\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -6431,7 +6617,10 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x18\n" +
 	"\amachine\x18\a \x01(\tR\amachine\x12\x12\n" +
-	"\x04zone\x18\b \x01(\tR\x04zone\"\x83\x01\n" +
+	"\x04zone\x18\b \x01(\tR\x04zone\x12\x1a\n" +
+	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
+	"\x04gone\x18\n" +
+	" \x01(\bR\x04gone\"\x83\x01\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x1a\n" +
@@ -6473,7 +6662,7 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(State)(0),                // 1: millrace.v1.State
@@ -6547,20 +6736,22 @@ var file_millrace_v1_api_proto_goTypes = []any{
 	(*Delivery)(nil),          // 69: millrace.v1.Delivery
 	(*SignalStatus)(nil),      // 70: millrace.v1.SignalStatus
 	(*Keys)(nil),              // 71: millrace.v1.Keys
-	(*Cluster)(nil),           // 72: millrace.v1.Cluster
-	(*Node)(nil),              // 73: millrace.v1.Node
-	(*Shard)(nil),             // 74: millrace.v1.Shard
-	(*Search)(nil),            // 75: millrace.v1.Search
-	(*Count)(nil),             // 76: millrace.v1.Count
-	(*GetDefinition)(nil),     // 77: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 78: millrace.v1.ReadFeed
-	(*Place)(nil),             // 79: millrace.v1.Place
-	(*Coverage)(nil),          // 80: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 81: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 82: millrace.v1.Variable
-	(*HourCount)(nil),         // 83: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 84: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 85: millrace.v1.FeedCursor
+	(*Drain)(nil),             // 72: millrace.v1.Drain
+	(*Cluster)(nil),           // 73: millrace.v1.Cluster
+	(*Move)(nil),              // 74: millrace.v1.Move
+	(*Node)(nil),              // 75: millrace.v1.Node
+	(*Shard)(nil),             // 76: millrace.v1.Shard
+	(*Search)(nil),            // 77: millrace.v1.Search
+	(*Count)(nil),             // 78: millrace.v1.Count
+	(*GetDefinition)(nil),     // 79: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 80: millrace.v1.ReadFeed
+	(*Place)(nil),             // 81: millrace.v1.Place
+	(*Coverage)(nil),          // 82: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 83: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 84: millrace.v1.Variable
+	(*HourCount)(nil),         // 85: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 86: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 87: millrace.v1.FeedCursor
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	6,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -6570,10 +6761,10 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	15,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
 	14,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
 	35,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	75,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	76,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	77,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	78,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	77,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	78,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	79,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	80,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
 	11,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
 	12,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
 	13,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
@@ -6596,86 +6787,90 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	39,  // 30: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
 	40,  // 31: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
 	41,  // 32: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
-	49,  // 33: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
-	47,  // 34: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	0,   // 35: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	42,  // 36: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	56,  // 37: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	54,  // 38: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	57,  // 39: millrace.v1.Response.view:type_name -> millrace.v1.View
-	58,  // 40: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	60,  // 41: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	62,  // 42: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	43,  // 43: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	64,  // 44: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	66,  // 45: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	68,  // 46: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	70,  // 47: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	71,  // 48: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	72,  // 49: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	50,  // 50: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	48,  // 51: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	9,   // 52: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	22,  // 53: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	24,  // 54: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	23,  // 55: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	26,  // 56: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	30,  // 57: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	30,  // 58: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	34,  // 59: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	9,   // 60: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	42,  // 61: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	44,  // 62: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	45,  // 63: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	46,  // 64: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	46,  // 65: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	44,  // 66: millrace.v1.StoredResource.requirements:type_name -> millrace.v1.Requirements
-	45,  // 67: millrace.v1.StoredResource.decision:type_name -> millrace.v1.Decision
-	45,  // 68: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	51,  // 69: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	45,  // 70: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	52,  // 71: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	53,  // 72: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	52,  // 73: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	55,  // 74: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	42,  // 75: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	2,   // 76: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	42,  // 77: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	1,   // 78: millrace.v1.View.state:type_name -> millrace.v1.State
-	42,  // 79: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	59,  // 80: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	79,  // 81: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	80,  // 82: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	79,  // 83: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	57,  // 84: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	81,  // 85: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	82,  // 86: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	56,  // 87: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	61,  // 88: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	83,  // 89: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	80,  // 90: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	42,  // 91: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	84,  // 92: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	63,  // 93: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	85,  // 94: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	85,  // 95: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	42,  // 96: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	67,  // 97: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	57,  // 98: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	65,  // 99: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	67,  // 100: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	56,  // 101: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	3,   // 102: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	69,  // 103: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	73,  // 104: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	74,  // 105: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	4,   // 106: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	5,   // 107: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	107, // [107:108] is the sub-list for method output_type
-	106, // [106:107] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	72,  // 33: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
+	49,  // 34: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
+	47,  // 35: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
+	0,   // 36: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	42,  // 37: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	56,  // 38: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	54,  // 39: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	57,  // 40: millrace.v1.Response.view:type_name -> millrace.v1.View
+	58,  // 41: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	60,  // 42: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	62,  // 43: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	43,  // 44: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	64,  // 45: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	66,  // 46: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	68,  // 47: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	70,  // 48: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	71,  // 49: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	73,  // 50: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	50,  // 51: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	48,  // 52: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	9,   // 53: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	22,  // 54: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	24,  // 55: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	23,  // 56: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	26,  // 57: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	30,  // 58: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	30,  // 59: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	34,  // 60: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	9,   // 61: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	42,  // 62: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	44,  // 63: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	45,  // 64: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	46,  // 65: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	46,  // 66: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	44,  // 67: millrace.v1.StoredResource.requirements:type_name -> millrace.v1.Requirements
+	45,  // 68: millrace.v1.StoredResource.decision:type_name -> millrace.v1.Decision
+	45,  // 69: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	51,  // 70: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	45,  // 71: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	52,  // 72: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	53,  // 73: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	52,  // 74: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	55,  // 75: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	42,  // 76: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	2,   // 77: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	42,  // 78: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	1,   // 79: millrace.v1.View.state:type_name -> millrace.v1.State
+	42,  // 80: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	59,  // 81: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	81,  // 82: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	82,  // 83: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	81,  // 84: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	57,  // 85: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	83,  // 86: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	84,  // 87: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	56,  // 88: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	61,  // 89: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	85,  // 90: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	82,  // 91: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	42,  // 92: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	86,  // 93: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	63,  // 94: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	87,  // 95: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	87,  // 96: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	42,  // 97: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	67,  // 98: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	57,  // 99: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	65,  // 100: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	67,  // 101: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	56,  // 102: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	3,   // 103: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	69,  // 104: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	75,  // 105: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	76,  // 106: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	74,  // 107: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	76,  // 108: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	76,  // 109: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	4,   // 110: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	5,   // 111: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	111, // [111:112] is the sub-list for method output_type
+	110, // [110:111] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -6716,6 +6911,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_GetSignal)(nil),
 		(*Request_ListInstances)(nil),
 		(*Request_GetCluster)(nil),
+		(*Request_Drain)(nil),
 		(*Request_EvaluateDecision)(nil),
 		(*Request_GetResource)(nil),
 	}
@@ -6745,7 +6941,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   71,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,7 +39,7 @@ func (r *Request) Role() Role {
 		return RoleWrite
 	case *Request_Modify, *Request_Migrate, *Request_CompleteUserTask, *Request_AssignUserTask, *Request_UpdateUserTask:
 		return RoleWrite
-	case *Request_Deploy, *Request_DeleteResource:
+	case *Request_Deploy, *Request_DeleteResource, *Request_Drain:
 		return RoleAdmin
 	}
 	return 0

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/replica"
@@ -26,6 +24,9 @@ type Machine struct {
 	rows    *store.Store
 	current *Map
 	changed func(*Map)
+	seat    replica.Seat
+	// arranger is nil on a follower.
+	arranger *arranger
 }
 
 // OpenMachine returns the catalog in a seat's store. The founding change is not
@@ -38,7 +39,7 @@ func OpenMachine(seat replica.Seat, founding *record.Change, changed func(*Map))
 		changes = append(changes, change)
 		return true
 	})
-	m := &Machine{rows: seat.Store(), current: new(Map).With(changes...), changed: changed}
+	m := &Machine{seat: seat, rows: seat.Store(), current: new(Map).With(changes...), changed: changed}
 	changed(m.current)
 	return m
 }
@@ -58,7 +59,15 @@ func (m *Machine) Apply(_ replica.Stamp, commands [][]byte, replies []replica.Re
 		case err != nil:
 			response = api.Failure(api.Code_INVALID_ARGUMENT, "unreadable command: %v", err)
 		case cmd.Join != nil:
-			response = m.join(cmd.Join)
+			response = m.list(m.current.Listing(cmd.Join))
+		case cmd.Gone != 0:
+			response = m.amend(cmd.Gone, func(member *record.Member) { member.Gone = true })
+		case cmd.Drain != nil:
+			response = m.drain(cmd.Drain)
+		case cmd.Arrange != nil:
+			response = m.arrange(cmd.Arrange)
+		case cmd.Outcome != nil:
+			response = m.endMove(cmd.Outcome)
 		default:
 			response = m.changeResources(&cmd)
 		}
@@ -73,28 +82,23 @@ func (m *Machine) Query(_ *wire.Call, reply replica.Reply) {
 	reply(&wire.Reply{Response: &api.Response{Key: m.current.Version()}})
 }
 
-// Lead implements replica.Machine. The catalog's leader has no duties.
-func (m *Machine) Lead() {}
+// Lead implements replica.Machine.
+func (m *Machine) Lead() {
+	m.arranger = &arranger{Machine: m, rests: map[uint64]rest{}}
+	m.arranger.run()
+}
 
 // Follow implements replica.Machine.
-func (m *Machine) Follow() {}
+func (m *Machine) Follow() { m.arranger = nil }
+
+// Seal implements replica.Machine. All of the catalog is in its rows.
+func (m *Machine) Seal() {}
 
 func (m *Machine) commit(change *record.Change) {
 	m.current = m.current.With(change)
 	value, _ := change.MarshalVT()
 	m.rows.Insert(binary.BigEndian.AppendUint64([]byte{tableChange}, m.current.Version()), value)
 	m.changed(m.current)
-}
-
-func (m *Machine) join(member *record.Member) *api.Response {
-	known := m.current.MemberAt(member.PeerAddress)
-	if member.Id = known.GetId(); known == nil {
-		member.Id = uint64(len(m.current.Members) + 1)
-	}
-	if !proto.Equal(member, known) {
-		m.commit(&record.Change{Members: []*record.Member{member}})
-	}
-	return &api.Response{Key: m.current.Version()}
 }
 
 // changeResources deploys or deletes, once for each request id.

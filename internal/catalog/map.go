@@ -15,9 +15,6 @@ import (
 	"github.com/millrace-io/millrace/internal/record"
 )
 
-// Group is the id of the catalog's Raft group. Shards have the ids from 1 up.
-const Group = 0
-
 // A Map is the catalog at one version. It never changes, so any goroutine may read it.
 type Map struct {
 	// Changes is the history that led here. Its length is the version.
@@ -29,7 +26,8 @@ type Map struct {
 	Shards  []*record.Placement
 	Catalog *record.Placement
 
-	groups map[uint64]*record.Placement
+	whereabouts
+	ring []uint64
 	// definitions are in order of key, from 1, and each process's in order of version.
 	definitions []*Definition
 	versions    map[string][]*Definition
@@ -57,21 +55,22 @@ func (m *Map) With(changes ...*record.Change) *Map {
 	next.Members, next.definitions = slices.Clone(m.Members), slices.Clip(m.definitions)
 	next.versions = map[string][]*Definition{}
 	maps.Copy(next.versions, m.versions)
+	if slices.ContainsFunc(changes, movesGroups) {
+		next.unshare()
+	}
 	for _, c := range changes {
 		next.apply(c)
 	}
+	next.formRing()
 	next.indexStarts()
 	return &next
 }
 
 func (m *Map) apply(c *record.Change) {
 	if c.Cluster != 0 {
-		m.Cluster, m.Shards, m.Catalog = c.Cluster, c.Shards, c.Catalog
-		m.groups = map[uint64]*record.Placement{Group: c.Catalog}
-		for _, s := range c.Shards {
-			m.groups[s.Id] = s
-		}
+		m.found(c)
 	}
+	m.applyMoves(c)
 	for _, member := range c.Members {
 		if m.Member(member.Id) != nil {
 			m.Members[member.Id-1] = member
@@ -111,9 +110,6 @@ func (m *Map) MemberAt(address string) *record.Member {
 	return nil
 }
 
-// Placement returns where a group is, or nil.
-func (m *Map) Placement(group uint64) *record.Placement { return m.groups[group] }
-
 // Owner returns the shard that owns a slot.
 func (m *Map) Owner(slot uint32) *record.Placement {
 	return m.Shards[sort.Search(len(m.Shards)-1, func(i int) bool { return m.Shards[i].LastSlot >= slot })]
@@ -124,13 +120,31 @@ func Slots(shard *record.Placement) keys.Range {
 	return keys.Range{First: shard.FirstSlot, Last: shard.LastSlot}
 }
 
+// formRing leaves out the members that are gone, unless a node would have no neighbour.
+func (m *Map) formRing() {
+	everyone := team(m.Members).ids()
+	if m.ring = slices.DeleteFunc(slices.Clone(everyone), func(id uint64) bool { return m.Member(id).Gone }); len(m.ring) < 2 {
+		m.ring = everyone
+	}
+}
+
 // Neighbours returns the few nodes that a node passes news to: those 1, 2, 4, 16,
 // 64, … places before it on the ring of ids. News gets anywhere in a few hops.
 func (m *Map) Neighbours(self uint64) []uint64 {
 	var neighbours []uint64
-	n := uint64(len(m.Members))
-	for step := uint64(1); step < n; step *= min(4, max(2, step)) {
-		neighbours = append(neighbours, (self-1+n-step)%n+1)
+	at, _ := slices.BinarySearch(m.ring, self)
+	n := len(m.ring)
+	for step := 1; step < n; step *= min(4, max(2, step)) {
+		neighbours = append(neighbours, m.ring[(at+n-step)%n])
 	}
 	return neighbours
+}
+
+// goneBefore returns the members that the ring skips between a node and its nearest neighbour.
+func (m *Map) goneBefore(self uint64) (gone []*record.Member) {
+	n := len(m.Members)
+	for at := (int(self) + n - 2) % n; m.Members[at].Gone && m.Members[at].Id != self; at = (at + n - 1) % n {
+		gone = append(gone, m.Members[at])
+	}
+	return gone
 }

@@ -69,12 +69,20 @@ func (n *Newsroom) tell(node uint64, haste mesh.Haste, wantReply bool) {
 	}
 }
 
+// Ask has a node send the changes that it has and this one lacks.
+func (n *Newsroom) Ask(node uint64) { n.tell(node, mesh.Soon, false) }
+
 func (n *Newsroom) gossip() {
 	m := n.Copy.Map()
 	for _, node := range m.Neighbours(n.Self) {
 		n.tell(node, mesh.Later, false)
 		if n.Mesh.Suspect(node) {
 			n.Greeter.Invite(m.Member(node).PeerAddress)
+		}
+	}
+	for _, member := range m.goneBefore(n.Self) {
+		if !member.Draining {
+			n.Greeter.Invite(member.PeerAddress)
 		}
 	}
 }
@@ -140,17 +148,22 @@ func (n *Newsroom) review() {
 	}
 }
 
-// Announce brings a version to every node, and names those not reached in time.
+// Announce brings a version to every node, and names those not reached in time. It does not
+// wait for those that are gone.
 func (n *Newsroom) Announce(version uint64, done func(unreached []uint64)) {
 	began := n.Runtime.Now()
 	n.await(version, []uint64{n.Self}, AnnounceFor, func([]uint64) {
-		var everyone []uint64
+		var everyone, gone []uint64
 		for _, member := range n.Copy.Map().Members {
+			if member.Gone {
+				gone = append(gone, member.Id)
+				continue
+			}
 			everyone = append(everyone, member.Id)
 			// A node that had it may have lost it with its disk.
 			delete(n.has, member.Id)
 		}
-		n.await(version, everyone, began+AnnounceFor-n.Runtime.Now(), done)
+		n.await(version, everyone, began+AnnounceFor-n.Runtime.Now(), func(lacking []uint64) { done(append(lacking, gone...)) })
 	})
 }
 
@@ -174,7 +187,7 @@ func (n *Newsroom) refresh() {
 		}
 	}
 	n.Router.Send(&router.Request{
-		Group: Group, Kind: wire.Call_READ, Deadline: n.Runtime.Now() + catalogPatience,
+		To: router.Catalog, Kind: wire.Call_READ, Deadline: n.Runtime.Now() + catalogPatience,
 		Done: func(reply *wire.Reply) {
 			if reply.GetResponse() == nil || reply.Response.Code != api.Code_OK {
 				finish(false)

@@ -13,11 +13,11 @@ import (
 // keeps a change for ever, so one that Map cannot follow would stop the node at
 // every start.
 type outline struct {
-	cluster, version, members, definitions uint64
+	cluster, version, members, definitions, lastGroup uint64
 }
 
 func outlineOf(m *Map) outline {
-	return outline{m.Cluster, m.Version(), uint64(len(m.Members)), uint64(len(m.definitions))}
+	return outline{m.Cluster, m.Version(), uint64(len(m.Members)), uint64(len(m.definitions)), m.LastGroup}
 }
 
 // with returns the outline after a change, or why the change cannot follow it.
@@ -39,29 +39,46 @@ func (o outline) with(c *record.Change) (outline, error) {
 			}
 		}
 	}
-	if c.Cluster == 0 {
-		return o, nil
+	if c.Cluster != 0 {
+		o.cluster, o.lastGroup = c.Cluster, uint64(len(c.Shards))
+		if c.Catalog.GetId() != 0 || len(c.Shards) == 0 || c.Shards[0].FirstSlot != 0 || c.Shards[len(c.Shards)-1].LastSlot != keys.Slots-1 {
+			return o, fmt.Errorf("a cluster must begin with the catalog as group 0, and with shards for all %d slots", keys.Slots)
+		}
+		if err := errors.Join(o.checkReplicas(c.Catalog), o.checkGroups(0, c.Shards)); err != nil {
+			return o, err
+		}
 	}
-	o.cluster = c.Cluster
-	return o, o.checkPlacements(c)
+	for _, move := range c.Moves {
+		if err := o.checkGroups(o.lastGroup, move.To); err != nil {
+			return o, err
+		}
+		o.lastGroup += uint64(len(move.To))
+	}
+	return o, nil
 }
 
-func (o outline) checkPlacements(c *record.Change) error {
-	next := uint64(0)
-	for _, shard := range c.Shards {
-		if uint64(shard.FirstSlot) != next || shard.LastSlot < shard.FirstSlot {
-			return fmt.Errorf("shard %d does not take up at slot %d", shard.Id, next)
-		}
-		next = uint64(shard.LastSlot) + 1
+// checkGroups demands new groups whose ids and slots follow each other.
+func (o outline) checkGroups(lastID uint64, groups []*record.Placement) error {
+	if len(groups) == 0 {
+		return errors.New("a move leads nowhere")
 	}
-	if next != keys.Slots {
-		return fmt.Errorf("the shards have %d slots, not %d", next, keys.Slots)
-	}
-	for id, p := range append([]*record.Placement{c.Catalog}, c.Shards...) {
-		nodes := slices.Compact(slices.Sorted(slices.Values(p.GetReplicas())))
-		if len(nodes) == 0 || p.Id != uint64(id) || len(nodes) < len(p.Replicas) || nodes[0] == 0 || nodes[len(nodes)-1] > o.members {
-			return fmt.Errorf("group %d is not placed on distinct members", id)
+	next := uint64(groups[0].FirstSlot)
+	for _, p := range groups {
+		if lastID++; p.Id != lastID || uint64(p.FirstSlot) != next || p.LastSlot < p.FirstSlot {
+			return fmt.Errorf("group %d is not number %d, or does not take up at slot %d", p.Id, lastID, next)
 		}
+		if err := o.checkReplicas(p); err != nil {
+			return err
+		}
+		next = uint64(p.LastSlot) + 1
+	}
+	return nil
+}
+
+func (o outline) checkReplicas(p *record.Placement) error {
+	nodes := slices.Compact(slices.Sorted(slices.Values(p.GetReplicas())))
+	if len(nodes) == 0 || len(nodes) < len(p.Replicas) || nodes[0] == 0 || nodes[len(nodes)-1] > o.members {
+		return fmt.Errorf("group %d is not placed on distinct members", p.GetId())
 	}
 	return nil
 }

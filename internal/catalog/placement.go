@@ -15,61 +15,43 @@ const (
 )
 
 // Found returns the first change of a cluster of these nodes.
-//
-// The nodes are dealt into cells of three (four or five, where they do not divide),
-// and each shard lives within one cell. So a node replicates with a handful of
-// peers however large the cluster is, and two failures at once rarely meet.
-//
-// Where zones or machines differ in size, some cells cannot keep a shard's replicas
-// apart. Those borrow the least loaded nodes that can: a small zone works harder,
-// rather than a large one taking a majority down with it.
 func Found(cluster uint64, founders []*record.Member) *record.Change {
 	founders = slices.Clone(founders)
 	slices.SortFunc(founders, func(a, b *record.Member) int {
 		return cmp.Or(cmp.Compare(len(a.PeerAddress), len(b.PeerAddress)), cmp.Compare(a.PeerAddress, b.PeerAddress))
 	})
-	perNode := uint32(maxShardsPerNode)
 	for i, m := range founders {
-		m.Id, perNode = uint64(i+1), min(perNode, max(1, m.Cores/coresPerShard))
+		m.Id = uint64(i + 1)
 	}
 
-	var teams []team
-	var everyCell []*record.Member
-	p := newPlacer(founders)
-	for _, cell := range deal(founders) {
-		for leader := range cell {
-			teams = append(teams, p.within(slices.Concat(cell[leader:], cell[:leader])))
-		}
-		everyCell = append(everyCell, cell[len(everyCell)%len(cell)])
-	}
-	// Borrowing comes second, when it is known what each node does for its own cell.
 	change := &record.Change{Cluster: cluster, Members: founders}
-	for _, t := range teams {
-		t = p.complete(t)
-		for range perNode {
-			change.Shards = append(change.Shards, &record.Placement{Replicas: t.ids()})
+	cells, p, perNode := deal(founders), newPlacer(founders), shardsPerNode(founders)
+	teams := p.teams(cells, func(uint64) []*record.Member { return nil })
+	var everyCell []*record.Member
+	for i, c := range cells {
+		for _, node := range c {
+			node.Cell = uint32(i + 1)
+			for range perNode {
+				change.Shards = append(change.Shards, &record.Placement{Replicas: teams[node.Id].ids()})
+			}
 		}
+		everyCell = append(everyCell, c[i%len(c)])
 	}
 	for i, shard := range change.Shards {
 		n := len(change.Shards)
 		shard.Id, shard.FirstSlot, shard.LastSlot = uint64(i+1), uint32(i*keys.Slots/n), uint32((i+1)*keys.Slots/n-1)
 	}
-	change.Catalog = &record.Placement{Id: Group, Replicas: p.complete(p.within(everyCell)).ids()}
+	change.Catalog = &record.Placement{Replicas: p.complete(p.within(everyCell)).ids()}
 	return change
 }
 
-// deal lines the nodes up by zone and machine and deals them round the cells, which
-// puts those that would fail together in different cells.
-func deal(nodes []*record.Member) [][]*record.Member {
-	nodes = slices.Clone(nodes)
-	slices.SortStableFunc(nodes, func(a, b *record.Member) int {
-		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Machine, b.Machine))
-	})
-	cells := make([][]*record.Member, max(1, len(nodes)/replicasPerGroup))
-	for i, node := range nodes {
-		cells[i%len(cells)] = append(cells[i%len(cells)], node)
+// shardsPerNode goes by the smallest node, since all lead the same share.
+func shardsPerNode(nodes []*record.Member) int {
+	n := uint32(maxShardsPerNode)
+	for _, node := range nodes {
+		n = min(n, max(1, node.Cores/coresPerShard))
 	}
-	return cells
+	return int(n)
 }
 
 // A team is the nodes that hold a group, its usual leader first.
@@ -88,7 +70,7 @@ type placer struct {
 	// is done, so no balance is given up for them.
 	manyMachines, manyZones bool
 	// load counts each node's teams, by id.
-	load []int
+	load map[uint64]int
 }
 
 func newPlacer(nodes []*record.Member) *placer {
@@ -96,7 +78,7 @@ func newPlacer(nodes []*record.Member) *placer {
 	for _, node := range nodes {
 		machines[node.Machine], zones[node.Zone] = true, true
 	}
-	return &placer{nodes, len(machines) >= replicasPerGroup, len(zones) >= replicasPerGroup, make([]int, len(nodes)+1)}
+	return &placer{nodes, len(machines) >= replicasPerGroup, len(zones) >= replicasPerGroup, map[uint64]int{}}
 }
 
 // overlap weighs what a node has in common with a team.
@@ -138,4 +120,37 @@ func (p *placer) complete(t team) team {
 		}))
 	}
 	return t
+}
+
+// keep fills a team's empty places with nodes that hold its data already, where no other would do better.
+func (p *placer) keep(t team, holders []*record.Member) team {
+	for len(t) < min(replicasPerGroup, len(p.nodes)) && len(holders) > 0 {
+		overlap := func(node *record.Member) int { return p.overlap(t, node) }
+		best := holders[leastBy(holders, overlap)]
+		if overlap(best) > 0 && overlap(best) > overlap(p.nodes[leastBy(p.nodes, overlap)]) {
+			break
+		}
+		t = p.add(t, best)
+	}
+	return t
+}
+
+// teams returns the team of each node's shards, which is within its cell.
+//
+// Where zones or machines differ in size, some cells cannot keep a shard's replicas
+// apart. Those borrow: the nodes that hold the leader's shards now, or else the least
+// loaded that will do. A small zone works harder, rather than a large one taking a
+// majority down with it.
+func (p *placer) teams(cells []cell, holders func(leader uint64) []*record.Member) map[uint64]team {
+	teams := map[uint64]team{}
+	for _, c := range cells {
+		for i, leader := range c {
+			teams[leader.Id] = p.keep(p.within(slices.Concat(c[i:], c[:i])), holders(leader.Id))
+		}
+	}
+	// New borrowing comes second, when it is known what each node does already.
+	for _, leader := range slices.Concat(cells...) {
+		teams[leader.Id] = p.complete(teams[leader.Id])
+	}
+	return teams
 }

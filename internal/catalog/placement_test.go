@@ -85,7 +85,7 @@ func requireSlotsCovered(t *testing.T, m *Map) {
 // domainSizes counts the nodes of each zone or machine, the largest first.
 func domainSizes(m *Map, domain func(*record.Member) string) []int {
 	counts := map[string]int{}
-	for _, member := range m.Members {
+	for _, member := range m.active() {
 		counts[domain(member)]++
 	}
 	return slices.SortedFunc(maps.Values(counts), func(a, b int) int { return b - a })
@@ -98,7 +98,7 @@ func requireApart(t *testing.T, m *Map, domain func(*record.Member) string) {
 		for _, id := range p.Replicas {
 			nodes[id], domains[domain(m.Member(id))] = true, true
 		}
-		require.True(t, len(nodes) == len(p.Replicas) && len(nodes) == min(3, len(m.Members)), "%d nodes: %v", len(m.Members), p)
+		require.True(t, len(nodes) == len(p.Replicas) && len(nodes) == min(3, len(m.active())), "%d nodes: %v", len(m.Members), p)
 		require.True(t, !enough || len(domains) == 3, "%d nodes: %v shares a zone or a machine", len(m.Members), p)
 	}
 }
@@ -157,7 +157,7 @@ func TestPlacementIgnoresTheOrderInWhichNodesMet(t *testing.T) {
 
 func TestNewsGetsEverywhereInAFewHops(t *testing.T) {
 	for _, n := range []int{1, 2, 3, 7, 64, 1000} {
-		m := &Map{Members: make([]*record.Member, n)}
+		m := new(Map).With(Found(1, founders(n, 1, layouts["no zones"])))
 		hops := map[uint64]int{1: 0}
 		for queue := []uint64{1}; len(queue) > 0; queue = queue[1:] {
 			neighbours := m.Neighbours(queue[0])

@@ -222,7 +222,7 @@ func (d *Dispatcher) release(shard uint64, jobs *api.Jobs) {
 
 func (d *Dispatcher) call(shard uint64, lease *wire.Lease, done func(*wire.Reply)) {
 	body, _ := lease.MarshalVT()
-	d.Router.Send(&router.Request{Group: shard, Kind: wire.Call_LEASE, Body: body, Done: done, Deadline: d.Runtime.Now() + fetchPatience})
+	d.Router.Send(&router.Request{To: router.Shard(shard), Kind: wire.Call_LEASE, Body: body, Done: done, Deadline: d.Runtime.Now() + fetchPatience})
 }
 
 func (d *Dispatcher) expire(m *market) {

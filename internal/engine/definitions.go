@@ -27,7 +27,7 @@ func (e *Engine) deploy(cmd *record.Command, op *api.Deploy, deadline time.Durat
 // changeResources has the catalog make a change, and then tells every node.
 func (e *Engine) changeResources(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, done func(*api.Response)) {
 	change.RequestId, change.Fingerprint = cmd.Request.RequestId, cmd.Fingerprint
-	e.send(catalog.Group, wire.Call_WRITE, marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response) {
+	e.send(router.Catalog, wire.Call_WRITE, marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response) {
 		deployed := response.GetDeployment()
 		if deployed == nil {
 			done(response)
@@ -73,7 +73,7 @@ type installation struct{ shard, definition uint64 }
 // install sends a shard a model that a call needs, once for all the calls that need
 // it, and then tries those again.
 func (e *Engine) install(c *call, definition uint64) {
-	id := installation{c.Group, definition}
+	id := installation{c.Group(), definition}
 	_, underWay := e.installing[id]
 	e.installing[id] = append(e.installing[id], c)
 	if underWay {
@@ -87,7 +87,7 @@ func (e *Engine) install(c *call, definition uint64) {
 		return
 	}
 	e.router.Send(&router.Request{
-		Group: c.Group, Deadline: c.Deadline, Body: marshal(&record.Command{Model: e.copy.Map().Model(definition)}),
+		To: c.To, Deadline: c.Deadline, Body: marshal(&record.Command{Model: e.copy.Map().Model(definition)}),
 		Done: func(reply *wire.Reply) {
 			calls := e.installing[id]
 			delete(e.installing, id)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/router"
 	"github.com/millrace-io/millrace/internal/wire"
@@ -27,13 +28,14 @@ type detours struct {
 type detour struct {
 	call *call
 	mail *record.Mail
-	// shards are those that have not been sent it.
-	shards []*record.Placement
+	// home is the slot of its name, and unsent the slots that have not been sent it.
+	home   uint32
+	unsent keys.Range
 }
 
 // broadcast runs on any goroutine.
 func (e *Engine) broadcast(cmd *record.Command, op *api.Broadcast, deadline time.Duration, done func(*api.Response)) {
-	c := e.send(e.copy.Map().Owner(cmd.Slot).Id, wire.Call_WRITE, marshal(cmd), deadline, done)
+	c := e.send(router.Slot(cmd.Slot), wire.Call_WRITE, marshal(cmd), deadline, done)
 	if c == nil {
 		return
 	}
@@ -42,7 +44,7 @@ func (e *Engine) broadcast(cmd *record.Command, op *api.Broadcast, deadline time
 			return
 		}
 		c.detoured = true
-		e.waitingDetours = append(e.waitingDetours, &detour{call: c, shards: e.copy.Map().Shards, mail: &record.Mail{
+		e.waitingDetours = append(e.waitingDetours, &detour{call: c, home: cmd.Slot, unsent: keys.Range{Last: keys.Slots - 1}, mail: &record.Mail{
 			Variables: op.Variables, Signal: &record.Signal{Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint},
 		}})
 		e.sendDetours()
@@ -52,20 +54,28 @@ func (e *Engine) broadcast(cmd *record.Command, op *api.Broadcast, deadline time
 func (e *Engine) sendDetours() {
 	for len(e.waitingDetours) > 0 && e.detourLoad < maxDetourLoad {
 		d := e.waitingDetours[0]
-		if len(d.shards) == 0 || d.call.done == nil {
+		if d.unsent.First > d.unsent.Last || d.call.done == nil {
 			e.waitingDetours[0], e.waitingDetours = nil, e.waitingDetours[1:]
 			continue
 		}
-		shard := d.shards[0]
-		if d.shards = d.shards[1:]; shard.Id == d.call.Group {
-			continue
+		span := e.copy.Map().Span(d.unsent.First)
+		span.First, d.unsent.First = d.unsent.First, span.Last+1
+		if !span.Contains(d.home) {
+			e.sendDetour(d, span)
 		}
-		d.mail.Slot = shard.FirstSlot
-		body := marshal(&record.Command{Mail: d.mail})
-		e.detourLoad += weigh(len(body))
-		e.router.Send(&router.Request{Group: shard.Id, Body: body, Deadline: d.call.Deadline, Done: func(*wire.Reply) {
-			e.detourLoad -= weigh(len(body))
-			e.loop.Post(e.sendDetours)
-		}})
 	}
+}
+
+func (e *Engine) sendDetour(d *detour, span keys.Range) {
+	d.mail.Slot, d.mail.LastSlot = span.First, span.Last
+	body := marshal(&record.Command{Mail: d.mail})
+	e.detourLoad += weigh(len(body))
+	e.router.Send(&router.Request{To: router.Slot(span.First), Body: body, Deadline: d.call.Deadline, Done: func(reply *wire.Reply) {
+		e.detourLoad -= weigh(len(body))
+		// The shard has split since this was sent.
+		if rest := reply.GetReceipt().GetRest(); rest != 0 {
+			e.waitingDetours = append(e.waitingDetours, &detour{d.call, d.mail, d.home, keys.Range{First: rest, Last: span.Last}})
+		}
+		e.loop.Post(e.sendDetours)
+	}})
 }

@@ -9,12 +9,10 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/catalog"
 	"github.com/millrace-io/millrace/internal/dispatch"
@@ -25,10 +23,8 @@ import (
 	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/replica"
 	"github.com/millrace-io/millrace/internal/router"
-	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/steward"
 	"github.com/millrace-io/millrace/internal/store"
-	"github.com/millrace-io/millrace/internal/wire"
 )
 
 // Config is all that an engine has of the world.
@@ -57,7 +53,9 @@ type Config struct {
 	Expect int
 
 	DedupWindow, Retention time.Duration
-	Sizes                  Sizes
+	// ReplaceAfter is how long a node may be silent before its replicas are made again elsewhere. Zero is for ever.
+	ReplaceAfter time.Duration
+	Sizes        Sizes
 	// Strict turns on the stores' costly checks, for tests.
 	Strict bool
 }
@@ -109,17 +107,18 @@ type Engine struct {
 
 	requests
 	surveys
-	admitting map[string]bool
+	holdings
+	membership
 }
 
 // Start reads what is on disk and starts the engine's loops.
 func Start(config Config) (*Engine, error) {
 	e := &Engine{
-		Config:    config,
-		loop:      config.Runtime.NewLoop(loop.Control),
-		aside:     config.Runtime.NewLoop(loop.Background),
-		rand:      rand.New(rand.NewChaCha8(config.Seed)),
-		admitting: map[string]bool{},
+		Config:     config,
+		loop:       config.Runtime.NewLoop(loop.Control),
+		aside:      config.Runtime.NewLoop(loop.Background),
+		rand:       rand.New(rand.NewChaCha8(config.Seed)),
+		membership: membership{telling: map[string]bool{}},
 	}
 	e.requests.init(e.rand)
 	var err error
@@ -203,21 +202,22 @@ func (e *Engine) join(m *catalog.Map) error {
 		return err
 	}
 
-	held := slices.DeleteFunc(slices.Clone(m.Shards), func(p *record.Placement) bool { return !slices.Contains(p.Replicas, e.self) })
 	e.mesh = mesh.New(mesh.Config{
 		Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Logger: e.Logger,
 		Cluster: m.Cluster, Self: e.self, Boot: e.rand.Uint64(),
 		Address: func(node uint64) string { return e.copy.Map().Member(node).GetPeerAddress() },
 	})
-	e.host = replica.NewHost(replica.Config{
+	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
 		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Yield: e.Yield, Strict: e.Strict},
-		CheckpointBytes: e.Sizes.CheckpointBytes / max(1, len(held)), CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
+		Established: e.finishMove, Abandoned: e.abandonMove, CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
 	})
+	if err != nil {
+		return err
+	}
 	e.router = router.New(router.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Host: e.host, Rand: e.rand,
-		Replicas:   func(group uint64) []uint64 { return e.copy.Map().Placement(group).GetReplicas() },
-		Neighbours: func() []uint64 { return neighbours(e.copy.Map(), e.self, held) },
+		Atlas: func() router.Atlas { return e.copy.Map() }, AskNews: func(node uint64) { e.newsroom.Ask(node) }, Neighbours: e.neighbours,
 	})
 	e.newsroom = catalog.NewNewsroom(catalog.NewsroomConfig{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Copy: e.copy, Greeter: e.greeter,
@@ -225,69 +225,11 @@ func (e *Engine) join(m *catalog.Map) error {
 	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.copy.Map})
 	mesh.Handle(e.mesh, mesh.Report, e.receiveReport)
 
-	for _, p := range held {
-		e.addShard(m, p, e.Sizes.InstanceCache/len(held))
-	}
-	if slices.Contains(m.Catalog.Replicas, e.self) {
-		e.addCatalog(m)
-	}
+	e.arrange()
+	e.copy.Watch(e.arrange)
+	e.copy.Watch(e.correctListing)
+	loop.Every(e.loop, watchEvery, e.watch)
 	return nil
-}
-
-// neighbours returns the nodes that a node talks to anyway: on the ring, and in its cell.
-func neighbours(m *catalog.Map, self uint64, held []*record.Placement) []uint64 {
-	nodes := m.Neighbours(self)
-	for _, p := range held {
-		nodes = append(nodes, p.Replicas...)
-	}
-	slices.Sort(nodes)
-	return slices.DeleteFunc(slices.Compact(nodes), func(id uint64) bool { return id == self })
-}
-
-func (e *Engine) addShard(m *catalog.Map, p *record.Placement, cacheBytes int) {
-	// Replicas must act alike, so they go by the settings that their leader logs.
-	settings := &record.Settings{DedupWindow: e.DedupWindow.Milliseconds(), Retention: e.Retention.Milliseconds()}
-	e.host.Add(replica.GroupConfig{
-		ID: p.Id, Replicas: p.Replicas, Preamble: marshal(&record.Command{Settings: settings}),
-		Open: func(seat replica.Seat) (replica.Machine, error) {
-			return steward.Open(seat, steward.Config{
-				ID: p.Id, Node: (*stewardsNode)(e), Runtime: e.Runtime, Meter: &e.Meter,
-				Shard: shard.Config{Slots: catalog.Slots(p), Salt: m.Cluster, CacheBytes: cacheBytes},
-			})
-		},
-	})
-}
-
-func (e *Engine) addCatalog(m *catalog.Map) {
-	e.host.Add(replica.GroupConfig{
-		ID: catalog.Group, Replicas: m.Catalog.Replicas,
-		Open: func(seat replica.Seat) (replica.Machine, error) {
-			return catalog.OpenMachine(seat, m.Changes[0], func(latest *catalog.Map) {
-				e.loop.Post(func() { e.copy.Add(0, latest.Changes) })
-			}), nil
-		},
-	})
-}
-
-// admit asks the catalog to list a node. The node asks again if this fails.
-func (e *Engine) admit(node *record.Member) {
-	if !e.member.Load() || e.admitting[node.PeerAddress] {
-		return
-	}
-	e.admitting[node.PeerAddress] = true
-	e.router.Send(&router.Request{
-		Group: catalog.Group, Body: marshal(&record.CatalogCommand{Join: node}),
-		Done: func(*wire.Reply) { delete(e.admitting, node.PeerAddress) },
-	})
-}
-
-// correctListing tells the catalog if this node was restarted with other flags.
-func (e *Engine) correctListing() {
-	self := proto.CloneOf(e.Self)
-	if self.Id = e.self; !proto.Equal(self, e.copy.Map().Member(e.self)) {
-		e.admit(self)
-		e.loop.After(router.Patience, e.correctListing)
-	}
 }
 
 func marshal(m interface{ MarshalVT() ([]byte, error) }) []byte {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/router"
 	"github.com/millrace-io/millrace/internal/search"
 	"github.com/millrace-io/millrace/internal/wire"
 )
@@ -40,7 +41,7 @@ func (g *gathering) ask(slots keys.Range) {
 		owner := g.engine.copy.Map().Owner(first)
 		part := keys.Range{First: first, Last: min(slots.Last, owner.LastSlot)}
 		g.open, first = g.open+1, part.Last+1
-		g.engine.send(owner.Id, wire.Call_READ, g.body, g.deadline, func(response *api.Response) { g.answered(part, response) })
+		g.engine.send(router.Slot(part.First), wire.Call_READ, g.body, g.deadline, func(response *api.Response) { g.answered(part, response) })
 	}
 	g.close()
 }

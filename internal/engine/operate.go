@@ -3,14 +3,18 @@ package engine
 import (
 	"errors"
 
+	"github.com/millrace-io/millrace/internal/catalog"
 	"github.com/millrace-io/millrace/internal/replica"
 	"github.com/millrace-io/millrace/internal/steward"
 )
 
 // These are for an operator, and speak of this node alone. Each is safe on any
-// goroutine, and calls done on one of the engine's loops.
+// goroutine, and any done is called on one of the engine's loops.
 
 var errNoCluster = errors.New("this node has not joined a cluster yet")
+
+// Catalog returns the latest version that the node has.
+func (e *Engine) Catalog() *catalog.Map { return e.copy.Map() }
 
 // Health is how a node is.
 type Health struct {

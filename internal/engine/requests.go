@@ -69,10 +69,10 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 	case *api.Request_GetCluster:
 		e.loop.Post(func() { e.survey(done) })
 	case *api.Request_ListInstances:
-		if id := op.ListInstances.Shard; id == catalog.Group || m.Placement(id) == nil {
-			done(api.Failure(api.Code_NOT_FOUND, "there is no shard %d: /api/v1/cluster lists them", id))
+		if id := op.ListInstances.Shard; m.HoldsCatalog(id) || m.Placement(id) == nil {
+			done(noSuchShard(id))
 		} else {
-			e.send(id, wire.Call_READ, marshal(req), deadline, done)
+			e.send(router.Shard(id), wire.Call_READ, marshal(req), deadline, done)
 		}
 	case *api.Request_Search:
 		e.search(req, done)
@@ -81,7 +81,9 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 	case *api.Request_GetDefinition:
 		e.getDefinition(op.GetDefinition.DefinitionKey, done)
 	case *api.Request_ReadFeed:
-		e.send(m.Owner(op.ReadFeed.Cursor.Progress.FirstSlot).Id, wire.Call_READ, marshal(req), deadline, done)
+		e.send(router.Slot(op.ReadFeed.Cursor.Progress.FirstSlot), wire.Call_READ, marshal(req), deadline, done)
+	case *api.Request_Drain:
+		e.send(router.Catalog, wire.Call_WRITE, marshal(&record.CatalogCommand{Drain: op.Drain}), deadline, done)
 	case *api.Request_GetInstance:
 		e.getInstance(ctx, op.GetInstance, done)
 	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
@@ -99,7 +101,7 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 
 func (e *Engine) read(req *api.Request, done func(*api.Response)) {
 	key, _ := req.Target()
-	e.send(e.copy.Map().Owner(keys.Slot(key)).Id, wire.Call_READ, marshal(req), e.Runtime.Now()+router.Patience, done)
+	e.send(router.Slot(keys.Slot(key)), wire.Call_READ, marshal(req), e.Runtime.Now()+router.Patience, done)
 }
 
 // write takes a request to its group. fresh says that the catalog was asked after the request came.
@@ -152,17 +154,17 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 	shard := m.Owner(cmd.Slot).Id
 	if kind == wire.Call_START {
 		if reason := e.shedder.refusal(shard, e.Runtime.Now()); reason != "" {
-			done(overloaded(shard, reason))
+			done(overloaded(groupName(m, shard), reason))
 			return
 		}
 	}
-	e.send(shard, kind, marshal(cmd), deadline, done)
+	e.send(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, done)
 }
 
 // send returns nil if it has refused the call.
-func (e *Engine) send(group uint64, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response)) *call {
+func (e *Engine) send(to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response)) *call {
 	c := &call{engine: e, weight: weigh(len(body)), done: done}
-	c.Request = router.Request{Group: group, Kind: kind, Body: body, Deadline: deadline, Done: c.replied}
+	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Done: c.replied}
 	if load := e.load.Add(c.weight); load > maxLoad || kind == wire.Call_START && load > maxLoadForStarts {
 		c.finish(tooManyRequests())
 		return nil
@@ -194,21 +196,23 @@ func (c *call) replied(reply *wire.Reply) {
 	case reply.GetStatus() == wire.Reply_NEEDS_MODEL:
 		c.engine.install(c, reply.Model)
 		return
+	case reply.GetStatus() == wire.Reply_MOVED:
+		response = noSuchShard(c.Group())
 	case reply.GetStatus() == wire.Reply_OVERLOADED && c.worthWaiting():
 		c.engine.loop.After(retryBusyAfter, c.attempt)
 		return
 	case reply.GetStatus() == wire.Reply_OVERLOADED:
 		if c.Kind == wire.Call_START {
-			c.engine.shedder.refused(c.Group, reply.Reason, c.engine.Runtime.Now())
+			c.engine.shedder.refused(c.Group(), reply.Reason, c.engine.Runtime.Now())
 		}
-		response = overloaded(c.Group, reply.Reason)
+		response = overloaded(c.groupName(), reply.Reason)
 	case response == nil && c.Kind == wire.Call_READ:
-		response = api.Failure(api.Code_UNAVAILABLE, "%s had no answer in time: it has no leader, or has not reached the version asked for; try again", groupName(c.Group))
+		response = api.Failure(api.Code_UNAVAILABLE, "%s had no answer in time: it has no leader, or has not reached the version asked for; try again", c.groupName())
 	case response == nil:
-		response = api.Failure(api.Code_UNAVAILABLE, "%s has no leader that this node can reach; nothing was stored, try again later", groupName(c.Group))
+		response = api.Failure(api.Code_UNAVAILABLE, "%s has no leader that this node can reach; nothing was stored, try again later", c.groupName())
 	}
 	if c.InDoubt && c.Kind != wire.Call_READ || c.detoured && response.Code != api.Code_OK {
-		response = api.Failure(api.Code_UNKNOWN, "%s did not confirm this in time, and it may still take effect: repeat it with the same request id", groupName(c.Group))
+		response = api.Failure(api.Code_UNKNOWN, "%s did not confirm this in time, and it may still take effect: repeat it with the same request id", c.groupName())
 	}
 	c.finish(response)
 }
@@ -219,12 +223,18 @@ func (c *call) worthWaiting() bool {
 	return c.InDoubt && c.Kind == wire.Call_START || c.Kind == wire.Call_WRITE && c.engine.Runtime.Now()+retryBusyAfter < c.Deadline
 }
 
-func overloaded(group uint64, reason string) *api.Response {
-	return api.Failure(api.Code_RESOURCE_EXHAUSTED, "%s refuses this because %s; nothing was stored, try again later", groupName(group), reason)
+func overloaded(group, reason string) *api.Response {
+	return api.Failure(api.Code_RESOURCE_EXHAUSTED, "%s refuses this because %s; nothing was stored, try again later", group, reason)
 }
 
-func groupName(group uint64) string {
-	if group == catalog.Group {
+func noSuchShard(id uint64) *api.Response {
+	return api.Failure(api.Code_NOT_FOUND, "there is no shard %d, or it has been split or moved: /api/v1/cluster lists them", id)
+}
+
+func (c *call) groupName() string { return groupName(c.engine.copy.Map(), c.Group()) }
+
+func groupName(m *catalog.Map, group uint64) string {
+	if m.HoldsCatalog(group) {
 		return "the catalog"
 	}
 	return "shard " + strconv.FormatUint(group, 10)

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/catalog"
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/router"
@@ -12,7 +11,7 @@ import (
 // stewardsNode is the engine as a steward.Node.
 type stewardsNode Engine
 
-func (e *stewardsNode) Owner(slot uint32) keys.Range { return catalog.Slots(e.copy.Map().Owner(slot)) }
+func (e *stewardsNode) Owner(slot uint32) keys.Range { return e.copy.Map().Span(slot) }
 
 func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []byte, done func(receipt *record.Receipt, ok bool)) {
 	if binding != nil {
@@ -20,7 +19,7 @@ func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []b
 		return
 	}
 	req := &router.Request{
-		Group: e.copy.Map().Owner(slot).Id, Body: command,
+		To: router.Slot(slot), Body: command,
 		Done: func(reply *wire.Reply) { done(reply.GetReceipt(), reply != nil && reply.Status == wire.Reply_DONE) },
 	}
 	e.loop.Post(func() { e.router.Send(req) })
@@ -33,7 +32,7 @@ func (e *Engine) deliverBound(slot uint32, binding *record.Binding, command []by
 		// Two encoded messages, one after the other, decode as one.
 		body := append(command, marshal(&record.Command{Definitions: definitions})...)
 		var c *call
-		c = e.send(e.copy.Map().Owner(slot).Id, wire.Call_WRITE, body, e.Runtime.Now()+router.Patience, func(response *api.Response) {
+		c = e.send(router.Slot(slot), wire.Call_WRITE, body, e.Runtime.Now()+router.Patience, func(response *api.Response) {
 			if response.Code == api.Code_OK {
 				done(c.receipt, true)
 			} else {

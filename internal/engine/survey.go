@@ -2,11 +2,13 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/catalog"
 	"github.com/millrace-io/millrace/internal/mesh"
+	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/replica"
 	"github.com/millrace-io/millrace/internal/wire"
 )
@@ -22,6 +24,9 @@ type surveys struct {
 	reports          map[uint64]*wire.Report
 	expected         int
 	asking, askAfter []func(*api.Response)
+	// judged is the catalog that was last found to be at rest or not, which takes a whole plan.
+	judged *catalog.Map
+	atRest bool
 }
 
 func (e *Engine) survey(done func(*api.Response)) {
@@ -35,7 +40,7 @@ func (e *Engine) beginSurvey() {
 	e.surveyID, e.reports, e.expected = id, map[uint64]*wire.Report{}, 1
 	e.asking, e.askAfter = e.askAfter, nil
 	for _, member := range e.copy.Map().Members {
-		if member.Id != e.self && !e.mesh.Suspect(member.Id) {
+		if member.Id != e.self && !member.Gone && !e.mesh.Suspect(member.Id) {
 			e.expected++
 			e.mesh.Send(member.Id, mesh.Report, mesh.Soon, &wire.Report{Survey: id})
 		}
@@ -62,7 +67,7 @@ func (e *Engine) report(survey uint64) *wire.Report {
 func (e *Engine) trouble(replicas []replica.Status) string {
 	for _, r := range replicas {
 		if r.Trouble != "" {
-			return fmt.Sprintf("its replica of %s: %s", groupName(r.Group), r.Trouble)
+			return fmt.Sprintf("its replica of %s: %s", groupName(e.copy.Map(), r.Group), r.Trouble)
 		}
 	}
 	if !e.settled.Load() {
@@ -92,9 +97,13 @@ func (e *Engine) endSurvey() {
 }
 
 func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
-	cluster := &api.Cluster{Id: clusterName(m), Self: e.self, CatalogReplicas: m.Catalog.Replicas}
+	cluster := &api.Cluster{Id: clusterName(m), Self: e.self, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: e.settledIn(m)}
 	leaders, terms := map[uint64]uint64{}, map[uint64]uint64{}
+	holders := catalog.NodesOf(m.Groups()...)
 	for _, member := range m.Members {
+		if _, holds := slices.BinarySearch(holders, member.Id); member.Gone && member.Draining && !holds {
+			continue // It has left.
+		}
 		report, state := e.reports[member.Id], "READY"
 		if report == nil {
 			state = "UNREACHABLE"
@@ -103,7 +112,7 @@ func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
 		}
 		cluster.Nodes = append(cluster.Nodes, &api.Node{
 			Id: member.Id, Address: member.HttpAddress, GrpcAddress: member.GrpcAddress, PeerAddress: member.PeerAddress,
-			Machine: member.Machine, Zone: member.Zone, State: state, Detail: report.GetTrouble(),
+			Machine: member.Machine, Zone: member.Zone, State: state, Detail: report.GetTrouble(), Draining: member.Draining, Gone: member.Gone,
 		})
 		for _, lead := range report.GetLeads() {
 			if lead.Term > terms[lead.Group] {
@@ -111,9 +120,34 @@ func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
 			}
 		}
 	}
-	for _, p := range m.Shards {
-		first, last := catalog.Slots(p).Keys()
-		cluster.Shards = append(cluster.Shards, &api.Shard{Id: p.Id, Leader: leaders[p.Id], Replicas: p.Replicas, FirstKey: first, LastKey: last})
-	}
+	describeShards(cluster, m, leaders)
 	return cluster
+}
+
+func (e *Engine) settledIn(m *catalog.Map) bool {
+	if e.judged != m {
+		e.judged, e.atRest = m, m.Settled()
+	}
+	return e.atRest
+}
+
+// describeShards lists heirs as soon as one leads, whether or not the catalog has heard.
+func describeShards(cluster *api.Cluster, m *catalog.Map, leaders map[uint64]uint64) {
+	describe := func(groups ...*record.Placement) (shards []*api.Shard) {
+		for _, p := range groups {
+			first, last := catalog.Slots(p).Keys()
+			shards = append(shards, &api.Shard{Id: p.Id, Leader: leaders[p.Id], Replicas: p.Replicas, FirstKey: first, LastKey: last})
+		}
+		return shards
+	}
+	for _, p := range m.Shards {
+		if heirs := m.Heirs(p.Id); slices.ContainsFunc(heirs, func(heir *record.Placement) bool { return leaders[heir.Id] != 0 }) {
+			cluster.Shards = append(cluster.Shards, describe(heirs...)...)
+		} else {
+			cluster.Shards = append(cluster.Shards, describe(p)...)
+		}
+	}
+	for _, move := range m.Moves {
+		cluster.Moves = append(cluster.Moves, &api.Move{From: describe(m.Placement(move.From))[0], To: describe(move.To...), Catalog: move.From == m.Catalog.Id})
+	}
 }

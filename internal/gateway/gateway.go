@@ -166,6 +166,8 @@ func (c *check) op() {
 	case *api.Request_ListInstances:
 		c.key("shard id", op.ListInstances.Shard)
 		c.position("key to list after", op.ListInstances.After)
+	case *api.Request_Drain:
+		c.key("node id", op.Drain.Node)
 	case *api.Request_GetCluster:
 	default:
 		c.invalid("the request has no operation that this node knows: set one, or upgrade the node")

@@ -24,6 +24,8 @@ const (
 	Demand
 	Supply
 	Report
+	Tail
+	Standing
 	kinds
 )
 

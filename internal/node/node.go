@@ -33,6 +33,7 @@ type Config struct {
 	Join                           []string
 	Expect                         int
 	DedupWindow, Retention         time.Duration
+	ReplaceAfter                   time.Duration
 	TrustDisks                     bool
 	Security
 	Tracing tracing.Config
@@ -107,11 +108,20 @@ func run(ctx context.Context, c Config, opened func(*doors)) error {
 
 	<-ctx.Done()
 	if failure(ctx) == nil {
+		resign(e)
 		doors.drain()
 	}
 	doors.close()
 	system.Stop()
 	return errors.Join(failure(ctx), e.Close())
+}
+
+// resign passes on the node's leads, which spares its shards the wait for an election.
+func resign(e *engine.Engine) {
+	const patience = 2 * time.Second
+	resigned := make(chan struct{})
+	e.Resign(patience, func() { close(resigned) })
+	<-resigned
 }
 
 // failure returns why the node stopped, unless it was asked to.
@@ -144,7 +154,7 @@ func (c *Config) engine(system *loop.System, network *link.Network, self *record
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
 		Yield: system.Yield, FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
 		Self: self, Join: c.Join, Expect: c.Expect,
-		DedupWindow: c.DedupWindow, Retention: c.Retention, Sizes: engine.DefaultSizes,
+		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, Sizes: engine.DefaultSizes,
 	}
 	config.Sizes.LogSpare, config.Sizes.LogSegment = c.LogSpare, min(config.Sizes.LogSegment, c.LogSpare/4)
 	_, _ = rand.Read(config.Seed[:]) // It never fails.

@@ -173,6 +173,13 @@ func (g *Group) Reset(index, term uint64) {
 	g.log.pending = true
 }
 
+// Blank stages the loss of everything: entries, term, vote and proof.
+func (g *Group) Blank() {
+	g.Reset(0, 0)
+	g.SetHardState(0, 0, 0)
+	g.SetProven(false)
+}
+
 // SetProven stages what Proven will report.
 func (g *Group) SetProven(proven bool) {
 	if proven != g.staged.proven {

@@ -91,6 +91,19 @@ func (l *Log) Group(id uint64) *Group {
 	return l.groups[i]
 }
 
+// Groups returns the ids of the groups that the log has heard of.
+func (l *Log) Groups() (ids []uint64) {
+	for _, g := range l.groups {
+		ids = append(ids, g.id)
+	}
+	return ids
+}
+
+// Forget stops restating a group that has durably been made Blank.
+func (l *Log) Forget(id uint64) {
+	l.groups = slices.DeleteFunc(l.groups, func(g *Group) bool { return g.id == id })
+}
+
 // Pending reports whether something is staged that needs a batch.
 func (l *Log) Pending() bool { return l.pending }
 

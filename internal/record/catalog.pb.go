@@ -34,6 +34,10 @@ type Change struct {
 	Shards  []*Placement `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	Catalog *Placement   `protobuf:"bytes,4,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	Sources []*Source    `protobuf:"bytes,5,rep,name=sources,proto3" json:"sources,omitempty"`
+	// Moves that begin, and the ids of those that have ended either way.
+	Moves     []*Move  `protobuf:"bytes,70,rep,name=moves,proto3" json:"moves,omitempty"`
+	Finished  []uint64 `protobuf:"varint,71,rep,packed,name=finished,proto3" json:"finished,omitempty"`
+	Abandoned []uint64 `protobuf:"varint,72,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The key of a resource that is deleted.
 	Deleted       uint64 `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -105,6 +109,27 @@ func (x *Change) GetSources() []*Source {
 	return nil
 }
 
+func (x *Change) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *Change) GetFinished() []uint64 {
+	if x != nil {
+		return x.Finished
+	}
+	return nil
+}
+
+func (x *Change) GetAbandoned() []uint64 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
 func (x *Change) GetDeleted() uint64 {
 	if x != nil {
 		return x.Deleted
@@ -116,12 +141,17 @@ type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A node's identity: a wiped node at the same address is the same member.
-	PeerAddress   string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	HttpAddress   string `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	GrpcAddress   string `protobuf:"bytes,4,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
-	Machine       string `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"`
-	Zone          string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
-	Cores         uint32 `protobuf:"varint,7,opt,name=cores,proto3" json:"cores,omitempty"`
+	PeerAddress string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	HttpAddress string `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	GrpcAddress string `protobuf:"bytes,4,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
+	Machine     string `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"`
+	Zone        string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
+	Cores       uint32 `protobuf:"varint,7,opt,name=cores,proto3" json:"cores,omitempty"`
+	// The rest is the catalog's to say. Nodes of one cell replicate each other's shards.
+	Cell uint32 `protobuf:"varint,8,opt,name=cell,proto3" json:"cell,omitempty"`
+	// It is to hold nothing, because an operator said so or because it has long been silent.
+	Draining      bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
+	Gone          bool `protobuf:"varint,10,opt,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +235,27 @@ func (x *Member) GetCores() uint32 {
 	return 0
 }
 
+func (x *Member) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Member) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *Member) GetGone() bool {
+	if x != nil {
+		return x.Gone
+	}
+	return false
+}
+
 type Placement struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -274,6 +325,59 @@ func (x *Placement) GetReplicas() []uint64 {
 	return nil
 }
 
+// Move ends a group, and gives its slots to new ones. Its id is the first of theirs.
+type Move struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            []*Placement           `protobuf:"bytes,2,rep,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Move) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Move) GetTo() []*Placement {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
 // Source is a deployed file and what it defines: processes, decisions or a form.
 type Source struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -288,7 +392,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +404,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +417,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Source) GetXml() []byte {
@@ -364,7 +468,7 @@ type Deployed struct {
 
 func (x *Deployed) Reset() {
 	*x = Deployed{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +480,7 @@ func (x *Deployed) String() string {
 func (*Deployed) ProtoMessage() {}
 
 func (x *Deployed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +493,7 @@ func (x *Deployed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployed.ProtoReflect.Descriptor instead.
 func (*Deployed) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Deployed) GetDefinition() *api.Definition {
@@ -430,19 +534,24 @@ func (x *Deployed) GetVersionTag() string {
 // CatalogCommand asks for a change. Ids, keys and versions are left for the
 // catalog to fill in.
 type CatalogCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Join          *Member                `protobuf:"bytes,1,opt,name=join,proto3" json:"join,omitempty"`
-	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Fingerprint   uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Deploy        []*Source              `protobuf:"bytes,4,rep,name=deploy,proto3" json:"deploy,omitempty"`
-	Delete        uint64                 `protobuf:"varint,30,opt,name=delete,proto3" json:"delete,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Join        *Member                `protobuf:"bytes,1,opt,name=join,proto3" json:"join,omitempty"`
+	RequestId   string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fingerprint uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Deploy      []*Source              `protobuf:"bytes,4,rep,name=deploy,proto3" json:"deploy,omitempty"`
+	Delete      uint64                 `protobuf:"varint,30,opt,name=delete,proto3" json:"delete,omitempty"`
+	Arrange     *Arrangement           `protobuf:"bytes,70,opt,name=arrange,proto3" json:"arrange,omitempty"`
+	Outcome     *MoveOutcome           `protobuf:"bytes,71,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// A node that has been silent for the whole period of grace.
+	Gone          uint64     `protobuf:"varint,72,opt,name=gone,proto3" json:"gone,omitempty"`
+	Drain         *api.Drain `protobuf:"bytes,73,opt,name=drain,proto3" json:"drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogCommand) Reset() {
 	*x = CatalogCommand{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +563,7 @@ func (x *CatalogCommand) String() string {
 func (*CatalogCommand) ProtoMessage() {}
 
 func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +576,7 @@ func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCommand.ProtoReflect.Descriptor instead.
 func (*CatalogCommand) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogCommand) GetJoin() *Member {
@@ -505,6 +614,140 @@ func (x *CatalogCommand) GetDelete() uint64 {
 	return 0
 }
 
+func (x *CatalogCommand) GetArrange() *Arrangement {
+	if x != nil {
+		return x.Arrange
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetOutcome() *MoveOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetGone() uint64 {
+	if x != nil {
+		return x.Gone
+	}
+	return 0
+}
+
+func (x *CatalogCommand) GetDrain() *api.Drain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+// Arrangement is a change that the catalog's leader has planned. It holds only for the
+// version that it was planned from.
+type Arrangement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Change        *Change                `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrangement) Reset() {
+	*x = Arrangement{}
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrangement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrangement) ProtoMessage() {}
+
+func (x *Arrangement) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrangement.ProtoReflect.Descriptor instead.
+func (*Arrangement) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Arrangement) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Arrangement) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+type MoveOutcome struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
+	Abandoned     bool                   `protobuf:"varint,2,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveOutcome) Reset() {
+	*x = MoveOutcome{}
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveOutcome) ProtoMessage() {}
+
+func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveOutcome.ProtoReflect.Descriptor instead.
+func (*MoveOutcome) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MoveOutcome) GetMove() uint64 {
+	if x != nil {
+		return x.Move
+	}
+	return 0
+}
+
+func (x *MoveOutcome) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
 // DeployAnswer is what a deployment's request id was first answered with.
 type DeployAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -516,7 +759,7 @@ type DeployAnswer struct {
 
 func (x *DeployAnswer) Reset() {
 	*x = DeployAnswer{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +771,7 @@ func (x *DeployAnswer) String() string {
 func (*DeployAnswer) ProtoMessage() {}
 
 func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +784,7 @@ func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployAnswer.ProtoReflect.Descriptor instead.
 func (*DeployAnswer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeployAnswer) GetFingerprint() uint64 {
@@ -562,14 +805,17 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\x98\x02\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\x82\x03\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
 	"\x06shards\x18\x03 \x03(\v2\x1d.millrace.record.v1.PlacementR\x06shards\x127\n" +
 	"\acatalog\x18\x04 \x01(\v2\x1d.millrace.record.v1.PlacementR\acatalog\x124\n" +
-	"\asources\x18\x05 \x03(\v2\x1a.millrace.record.v1.SourceR\asources\x12\x18\n" +
-	"\adeleted\x18\x1e \x01(\x04R\adeleted\"\xc5\x01\n" +
+	"\asources\x18\x05 \x03(\v2\x1a.millrace.record.v1.SourceR\asources\x12.\n" +
+	"\x05moves\x18F \x03(\v2\x18.millrace.record.v1.MoveR\x05moves\x12\x1a\n" +
+	"\bfinished\x18G \x03(\x04R\bfinished\x12\x1c\n" +
+	"\tabandoned\x18H \x03(\x04R\tabandoned\x12\x18\n" +
+	"\adeleted\x18\x1e \x01(\x04R\adeleted\"\x89\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -577,13 +823,20 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x04 \x01(\tR\vgrpcAddress\x12\x18\n" +
 	"\amachine\x18\x05 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05cores\x18\a \x01(\rR\x05cores\"s\n" +
+	"\x05cores\x18\a \x01(\rR\x05cores\x12\x12\n" +
+	"\x04cell\x18\b \x01(\rR\x04cell\x12\x1a\n" +
+	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
+	"\x04gone\x18\n" +
+	" \x01(\bR\x04gone\"s\n" +
 	"\tPlacement\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\x12\x1a\n" +
-	"\breplicas\x18\x04 \x03(\x04R\breplicas\"\xf1\x01\n" +
+	"\breplicas\x18\x04 \x03(\x04R\breplicas\"I\n" +
+	"\x04Move\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12-\n" +
+	"\x02to\x18\x02 \x03(\v2\x1d.millrace.record.v1.PlacementR\x02to\"\xf1\x01\n" +
 	"\x06Source\x12\x10\n" +
 	"\x03xml\x18\x01 \x01(\fR\x03xml\x12:\n" +
 	"\tprocesses\x18\x02 \x03(\v2\x1c.millrace.record.v1.DeployedR\tprocesses\x12=\n" +
@@ -599,14 +852,24 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\rsignal_starts\x18\x1e \x03(\tR\fsignalStarts\x12(\n" +
 	"\x10has_timer_starts\x18\x1f \x01(\bR\x0ehasTimerStarts\x12\x1f\n" +
 	"\vversion_tag\x18  \x01(\tR\n" +
-	"versionTag\"\xcd\x01\n" +
+	"versionTag\"\x81\x03\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x122\n" +
 	"\x06deploy\x18\x04 \x03(\v2\x1a.millrace.record.v1.SourceR\x06deploy\x12\x16\n" +
-	"\x06delete\x18\x1e \x01(\x04R\x06delete\"i\n" +
+	"\x06delete\x18\x1e \x01(\x04R\x06delete\x129\n" +
+	"\aarrange\x18F \x01(\v2\x1f.millrace.record.v1.ArrangementR\aarrange\x129\n" +
+	"\aoutcome\x18G \x01(\v2\x1f.millrace.record.v1.MoveOutcomeR\aoutcome\x12\x12\n" +
+	"\x04gone\x18H \x01(\x04R\x04gone\x12(\n" +
+	"\x05drain\x18I \x01(\v2\x12.millrace.v1.DrainR\x05drain\"W\n" +
+	"\vArrangement\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x122\n" +
+	"\x06change\x18\x02 \x01(\v2\x1a.millrace.record.v1.ChangeR\x06change\"?\n" +
+	"\vMoveOutcome\x12\x12\n" +
+	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x1c\n" +
+	"\tabandoned\x18\x02 \x01(\bR\tabandoned\"i\n" +
 	"\fDeployAnswer\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x127\n" +
 	"\n" +
@@ -625,39 +888,49 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_catalog_proto_rawDescData
 }
 
-var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Change)(nil),           // 0: millrace.record.v1.Change
 	(*Member)(nil),           // 1: millrace.record.v1.Member
 	(*Placement)(nil),        // 2: millrace.record.v1.Placement
-	(*Source)(nil),           // 3: millrace.record.v1.Source
-	(*Deployed)(nil),         // 4: millrace.record.v1.Deployed
-	(*CatalogCommand)(nil),   // 5: millrace.record.v1.CatalogCommand
-	(*DeployAnswer)(nil),     // 6: millrace.record.v1.DeployAnswer
-	(*api.Requirements)(nil), // 7: millrace.v1.Requirements
-	(*api.Decision)(nil),     // 8: millrace.v1.Decision
-	(*api.Form)(nil),         // 9: millrace.v1.Form
-	(*api.Definition)(nil),   // 10: millrace.v1.Definition
-	(*api.Deployment)(nil),   // 11: millrace.v1.Deployment
+	(*Move)(nil),             // 3: millrace.record.v1.Move
+	(*Source)(nil),           // 4: millrace.record.v1.Source
+	(*Deployed)(nil),         // 5: millrace.record.v1.Deployed
+	(*CatalogCommand)(nil),   // 6: millrace.record.v1.CatalogCommand
+	(*Arrangement)(nil),      // 7: millrace.record.v1.Arrangement
+	(*MoveOutcome)(nil),      // 8: millrace.record.v1.MoveOutcome
+	(*DeployAnswer)(nil),     // 9: millrace.record.v1.DeployAnswer
+	(*api.Requirements)(nil), // 10: millrace.v1.Requirements
+	(*api.Decision)(nil),     // 11: millrace.v1.Decision
+	(*api.Form)(nil),         // 12: millrace.v1.Form
+	(*api.Definition)(nil),   // 13: millrace.v1.Definition
+	(*api.Drain)(nil),        // 14: millrace.v1.Drain
+	(*api.Deployment)(nil),   // 15: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	1,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
 	2,  // 1: millrace.record.v1.Change.shards:type_name -> millrace.record.v1.Placement
 	2,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
-	3,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
-	4,  // 4: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	7,  // 5: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	8,  // 6: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	9,  // 7: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	10, // 8: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	1,  // 9: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	3,  // 10: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	11, // 11: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
+	3,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
+	2,  // 5: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	5,  // 6: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	10, // 7: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	11, // 8: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	12, // 9: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	13, // 10: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	1,  // 11: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	4,  // 12: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	7,  // 13: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	8,  // 14: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	14, // 15: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	0,  // 16: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	15, // 17: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }
@@ -671,7 +944,7 @@ func file_millrace_record_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_catalog_proto_rawDesc), len(file_millrace_record_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -450,6 +450,8 @@ func (x *Settings) GetRetention() int64 {
 type Mail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Slot  uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	// A signal is for all the slots up to this one.
+	LastSlot uint32 `protobuf:"varint,70,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	// Tells this mail from an earlier one that it replaced in the outbox.
 	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Left out of the outbox row, since the message or signal has them.
@@ -508,6 +510,13 @@ func (*Mail) Descriptor() ([]byte, []int) {
 func (x *Mail) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
+	}
+	return 0
+}
+
+func (x *Mail) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
 	}
 	return 0
 }
@@ -1286,7 +1295,11 @@ type Receipt struct {
 	// Answers interest in a name.
 	Past *Past `protobuf:"bytes,1,opt,name=past,proto3" json:"past,omitempty"`
 	// Answers an announcement: the signal's key, unless its id had other content.
-	Signal        uint64 `protobuf:"fixed64,2,opt,name=signal,proto3" json:"signal,omitempty"`
+	Signal uint64 `protobuf:"fixed64,2,opt,name=signal,proto3" json:"signal,omitempty"`
+	// Answers a signal that was for more slots than the receiver has: the first of the others.
+	Rest uint32 `protobuf:"varint,70,opt,name=rest,proto3" json:"rest,omitempty"`
+	// The mail was not sent at all, and is only to be divided at that slot.
+	Unsent        bool `protobuf:"varint,71,opt,name=unsent,proto3" json:"unsent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1333,6 +1346,20 @@ func (x *Receipt) GetSignal() uint64 {
 		return x.Signal
 	}
 	return 0
+}
+
+func (x *Receipt) GetRest() uint32 {
+	if x != nil {
+		return x.Rest
+	}
+	return 0
+}
+
+func (x *Receipt) GetUnsent() bool {
+	if x != nil {
+		return x.Unsent
+	}
+	return false
 }
 
 // Past is the signals that a name had when a shard joined its directory.
@@ -1942,8 +1969,9 @@ type Heard struct {
 	// Zero while the shard has had it only by a detour.
 	Key         uint64 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
 	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// The instances that a finished detour reached.
+	// The instances that a finished detour reached. After a split, the part with this slot reports them.
 	Reached       uint64 `protobuf:"varint,3,opt,name=reached,proto3" json:"reached,omitempty"`
+	Slot          uint32 `protobuf:"varint,70,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1999,11 +2027,19 @@ func (x *Heard) GetReached() uint64 {
 	return 0
 }
 
+func (x *Heard) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
 // Reached tells a signal's origin that one shard has finished delivering it.
 type Reached struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Signal        uint64                 `protobuf:"fixed64,1,opt,name=signal,proto3" json:"signal,omitempty"`
 	FirstSlot     uint32                 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot      uint32                 `protobuf:"varint,70,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	Instances     uint64                 `protobuf:"varint,3,opt,name=instances,proto3" json:"instances,omitempty"`
 	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	RequestId     string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -2055,6 +2091,13 @@ func (x *Reached) GetFirstSlot() uint32 {
 	return 0
 }
 
+func (x *Reached) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
 func (x *Reached) GetInstances() uint64 {
 	if x != nil {
 		return x.Instances
@@ -2100,6 +2143,8 @@ type Meta struct {
 	IdsOutliveJournals bool `protobuf:"varint,12,opt,name=ids_outlive_journals,json=idsOutliveJournals,proto3" json:"ids_outlive_journals,omitempty"`
 	// No wait whose closing came by mail had opened after this.
 	ClosedThrough int64 `protobuf:"varint,13,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
+	// How many slots it has, by which it notices a split.
+	Width         uint32 `protobuf:"varint,70,opt,name=width,proto3" json:"width,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2221,6 +2266,13 @@ func (x *Meta) GetIdsOutliveJournals() bool {
 func (x *Meta) GetClosedThrough() int64 {
 	if x != nil {
 		return x.ClosedThrough
+	}
+	return 0
+}
+
+func (x *Meta) GetWidth() uint32 {
+	if x != nil {
+		return x.Width
 	}
 	return 0
 }
@@ -2872,9 +2924,9 @@ type Broadcast struct {
 	At        int64                  `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
 	Shards    uint32                 `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
 	Unlogged  uint32                 `protobuf:"varint,6,opt,name=unlogged,proto3" json:"unlogged,omitempty"`
-	// The first slots of the shards that are still delivering.
-	Delivering []uint32 `protobuf:"varint,7,rep,packed,name=delivering,proto3" json:"delivering,omitempty"`
-	Delivered  uint64   `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// The slots that are still delivering, in order.
+	Delivering []*Span `protobuf:"bytes,70,rep,name=delivering,proto3" json:"delivering,omitempty"`
+	Delivered  uint64  `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// The instances that it started.
 	Started       []uint64 `protobuf:"fixed64,30,rep,packed,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2953,7 +3005,7 @@ func (x *Broadcast) GetUnlogged() uint32 {
 	return 0
 }
 
-func (x *Broadcast) GetDelivering() []uint32 {
+func (x *Broadcast) GetDelivering() []*Span {
 	if x != nil {
 		return x.Delivering
 	}
@@ -2974,6 +3026,59 @@ func (x *Broadcast) GetStarted() []uint64 {
 	return nil
 }
 
+// Span is the slots from first to last, inclusive.
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Span) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Span) GetLast() uint32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Pass is a walk over the subscribers of one name, to deliver a signal or,
 // without one, to open the waits that were held for the directory's confirmation.
 type Pass struct {
@@ -2986,7 +3091,7 @@ type Pass struct {
 	// deliveries, so a new leader resumes without a skip or a repeat.
 	Cursor  []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Reached uint64 `protobuf:"varint,6,opt,name=reached,proto3" json:"reached,omitempty"`
-	// The slot that the origin addressed.
+	// After a split, the part with this slot keeps the count so far.
 	Slot uint32 `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
 	// A chained pass lasts until the waits that its deliveries led to are open, which
 	// may be after it has walked to the end.
@@ -2998,7 +3103,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3115,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3128,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Pass) GetSerial() uint64 {
@@ -3122,9 +3227,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\x8e\x06\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\xab\x06\n" +
 	"\x04Mail\x12\x12\n" +
-	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x16\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
+	"\tlast_slot\x18F \x01(\rR\blastSlot\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tvariables\x18\x03 \x01(\fR\tvariables\x120\n" +
 	"\x04wait\x18\x04 \x01(\v2\x1c.millrace.record.v1.WaitNewsR\x04wait\x12/\n" +
@@ -3210,10 +3316,12 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
-	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"O\n" +
+	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"{\n" +
 	"\aReceipt\x12,\n" +
 	"\x04past\x18\x01 \x01(\v2\x18.millrace.record.v1.PastR\x04past\x12\x16\n" +
-	"\x06signal\x18\x02 \x01(\x06R\x06signal\"?\n" +
+	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
+	"\x04rest\x18F \x01(\rR\x04rest\x12\x16\n" +
+	"\x06unsent\x18G \x01(\bR\x06unsent\"?\n" +
 	"\x04Past\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
 	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\x86\x01\n" +
@@ -3265,19 +3373,21 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12\x1c\n" +
-	"\tvariables\x18\x04 \x01(\fR\tvariables\"U\n" +
+	"\tvariables\x18\x04 \x01(\fR\tvariables\"i\n" +
 	"\x05Heard\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
-	"\areached\x18\x03 \x01(\x04R\areached\"\x91\x01\n" +
+	"\areached\x18\x03 \x01(\x04R\areached\x12\x12\n" +
+	"\x04slot\x18F \x01(\rR\x04slot\"\xae\x01\n" +
 	"\aReached\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\x06R\x06signal\x12\x1d\n" +
 	"\n" +
-	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1c\n" +
+	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
+	"\tlast_slot\x18F \x01(\rR\blastSlot\x12\x1c\n" +
 	"\tinstances\x18\x03 \x01(\x04R\tinstances\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId\"\xbf\x03\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\"\xd5\x03\n" +
 	"\x04Meta\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x16\n" +
@@ -3295,7 +3405,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vsweep_floor\x18\v \x01(\x03R\n" +
 	"sweepFloor\x120\n" +
 	"\x14ids_outlive_journals\x18\f \x01(\bR\x12idsOutliveJournals\x12%\n" +
-	"\x0eclosed_through\x18\r \x01(\x03R\rclosedThrough\"{\n" +
+	"\x0eclosed_through\x18\r \x01(\x03R\rclosedThrough\x12\x14\n" +
+	"\x05width\x18F \x01(\rR\x05width\"{\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +
@@ -3361,7 +3472,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"review_due\x18\x03 \x01(\bR\treviewDue\x12\x1c\n" +
 	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12\x18\n" +
-	"\achained\x18\x05 \x01(\bR\achained\"\xf8\x01\n" +
+	"\achained\x18\x05 \x01(\bR\achained\"\x98\x02\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3369,12 +3480,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tvariables\x18\x03 \x01(\fR\tvariables\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06shards\x18\x05 \x01(\rR\x06shards\x12\x1a\n" +
-	"\bunlogged\x18\x06 \x01(\rR\bunlogged\x12\x1e\n" +
+	"\bunlogged\x18\x06 \x01(\rR\bunlogged\x128\n" +
 	"\n" +
-	"delivering\x18\a \x03(\rR\n" +
+	"delivering\x18F \x03(\v2\x18.millrace.record.v1.SpanR\n" +
 	"delivering\x12\x1c\n" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x18\n" +
-	"\astarted\x18\x1e \x03(\x06R\astarted\"\xfc\x01\n" +
+	"\astarted\x18\x1e \x03(\x06R\astartedJ\x04\b\a\x10\b\"0\n" +
+	"\x04Span\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\"\xfc\x01\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -3399,7 +3513,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),        // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),        // 1: millrace.record.v1.Binding.Kind
@@ -3437,24 +3551,25 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Message)(nil),          // 33: millrace.record.v1.Message
 	(*Interest)(nil),         // 34: millrace.record.v1.Interest
 	(*Broadcast)(nil),        // 35: millrace.record.v1.Broadcast
-	(*Pass)(nil),             // 36: millrace.record.v1.Pass
-	(*api.Request)(nil),      // 37: millrace.v1.Request
-	(*api.Definition)(nil),   // 38: millrace.v1.Definition
-	(*api.Requirements)(nil), // 39: millrace.v1.Requirements
-	(*api.Decision)(nil),     // 40: millrace.v1.Decision
-	(*api.Delivery)(nil),     // 41: millrace.v1.Delivery
+	(*Span)(nil),             // 36: millrace.record.v1.Span
+	(*Pass)(nil),             // 37: millrace.record.v1.Pass
+	(*api.Request)(nil),      // 38: millrace.v1.Request
+	(*api.Definition)(nil),   // 39: millrace.v1.Definition
+	(*api.Requirements)(nil), // 40: millrace.v1.Requirements
+	(*api.Decision)(nil),     // 41: millrace.v1.Decision
+	(*api.Delivery)(nil),     // 42: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	37, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	38, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	6,  // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
 	15, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	3,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
 	4,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
 	5,  // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
 	13, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
-	38, // 7: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	39, // 8: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	40, // 9: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	39, // 7: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	40, // 8: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	41, // 9: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
 	19, // 10: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
 	20, // 11: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
 	22, // 12: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
@@ -3485,14 +3600,15 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	18, // 37: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
 	32, // 38: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
 	18, // 39: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
-	41, // 40: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	42, // 40: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
 	18, // 41: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
-	23, // 42: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	36, // 42: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	23, // 43: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -3506,7 +3622,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,12 +26,13 @@ type applier struct {
 	group *group
 	host  *Host
 
-	store   *store.Store
-	machine Machine
-	closed  bool
-	leading bool
-	applied store.Position
-	scratch [][]byte
+	store    *store.Store
+	machine  Machine
+	closed   bool
+	leading  bool
+	applied  store.Position
+	decision decision
+	scratch  [][]byte
 	// These say which flags were set when the replica was opened.
 	wasLost, wasInstalling bool
 
@@ -67,7 +68,7 @@ func (a *applier) ReportLateness(d time.Duration) { a.lateness.Store(int64(d)) }
 func (a *applier) Now() int64 { return a.host.Runtime.Now().Milliseconds() + a.clockOffset.Load() }
 
 func (a *applier) BackedUp() bool {
-	return a.store.DirtyBytes() > backedUpFactor*a.host.CheckpointBytes
+	return a.store.DirtyBytes() > backedUpFactor*int(a.host.checkpointBytes.Load())
 }
 
 func (a *applier) Post(f func()) { a.group.applyLoop.Post(func() { a.guard(f) }) }
@@ -99,7 +100,7 @@ func (a *applier) fail(err error) {
 // tell runs f on the control loop, unless the replica has been reopened by then.
 func (a *applier) tell(f func(*group)) {
 	a.host.Loop.Post(func() {
-		if a.group.applier == a {
+		if a.group.applier == a && !a.group.removed {
 			f(a.group)
 		}
 	})
@@ -147,9 +148,10 @@ func (a *applier) openMachine() {
 	a.wasLost, a.wasInstalling, a.applied = a.flagged(flagLost), a.flagged(flagInstalling), a.store.Durable()
 	a.checkpointDue = a.host.Runtime.Now() + a.checkpointSpan
 	loop.Every(a, upkeepEvery, a.upkeep)
-	at := a.applied
+	a.loadDecision()
+	at, decided := a.applied, a.decision
 	a.tell(func(g *group) {
-		g.durable = at
+		g.durable, g.decision = at, decided
 		g.then(g.square)
 	})
 }
@@ -166,7 +168,13 @@ func (a *applier) close() {
 func (a *applier) apply(entries []committedEntry, done func()) {
 	a.Post(func() {
 		for _, e := range entries {
-			if len(e.Data) > 0 {
+			if a.decision.sealed {
+				fail(e.replies, wire.Reply_MOVED)
+				continue
+			}
+			if len(e.Data) > 0 && e.Data[0] == decisionFormat {
+				a.decide(e.Data)
+			} else if len(e.Data) > 0 {
 				at, commands, err := decodeEntry(e.Data, a.scratch[:0])
 				if err != nil {
 					a.closed = true
@@ -177,13 +185,13 @@ func (a *applier) apply(entries []committedEntry, done func()) {
 				a.scratch = commands
 			}
 			a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
-			if e.lead {
+			if e.lead && !a.decision.sealed {
 				a.machine.Lead()
 				a.leading = true
 			}
 		}
 		a.tell(func(*group) { done() })
-		if a.store.DirtyBytes() > a.host.CheckpointBytes {
+		if a.store.DirtyBytes() > int(a.host.checkpointBytes.Load()) {
 			a.checkpoint()
 		}
 	})
@@ -202,7 +210,11 @@ func (a *applier) stopLeading() {
 func (a *applier) query(queries []query) {
 	a.Post(func() {
 		for _, q := range queries {
-			a.machine.Query(q.call, q.reply)
+			if a.decision.sealed {
+				q.reply(&wire.Reply{Status: wire.Reply_MOVED})
+			} else {
+				a.machine.Query(q.call, q.reply)
+			}
 		}
 	})
 }
@@ -221,7 +233,7 @@ func (a *applier) upkeep() {
 }
 
 func (a *applier) checkpoint() {
-	if a.checkpointing || a.applied == a.store.Durable() && a.store.DirtyBytes() == 0 {
+	if a.checkpointing || a.decision.sealed || a.applied == a.store.Durable() && a.store.DirtyBytes() == 0 {
 		return
 	}
 	a.checkpointing, a.checkpointDue = true, a.host.Runtime.Now()+a.checkpointSpan

@@ -66,7 +66,7 @@ func (r *run) stand() {
 	r.attempts++
 	r.standAt = r.silence + 1 + min(r.attempts, 8) + r.host.Rand.IntN(3)
 	// The unfit give the others a few rounds' start.
-	if !r.proof.bound && (r.fit() || r.attempts > 3) {
+	if !r.proof.bound && !r.unborn() && (r.fit() || r.attempts > 3) {
 		_ = r.raft.Campaign()
 	}
 }
@@ -154,7 +154,7 @@ func (r *run) admitRaft(m *raftpb.Message, senderFit bool) bool {
 		return comparePositions(store.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}, r.proof.floor) >= 0
 	case raftpb.MsgTimeoutNow:
 		r.standAt = max(r.standAt, r.silence+ballotTicks)
-		return !r.proof.bound
+		return !r.proof.bound && !r.unborn()
 	}
 	return true
 }

@@ -37,6 +37,16 @@ type group struct {
 	proof     proof
 	run       *run
 	transfers transfers
+
+	// decision is the latest that the store holds.
+	decision decision
+	moving
+	heir
+	tail    tail
+	tailers []tailer
+	// forks counts the heirs that are taking over its files.
+	forks   int
+	removed bool
 }
 
 // open closes the replica if it is open, runs between on its files, and opens it.
@@ -47,11 +57,10 @@ func (g *group) open(between func() error) {
 	g.transfers.abandon(g)
 	previous := g.applier
 	g.applier, g.run, g.squared, g.proof, g.vitals = newApplier(g), nil, false, proof{}, vitals{}
+	g.decision = decision{}
 	next := g.applier
 	g.applyLoop.Post(func() {
-		if previous != nil {
-			previous.close()
-		}
+		previous.close()
 		next.open(between)
 	})
 }
@@ -72,7 +81,7 @@ func (g *group) recover(cause error) {
 func (g *group) then(f func()) {
 	current := g.applier
 	g.host.afterSync(func() {
-		if g.applier == current {
+		if g.applier == current && !g.removed {
 			f()
 		}
 	})
@@ -80,6 +89,10 @@ func (g *group) then(f func()) {
 
 // square makes the log carry on from where the store stands.
 func (g *group) square() {
+	if g.apprentice() {
+		g.beginTail()
+		return
+	}
 	first, _ := g.log.FirstIndex()
 	at := g.durable
 	term, err := g.log.Term(at.Index)
@@ -129,12 +142,16 @@ func (g *group) tick() {
 	}
 	if g.run != nil {
 		g.run.tick()
-		g.transfers.tick(g)
+		g.transfers.tick(g, g.run.leader)
 		if g.releaseLog() && g.log.Pins() {
 			g.applier.hurry.Store(true)
 		}
 	}
+	if g.apprentice() && g.squared {
+		g.tickTail()
+	}
 	g.tickProof()
+	g.tickMove()
 }
 
 func (g *group) others() []uint64 {

@@ -9,10 +9,10 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/loop"
@@ -43,11 +43,13 @@ type Config struct {
 	// Dir gets a folder for each group's store.
 	Dir   string
 	Store store.Options
-	// A store is checkpointed when it holds this much in memory, or has for this long.
-	CheckpointBytes int
+	// A store is checkpointed at least this often.
 	CheckpointEvery time.Duration
 	// TrustDisks declares that a disk is never replaced by an older copy of itself.
 	TrustDisks bool
+	// Established says that this node leads a move's first heir, and Abandoned that it leads a
+	// group that has given up a move. They are called each tick until an Arrangement has the news.
+	Established, Abandoned func(move uint64)
 	// Fatal stops the node.
 	Fatal func(error)
 }
@@ -55,12 +57,15 @@ type Config struct {
 // A GroupConfig describes one group.
 type GroupConfig struct {
 	ID uint64
-	// Replicas are node ids. The first leads whenever it is fit to.
+	// Replicas are node ids. The first leads whenever it is fit to. A node that is not
+	// among them is an apprentice.
 	Replicas []uint64
 	// Open returns the machine whose state is in the seat's store.
 	Open func(Seat) (Machine, error)
 	// Preamble, if set, is the first command of each term that this replica leads.
 	Preamble []byte
+	Origin   Origin
+	Move     Move
 }
 
 // A Host belongs to the control loop.
@@ -70,6 +75,10 @@ type Host struct {
 
 	groups []*group
 	byID   map[uint64]*group
+	holdings
+	checkpointBytes atomic.Int64
+	// resigned says that the node is about to stop.
+	resigned bool
 
 	turnPosted bool
 	turnFunc   func()
@@ -81,7 +90,7 @@ type Host struct {
 }
 
 // NewHost returns a host without groups.
-func NewHost(config Config) *Host {
+func NewHost(config Config) (*Host, error) {
 	h := &Host{
 		Config:     config,
 		syncLoop:   config.Runtime.NewLoop(loop.Sync),
@@ -96,13 +105,23 @@ func NewHost(config Config) *Host {
 		}
 	})
 	mesh.Handle(h.Mesh, mesh.Chunk, func(from uint64, c *wire.Chunk) {
-		if g := h.sharedWith(from, c.Group); g != nil {
+		if g := h.byID[c.Group]; g != nil {
 			g.receiveChunk(from, c)
+		}
+	})
+	mesh.Handle(h.Mesh, mesh.Tail, func(from uint64, t *wire.Tail) {
+		if g := h.byID[t.Group]; g != nil {
+			g.receiveTail(from, t)
+		}
+	})
+	mesh.Handle(h.Mesh, mesh.Standing, func(from uint64, s *wire.Standing) {
+		if g := h.byID[s.Group]; g != nil {
+			g.receiveStanding(from, s)
 		}
 	})
 	loop.Every(h.Loop, tick, h.tick)
 	h.watchFreeSpace()
-	return h
+	return h, h.findStrays()
 }
 
 // sharedWith returns a group that both this node and another hold, or nil.
@@ -111,22 +130,6 @@ func (h *Host) sharedWith(node, id uint64) *group {
 		return g
 	}
 	return nil
-}
-
-// Add starts this node's replica of a group.
-func (h *Host) Add(config GroupConfig) {
-	g := &group{
-		GroupConfig: config,
-		host:        h,
-		logger:      h.Logger.With("group", config.ID),
-		log:         h.Log.Group(config.ID),
-		applyLoop:   h.Runtime.NewLoop(loop.Apply),
-		dir:         h.Store.FS.PathJoin(h.Dir, fmt.Sprint(config.ID)),
-
-		latestWrites: map[uint64]uint64{},
-	}
-	h.byID[g.ID], h.groups = g, append(h.groups, g)
-	g.open(nil)
 }
 
 // Serve answers a call, if this node leads its group.
@@ -143,7 +146,9 @@ func (h *Host) Serve(call *wire.Call, reply Reply) {
 		}
 		g.latestWrites[call.Caller] = call.Id
 	}
-	if g != nil && g.run != nil && g.run.serving && (!write || call.Term == g.run.term) {
+	if g != nil && g.decision.sealed {
+		reply(&wire.Reply{Status: wire.Reply_MOVED})
+	} else if g != nil && g.run != nil && g.run.serving && (!write || call.Term == g.run.term) {
 		g.run.serve(call, reply)
 	} else {
 		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
@@ -152,11 +157,14 @@ func (h *Host) Serve(call *wire.Call, reply Reply) {
 
 // Leader returns the node that this one takes for a group's leader, or zero.
 func (h *Host) Leader(id uint64) uint64 {
-	if g := h.byID[id]; g != nil && g.run != nil {
+	if g := h.byID[id]; g != nil && g.run != nil && !g.decision.sealed {
 		return g.run.leader
 	}
 	return 0
 }
+
+// Resign has the node pass on the lead of all its groups, and take none again.
+func (h *Host) Resign() { h.resigned = true }
 
 // Status describes one replica.
 type Status struct {
@@ -174,10 +182,14 @@ type Status struct {
 	Store    store.Health
 }
 
-// Status describes the node's replicas, by group.
+// Status describes the node's replicas, by group, but for those that a move has yet to
+// wake or has ended.
 func (h *Host) Status() []Status {
 	var all []Status
 	for _, g := range h.groups {
+		if g.dormant() {
+			continue
+		}
 		s := Status{Group: g.ID, Trouble: g.trouble(), Store: g.vitals.Health, Lateness: time.Duration(g.applier.lateness.Load())}
 		s.Awaited = slices.Clone(g.proof.awaited)
 		if r := g.run; r != nil {
@@ -256,7 +268,7 @@ func (h *Host) afterSync(f func()) {
 
 // Close releases the node's files. The loops must have stopped.
 func (h *Host) Close() {
-	for _, g := range h.groups {
+	for _, g := range slices.Concat(h.groups, h.leaving) {
 		g.applier.close()
 		if f := g.transfers.fetched; f != nil && f.staged != nil {
 			f.staged.Abort()

@@ -23,6 +23,8 @@ type Machine interface {
 	// Follow ends that, before any entry of a later leader is applied. It must not use
 	// the store, which may have failed.
 	Follow()
+	// Seal says that the group has ended, and its heirs go on from its rows. No other method is called after it.
+	Seal()
 }
 
 // A Reply is called once with the outcome of a call, on any loop.

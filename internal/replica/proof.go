@@ -88,7 +88,7 @@ func (g *group) sendProbes() {
 
 func (g *group) receiveProbe(from uint64, probe *wire.Probe) {
 	p := &g.proof
-	if !probe.Answer && g.squared {
+	if !probe.Answer && g.squared && !g.apprentice() {
 		g.answerProbe(from, probe.Nonce)
 	}
 	if !probe.Answer || p.ends == nil || probe.Nonce != p.nonce {
@@ -138,8 +138,9 @@ func (g *group) concludeIfAnswered() {
 
 func (g *group) conclude() {
 	p := &g.proof
-	// With no term anywhere, the group is new and nothing was ever promised.
-	if hard := g.log.HardState(); max(p.term, hard.GetTerm()) > 0 {
+	// With no term anywhere, the group is new and nothing was ever promised. An heir takes one
+	// all the same: it may stay empty for long, and a reboot must not make it look wiped.
+	if hard := g.log.HardState(); max(p.term, hard.GetTerm()) > 0 || g.Origin.Move != 0 {
 		g.log.SetHardState(max(p.term, hard.GetTerm())+1, g.host.Self, hard.GetCommit())
 	}
 	g.then(func() {

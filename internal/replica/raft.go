@@ -59,6 +59,7 @@ func (g *group) start() {
 		appended: g.last().Index, committed: status.GetCommit(), handed: g.durable.Index, applied: g.durable.Index,
 	}
 	g.run.beginElections()
+	g.replayHeld()
 	g.host.wake()
 }
 
@@ -190,7 +191,8 @@ func (r *run) send(m *raftpb.Message, haste mesh.Haste) {
 	})
 }
 
-func (h *Host) receiveRaft(from uint64, payload []byte) {
+func (h *Host) receiveRaft(from uint64, whole []byte) {
+	payload := whole
 	var id, committed, replicated uint64
 	for _, field := range [...]*uint64{&id, &committed, &replicated} {
 		value, n := binary.Uvarint(payload)
@@ -200,7 +202,7 @@ func (h *Host) receiveRaft(from uint64, payload []byte) {
 		*field, payload = value, payload[n:]
 	}
 	g, msg := h.sharedWith(from, id), new(raftpb.Message)
-	if g == nil || g.run == nil || proto.Unmarshal(payload[1:], msg) != nil || msg.GetFrom() != from {
+	if g == nil || g.hold(from, whole) || g.run == nil || proto.Unmarshal(payload[1:], msg) != nil || msg.GetFrom() != from {
 		return
 	}
 	r := g.run

@@ -62,7 +62,7 @@ func (t *transfers) offered(to uint64, now time.Duration) {
 	t.offers = append(t.offers, offer{to, now})
 }
 
-func (t *transfers) tick(g *group) {
+func (t *transfers) tick(g *group, source uint64) {
 	now := g.host.Runtime.Now()
 	for len(t.offers) > 0 && now-t.offers[0].at > reofferAfter {
 		g.run.raft.ReportSnapshot(t.offers[0].to, raft.SnapshotFailure)
@@ -70,7 +70,7 @@ func (t *transfers) tick(g *group) {
 	}
 	t.stopSending(g, func(s *sending) bool { return !s.busy && now-s.askedAt > giveUpAfter })
 	if f := t.fetched; f != nil && !f.busy {
-		if now-f.answeredAt > giveUpAfter || g.run.leader != f.from && now-f.answeredAt > askAgainAfter {
+		if now-f.answeredAt > giveUpAfter || source != f.from && now-f.answeredAt > askAgainAfter {
 			t.stopFetching(g)
 		} else if now-f.askedAt > askAgainAfter {
 			f.ask(g)
@@ -122,7 +122,7 @@ func (t *transfers) stopFetching(g *group) {
 func (g *group) releaseLog() (all bool) {
 	index := g.durable.Index
 	if g.host.Log.Bytes() < g.host.LogLimit && !g.host.disk.nearlyFull {
-		index = min(index, g.replicated)
+		index = g.tailed(min(index, g.replicated))
 	}
 	for _, s := range g.transfers.sending {
 		index = min(index, s.from)
@@ -152,10 +152,14 @@ func (t *transfers) answerOffer(g *group, offer *raftpb.Message) {
 			Type: raftpb.MsgAppResp.Enum(), From: offer.To, To: offer.From, Term: offer.Term, Index: new(g.durable.Index),
 		}, mesh.Now)
 	} else if t.fetched == nil {
-		g.logger.Info("fetching a snapshot", "from", from)
-		t.fetched = &fetching{id: g.host.Rand.Uint64(), from: from, answeredAt: g.host.Runtime.Now()}
-		t.fetched.ask(g)
+		t.fetch(g, from)
 	}
+}
+
+func (t *transfers) fetch(g *group, from uint64) {
+	g.logger.Info("fetching a snapshot", "from", from)
+	t.fetched = &fetching{id: g.host.Rand.Uint64(), from: from, answeredAt: g.host.Runtime.Now()}
+	t.fetched.ask(g)
 }
 
 func (f *fetching) ask(g *group) {
@@ -164,7 +168,7 @@ func (f *fetching) ask(g *group) {
 }
 
 func (g *group) receiveChunk(from uint64, c *wire.Chunk) {
-	if g.run == nil {
+	if g.run == nil && !(g.apprentice() && c.Answer) {
 		return
 	}
 	if !c.Answer {
@@ -218,7 +222,7 @@ func (g *group) beginSending(s *sending) {
 
 // readChunk runs on the background loop.
 func (a *applier) readChunk(s *sending, number uint64) {
-	data, last, err := s.export.Next(min(chunkBytes, a.host.CheckpointBytes))
+	data, last, err := s.export.Next(min(chunkBytes, int(a.host.checkpointBytes.Load())))
 	at := s.export.Position()
 	a.tell(func(g *group) {
 		if err != nil {
@@ -259,20 +263,27 @@ func (g *group) staged(f *fetching, c *wire.Chunk, err error) {
 	case !c.Last:
 		f.busy, f.next, f.answeredAt = false, f.next+1, g.host.Runtime.Now()
 		f.ask(g)
-	case c.Index <= g.run.raft.BasicStatus().GetCommit():
+	case c.Index <= g.appliedIndex() || g.run != nil && c.Index <= g.run.raft.BasicStatus().GetCommit():
 		// Another leader had the log after all.
 		g.transfers.stopFetching(g)
 	default:
 		g.logger.Info("installing a snapshot", "index", c.Index)
 		g.transfers.fetched, g.transfers.installed = nil, true
-		// A snapshot forgets no promise, and proving anew would cost the group an election.
-		proof, a := g.proof, g.applier
-		g.open(func() error {
-			if err := a.setFlag(flagInstalling, true); err != nil {
-				return err
-			}
-			return f.staged.Install()
-		})
+		g.install(f.staged)
+	}
+}
+
+// install reopens the replica on other rows. They forget no promise, and proving anew
+// would cost the group an election.
+func (g *group) install(rows *store.Import) {
+	proof, a := g.proof, g.applier
+	g.open(func() error {
+		if err := a.setFlag(flagInstalling, true); err != nil {
+			return err
+		}
+		return rows.Install()
+	})
+	if g.proof.lost = proof.lost; proof.bound {
 		g.proof = proof
 	}
 }

@@ -28,9 +28,9 @@ const (
 // A Request is a call on its way. It may be given to Send again once it is done,
 // and then keeps its deadline and its doubt.
 type Request struct {
-	Group uint64
-	Kind  wire.Call_Kind
-	Body  []byte
+	To   Address
+	Kind wire.Call_Kind
+	Body []byte
 	// Done runs on the router's loop. The reply is nil if none came in time.
 	Done func(*wire.Reply)
 	// InDoubt says that an attempt other than the one answered may take effect.
@@ -38,11 +38,15 @@ type Request struct {
 	// Deadline is by the runtime's clock. Send sets it if it is zero.
 	Deadline time.Duration
 
-	// The attempt under way, if any.
+	// The latest attempt, if any.
+	route         *route
 	id, via, term uint64
 	relayed       bool
 	sentAt        time.Duration
 }
+
+// Group returns the group that the request was last on its way to.
+func (req *Request) Group() uint64 { return req.route.group }
 
 // Config is what a Router is handed.
 type Config struct {
@@ -52,8 +56,9 @@ type Config struct {
 	Mesh    *mesh.Mesh
 	Host    *replica.Host
 	Rand    *rand.Rand
-	// Replicas returns the nodes that hold a group, the usual leader first.
-	Replicas func(group uint64) []uint64
+	// Atlas returns the latest catalog that this node has, and AskNews asks another node for a later one.
+	Atlas   func() Atlas
+	AskNews func(node uint64)
 	// Neighbours returns a few other nodes that may relay.
 	Neighbours func() []uint64
 }
@@ -86,6 +91,8 @@ type route struct {
 	// searching says that the route is in Router.lost.
 	searching bool
 	pings     int
+	// moved says that the group is known to have ended.
+	moved bool
 }
 
 // New returns a router that also serves the calls of other nodes.
@@ -99,15 +106,18 @@ func New(config Config) *Router {
 
 // Send makes an attempt at req, and more as needed.
 func (r *Router) Send(req *Request) {
-	now := r.Runtime.Now()
-	if req.Deadline == 0 {
+	now, route := r.Runtime.Now(), r.resolve(req.To)
+	if req.route = route; req.Deadline == 0 {
 		req.Deadline = now + Patience
 	} else if now >= req.Deadline {
 		req.Done(nil)
 		return
 	}
+	if route.moved && req.To.shard != 0 {
+		req.Done(&wire.Reply{Status: wire.Reply_MOVED})
+		return
+	}
 	r.keepTicking()
-	route := r.route(req.Group)
 	if route.via != route.leader && !r.Mesh.Suspect(route.leader) {
 		route.via = route.leader
 	}
@@ -122,7 +132,7 @@ func (r *Router) Send(req *Request) {
 	if kind == wire.Call_START && req.InDoubt {
 		kind = wire.Call_WRITE // It may be stored already, so shedding it would refuse nothing.
 	}
-	r.call(route.via, &wire.Call{Id: req.id, Group: req.Group, Kind: kind, Body: req.Body, Relay: req.relayed, Term: req.term, Caller: r.pingID})
+	r.call(route.via, &wire.Call{Id: req.id, Group: route.group, Kind: kind, Body: req.Body, Relay: req.relayed, Term: req.term, Caller: r.pingID})
 }
 
 func (r *Router) route(group uint64) *route {
@@ -155,14 +165,17 @@ func (r *Router) receiveCall(from uint64, call *wire.Call) {
 		if call.Kind == wire.Call_PING {
 			reply.Group = call.Group
 		}
-		r.Loop.Post(func() { r.Mesh.Send(from, mesh.Reply, mesh.Soon, reply) })
+		r.Loop.Post(func() {
+			r.explain(call.Group, reply)
+			r.Mesh.Send(from, mesh.Reply, mesh.Soon, reply)
+		})
 	})
 }
 
 // relay passes a call on to its group's leader, if that is a third node.
 func (r *Router) relay(from uint64, call *wire.Call) bool {
 	leader := r.Host.Leader(call.Group)
-	if replicas := r.Replicas(call.Group); len(replicas) > 0 && !slices.Contains(replicas, r.Self) {
+	if replicas := r.Atlas().Placement(call.Group).GetReplicas(); len(replicas) > 0 && !slices.Contains(replicas, r.Self) {
 		route := r.route(call.Group)
 		if leader = route.leader; call.Kind == wire.Call_PING {
 			r.pingAll(route, replicas) // So as to know by the caller's next ping.
@@ -199,10 +212,12 @@ func (r *Router) receiveReply(from uint64, reply *wire.Reply) {
 	case wire.Reply_IN_DOUBT:
 		req.InDoubt = true
 		fallthrough
-	case wire.Reply_NOT_LEADER:
+	case wire.Reply_NOT_LEADER, wire.Reply_MOVED:
 		// Only the leader's own process would know of another copy of the frame.
 		req.InDoubt = req.InDoubt || req.relayed || r.Mesh.LostSince(req.via, req.sentAt)
-		if route := r.routes[req.Group]; route.via == req.via && route.term == req.term {
+		if route := req.route; reply.Status == wire.Reply_MOVED {
+			r.noteMoved(from, route)
+		} else if route.via == req.via && route.term == req.term {
 			route.lose()
 		}
 		r.Send(req)
@@ -230,8 +245,9 @@ func (r *Router) park(route *route, req *Request) {
 // ping asks a group's replicas who leads. A node can be cut off from all of those and
 // still reach others, so a search that goes on also asks its neighbours, in turn.
 func (r *Router) ping(route *route) {
-	r.pingAll(route, r.Replicas(route.group))
+	r.pingAll(route, r.Atlas().Placement(route.group).GetReplicas())
 	if route.pings++; route.pings > directPings {
+		r.askHeirs(route)
 		if others := r.Neighbours(); len(others) > 0 {
 			r.pingAll(route, others[route.pings%len(others):][:1])
 		}
@@ -248,7 +264,10 @@ func (r *Router) pingAll(route *route, nodes []uint64) {
 
 func (r *Router) pinged(from uint64, reply *wire.Reply) {
 	route := r.routes[reply.Group]
-	if route == nil || reply.Status != wire.Reply_DONE {
+	if route != nil && reply.Status == wire.Reply_MOVED {
+		r.noteMoved(from, route)
+	}
+	if route == nil || route.moved || reply.Status != wire.Reply_DONE {
 		return
 	}
 	if from == reply.Leader || route.via == 0 {
@@ -286,14 +305,14 @@ func (r *Router) reviewAttempts() {
 		if req == nil || now-req.sentAt < tick {
 			continue
 		}
-		route := r.routes[req.Group]
+		route := req.route
 		lost := now-req.sentAt > resendAfter
 		if lost && route.via == req.via && route.via != route.leader {
 			route.lose()
 		}
 		// A leader that is merely slow answers in the end. One that is replaced, or has
 		// missed a frame, never may.
-		replaced := route.via != 0 && route.via != req.via
+		replaced := route.via != 0 && route.via != req.via || route.moved
 		unlikely := now-req.sentAt > 10*tick && (replaced || r.Mesh.LostSince(req.via, req.sentAt))
 		if lost || unlikely || now >= req.Deadline || r.Mesh.Suspect(req.via) {
 			r.attempts[i], overdue = nil, append(overdue, req)
@@ -318,6 +337,9 @@ func (r *Router) reviewAttempts() {
 
 func (r *Router) reviewRoutes() {
 	now := r.Runtime.Now()
+	for _, route := range slices.Clone(r.lost) {
+		r.redirect(route)
+	}
 	var expired []*Request
 	r.lost = slices.DeleteFunc(r.lost, func(route *route) bool {
 		route.parked = slices.DeleteFunc(route.parked, func(req *Request) bool {

@@ -59,7 +59,7 @@ func (s *Shard) announcement(signal *record.Signal, variables []byte) *record.Ma
 func (s *Shard) endDetour(p *pass) {
 	row := heardKey(p.Name, p.Signal.RequestId)
 	if heard := load[record.Heard](s.rows, row); heard != nil && heard.Key == 0 {
-		heard.Reached = p.Reached
+		heard.Reached, heard.Slot = p.Reached, p.Slot
 		s.rows.Put(row, s.encode(heard))
 	}
 }
@@ -72,19 +72,19 @@ func (s *Shard) announced(a *record.Announcement, key uint64) {
 	case key == 0:
 		s.reachConfirmed(&record.Reached{Name: a.Name, RequestId: a.RequestId})
 	default:
-		s.adopt(&record.Signal{Key: key, Name: a.Name, RequestId: a.RequestId}, heard, s.Slots.First)
+		s.adopt(&record.Signal{Key: key, Name: a.Name, RequestId: a.RequestId}, heard)
 	}
 }
 
 // adopt makes a detour count as this shard's delivery of a signal.
-func (s *Shard) adopt(signal *record.Signal, heard *record.Heard, slot uint32) {
+func (s *Shard) adopt(signal *record.Signal, heard *record.Heard) {
 	heard.Key = signal.Key
 	s.rows.Put(heardKey(signal.Name, signal.RequestId), s.encode(heard))
 	for _, p := range s.passes.all() {
 		if p.Signal != nil && p.Signal.Key == 0 && p.Name == signal.Name && p.Signal.RequestId == signal.RequestId {
-			p.Signal, p.Slot, p.changed = signal, slot, true
+			p.Signal, p.changed = signal, true
 			return
 		}
 	}
-	s.reportReach(signal, slot, heard.Reached)
+	s.reportReach(signal, s.counted(heard))
 }

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/record"
 )
@@ -12,20 +10,48 @@ import (
 // acknowledged when all of them have logged it. subscribers.go is their side, and
 // detour.go what happens while this shard is away.
 
+// hearOfInterest keeps the latest news of each slot. It can be that of an earlier shard
+// with more slots, so a row may lose a part to later news, or leave news only a part.
 func (s *Shard) hearOfInterest(news *record.InterestNews) *record.Receipt {
-	key := in(tableDirectory).text(news.Name).slot(news.FirstSlot)
-	known := load[record.InterestNews](s.rows, key)
-	switch {
-	case known.GetEpoch() >= news.Epoch:
-	case !news.Withdrawn:
-		s.rows.Put(key, s.encode(news))
-	case known != nil:
-		s.rows.Delete(key)
+	next := news.FirstSlot
+	for _, known := range s.listedIn(news) {
+		if known.Epoch >= news.Epoch {
+			s.enlist(news, next, known.FirstSlot)
+			next = known.LastSlot + 1
+			continue
+		}
+		s.rows.Delete(directoryKey(known.Name, known.LastSlot))
+		s.enlist(known, known.FirstSlot, news.FirstSlot)
+		s.enlist(known, news.LastSlot+1, known.LastSlot+1)
 	}
+	s.enlist(news, next, news.LastSlot+1)
 	if news.Withdrawn {
 		return nil
 	}
 	return s.listPast(news.Name)
+}
+
+func directoryKey(name string, lastSlot uint32) rowKey {
+	return in(tableDirectory).text(name).slot(lastSlot)
+}
+
+// listedIn returns the rows of a directory that share a slot with some news.
+func (s *Shard) listedIn(news *record.InterestNews) (rows []*record.InterestNews) {
+	s.rows.Scan(directoryKey(news.Name, news.FirstSlot), in(tableDirectory).text(news.Name).end(), func(_, value []byte) bool {
+		known := new(record.InterestNews)
+		if decode(value, known); known.FirstSlot <= news.LastSlot {
+			rows = append(rows, known)
+		}
+		return known.LastSlot < news.LastSlot
+	})
+	return rows
+}
+
+// enlist writes what some news says of the slots from first and before end.
+func (s *Shard) enlist(news *record.InterestNews, first, end uint32) {
+	if first < end && !news.Withdrawn {
+		s.rows.Put(directoryKey(news.Name, end-1), s.encode(&record.InterestNews{Name: news.Name, FirstSlot: first, LastSlot: end - 1, Epoch: news.Epoch}))
+	}
 }
 
 func (s *Shard) broadcastRow(key uint64) *record.Broadcast {
@@ -50,15 +76,11 @@ func (s *Shard) broadcast(slot uint32, op *record.Announcement, definitions []ui
 	s.rows.Scan(directory, directory.end(), func(_, value []byte) bool {
 		var interest record.InterestNews
 		decode(value, &interest)
-		b.Delivering = append(b.Delivering, interest.FirstSlot)
+		b.Delivering = append(b.Delivering, &record.Span{First: interest.FirstSlot, Last: interest.LastSlot})
 		return true
 	})
-	b.Shards, b.Unlogged = uint32(len(b.Delivering)), uint32(len(b.Delivering))
-	for _, slot := range b.Delivering {
-		s.post(&record.Mail{Slot: slot, Variables: op.Variables, Signal: &record.Signal{
-			Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint,
-		}})
-	}
+	b.Shards = uint32(len(b.Delivering))
+	s.mailSpans(b, &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint}, keys.Range{Last: keys.Slots - 1})
 	s.rows.Insert(signalIDKey(op.Name, id), s.encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))
 	s.saveBroadcast(key, b)
 	if len(definitions) > 0 {
@@ -87,28 +109,6 @@ func (s *Shard) saveBroadcast(key uint64, b *record.Broadcast) {
 		}
 	}
 	s.rows.Put(in(tableBroadcast).key(key), s.encode(b))
-}
-
-func (s *Shard) signalLogged(key uint64) {
-	b := s.broadcastRow(key)
-	if b.Unlogged--; b.Unlogged == 0 {
-		s.effects.Released = append(s.effects.Released, key)
-	}
-	s.saveBroadcast(key, b)
-}
-
-func (s *Shard) hearOfReach(r *record.Reached) {
-	// The shard will forget the signal in time, so its mail must never be sent again.
-	if mail := OutboxKey(&record.Mail{Slot: r.FirstSlot, Signal: &record.Signal{Key: r.Signal}}); s.rows.Get(mail) != nil {
-		s.rows.Delete(mail)
-		s.signalLogged(r.Signal)
-	}
-	b := s.broadcastRow(r.Signal)
-	if at := slices.Index(b.GetDelivering(), r.FirstSlot); at >= 0 {
-		b.Delivering = slices.Delete(b.Delivering, at, at+1)
-		b.Delivered += r.Instances
-		s.saveBroadcast(r.Signal, b)
-	}
 }
 
 func (s *Shard) forgetBroadcast(key uint64) {

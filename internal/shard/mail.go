@@ -115,7 +115,9 @@ func (s *Shard) receive(m *record.Mail, definitions []uint64) (result Result) {
 		result.Receipt = s.hearOfInterest(m.Interest)
 	case m.Signal != nil && m.Signal.Key == 0:
 		s.hearDetour(m)
+		result.Receipt = s.rest(m)
 	case m.Signal != nil:
+		result.Receipt = s.rest(m)
 		if s.hearSignal(m); s.passes.chaining(m.Signal.Key) {
 			result.Hold = m.Signal.Key
 		}
@@ -153,7 +155,7 @@ func (s *Shard) confirmed(m *record.Mail, receipt *record.Receipt) {
 	case m.Interest != nil:
 		s.interestConfirmed(m.Interest, receipt.GetPast())
 	case m.Signal != nil:
-		s.signalLogged(m.Signal.Key)
+		s.signalConfirmed(m, receipt)
 	case m.Reached != nil:
 		s.reachConfirmed(m.Reached)
 	case m.Child != nil:

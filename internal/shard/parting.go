@@ -61,6 +61,7 @@ var sweepOwners = map[byte]owner{
 	sweepBroadcast: argumentKey,
 	sweepHeard:     copied,
 	sweepInterest:  copied,
+	sweepInherited: copied,
 	sweepChanges:   copied,
 	sweepCall:      func(c *Config, _, row []byte) uint32 { return leadingSlot(c, row, nil) },
 	sweepTaker: func(c *Config, _, argument []byte) uint32 {

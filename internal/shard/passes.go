@@ -94,7 +94,7 @@ func (s *Shard) hearSignal(m *record.Mail) {
 	if heard != nil && heard.Key == 0 {
 		s.rows.Delete(OutboxKey(s.announcement(signal, nil)))
 		if heard.Fingerprint == signal.Fingerprint {
-			s.adopt(signal, heard, m.Slot)
+			s.adopt(signal, heard)
 			return
 		}
 	}
@@ -108,7 +108,7 @@ func (s *Shard) hearSignal(m *record.Mail) {
 func (s *Shard) beginSignal(m *record.Mail) {
 	signal := m.Signal
 	s.rows.Put(heardKey(signal.Name, signal.RequestId), s.encode(&record.Heard{Key: signal.Key, Fingerprint: signal.Fingerprint}))
-	s.beginPass(&record.Pass{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: m.Slot, Chained: s.interest(signal.Name).GetChained()})
+	s.beginPass(&record.Pass{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: s.Slots.First, Chained: s.interest(signal.Name).GetChained()})
 }
 
 // reachConfirmed schedules the end of a signal's receipt. Its origin knows by now
@@ -191,13 +191,13 @@ func (s *Shard) endPass(p *pass) {
 		if p.Chained {
 			s.effects.Released = append(s.effects.Released, p.Signal.Key)
 		}
-		s.reportReach(p.Signal, p.Slot, p.Reached)
+		s.reportReach(p.Signal, p.Reached)
 	}
 }
 
-func (s *Shard) reportReach(signal *record.Signal, slot uint32, instances uint64) {
+func (s *Shard) reportReach(signal *record.Signal, instances uint64) {
 	s.post(&record.Mail{Slot: keys.Slot(signal.Key), Reached: &record.Reached{
-		Signal: signal.Key, Name: signal.Name, RequestId: signal.RequestId, FirstSlot: slot, Instances: instances,
+		Signal: signal.Key, Name: signal.Name, RequestId: signal.RequestId, FirstSlot: s.Slots.First, LastSlot: s.Slots.Last, Instances: instances,
 	}})
 }
 

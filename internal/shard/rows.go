@@ -34,7 +34,7 @@ const (
 	tableAnnex        = store.Ordered | 3  // instance, kind, ...
 	tableLetter       = store.Ordered | 4  // mailbox, position
 	tableTaker        = store.Ordered | 5  // mailbox, process, opening time, instance, wait
-	tableDirectory    = store.Ordered | 6  // name, first slot
+	tableDirectory    = store.Ordered | 6  // name, last slot
 	tablePass         = store.Ordered | 7  // serial
 	tableSubscription = store.Ordered | 8  // name, instance, wait
 	tableTimer        = store.Ordered | 9  // due time, instance, wait

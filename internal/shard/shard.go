@@ -109,7 +109,7 @@ func Open(rows *store.Store, config Config) (*Shard, error) {
 		interests: map[string]*record.Interest{},
 	}
 	if s.meta == nil {
-		s.meta = &record.Meta{Format: format, Settings: &record.Settings{}, TimerFloor: Never, SweepFloor: Never}
+		s.meta = &record.Meta{Format: format, Settings: &record.Settings{}, TimerFloor: Never, SweepFloor: Never, Width: s.width()}
 	}
 	if s.meta.Format != format {
 		return nil, fmt.Errorf("the shard is in format %d and this build knows only %d: run a newer build", s.meta.Format, format)
@@ -133,6 +133,9 @@ func (s *Shard) Begin(earliest, latest int64) {
 	s.meta.Now = max(s.meta.Now, latest)
 	s.effects = Effects{Mail: s.effects.Mail[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0]}
 	s.localQuota, s.decisionWork = localMailPerCommit, 0
+	if s.narrowed() {
+		s.narrow()
+	}
 }
 
 // Apply runs one command of the commit.
@@ -215,7 +218,7 @@ type Backlog struct {
 
 // Backlog reports what is waiting to be done.
 func (s *Shard) Backlog() Backlog {
-	return Backlog{s.meta.TimerFloor, s.meta.SweepFloor, len(s.passes.queue) > 0}
+	return Backlog{s.meta.TimerFloor, s.meta.SweepFloor, len(s.passes.queue) > 0 || s.narrowed()}
 }
 
 func (s *Shard) install(m *record.Model) {

@@ -60,10 +60,14 @@ func (s *Shard) subscribe(inst *process.Instance, w *process.Wait) {
 
 func (s *Shard) unsubscribe(inst *process.Instance, w *process.Wait) {
 	s.rows.Delete(subscriptionKey(inst.Key, w))
-	if interest := s.interest(w.Name); !interest.ReviewDue {
+	s.scheduleReview(w.Name, s.interest(w.Name))
+}
+
+func (s *Shard) scheduleReview(name string, interest *record.Interest) {
+	if !interest.ReviewDue {
 		interest.ReviewDue = true
-		s.saveInterest(w.Name, interest)
-		s.sweepAt(s.meta.Now+interestLinger<<interest.Doublings, sweepInterest, []byte(w.Name))
+		s.saveInterest(name, interest)
+		s.sweepAt(s.meta.Now+interestLinger<<interest.Doublings, sweepInterest, []byte(name))
 	}
 }
 

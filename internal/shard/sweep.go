@@ -20,6 +20,7 @@ const (
 	sweepBroadcast = 'b' // signal
 	sweepHeard     = 'h' // signal, its row
 	sweepInterest  = 'n' // name
+	sweepInherited = 'N' // the key of the next interest
 	sweepTaker     = 't' // the news of a wait's opening
 	sweepChanges   = 'c' // the last change to go
 	sweepCall      = 'k' // its row
@@ -108,6 +109,8 @@ func (s *Shard) sweep(kind byte, argument []byte) (deleted int) {
 		s.forgetHeard(number(argument), argument[8:])
 	case sweepInterest:
 		s.reviewInterest(string(argument))
+	case sweepInherited:
+		deleted = s.reviewInherited(argument)
 	case sweepTaker:
 		s.reviewTaker(argument)
 	case sweepCall:

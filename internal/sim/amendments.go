@@ -37,7 +37,9 @@ func excuseStalledOpenings(history record.Record) []record.Record {
 	history.Reads = without(history.Reads, func(read *record.Read) bool {
 		return slices.ContainsFunc(journals[read.Key], func(e record.Event) bool {
 			return e.Type == record.MessageWaitOpened && e.Version > read.Version && e.Time < read.Sent &&
-				slices.ContainsFunc(history.Faults, func(f *record.Fault) bool { return !f.Kind.OfClients() && inForce(f, e.Time, read.Sent) })
+				slices.ContainsFunc(history.Faults, func(f *record.Fault) bool {
+					return !f.Kind.OfClients() && !f.Kind.Reshapes() && inForce(f, e.Time, read.Sent)
+				})
 		})
 	})
 	return []record.Record{history}

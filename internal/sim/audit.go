@@ -21,7 +21,9 @@ const (
 // begun. Then it records what the cluster holds.
 func (w *world) close() {
 	w.closing = true
-	w.awaitReady()
+	if w.awaitReady(); w.reshapes {
+		w.settle(settleLimit)
+	}
 	w.must(w.eventually(time.Minute, w.tellers.idle), "requests are still under way a minute after all nodes were ready")
 	for _, r := range w.settled {
 		w.meanwhile(time.Second, func() { w.insist(r) })
@@ -31,6 +33,9 @@ func (w *world) close() {
 	w.must(w.eventually(2*time.Minute, quiet), "jobs are still being handed out two minutes after the last story")
 	w.closed = true
 	w.eventually(time.Minute, w.workers.idle)
+	if w.reshapes {
+		w.settle(settleLimit)
+	}
 	w.audit()
 	for _, g := range w.groups() {
 		w.compareReplicas(g)

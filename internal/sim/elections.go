@@ -3,23 +3,28 @@ package sim
 import (
 	"context"
 	"log/slog"
-	"slices"
 
+	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
 // An election is the moment at which a replica began to lead.
 type election struct {
-	at          record.Time
-	group, node int
+	at    record.Time
+	node  int
+	group uint64
+	slots keys.Range
 }
 
 // electionWatch learns of elections from the engines' logs. Clients learn of them
 // only by asking now and then, and miss one that a crash follows at once.
 type electionWatch struct {
 	slog.Handler
-	world       *world
-	group, node int
+	world *world
+	at    *node
+	group uint64
+	node  int
 }
 
 func (h electionWatch) Enabled(_ context.Context, level slog.Level) bool {
@@ -30,7 +35,9 @@ func (h electionWatch) WithAttrs(attrs []slog.Attr) slog.Handler {
 	for _, a := range attrs {
 		switch a.Key {
 		case "group":
-			h.group = int(a.Value.Uint64())
+			h.group = a.Value.Uint64()
+		case "at":
+			h.at = h.world.byAddress[a.Value.String()]
 		case "node":
 			h.node = int(a.Value.Uint64())
 		}
@@ -40,10 +47,34 @@ func (h electionWatch) WithAttrs(attrs []slog.Attr) slog.Handler {
 }
 
 func (h electionWatch) Handle(ctx context.Context, r slog.Record) error {
-	if r.Message == "leading" {
-		h.world.elections = append(h.world.elections, election{h.world.moment(), h.group, h.node})
+	if h.at != nil && h.at.process != nil && h.at.process.engine != nil {
+		switch m := h.at.process.engine.Catalog(); r.Message {
+		case "leading":
+			h.elected(m)
+		case "sealed for a move":
+			h.sealed(m)
+		}
 	}
 	return h.Handler.Handle(ctx, r)
+}
+
+func (h electionWatch) elected(m *catalog.Map) {
+	if p := m.Placement(h.group); p != nil && !m.HoldsCatalog(h.group) {
+		h.world.elections = append(h.world.elections, election{h.world.moment(), h.node, h.group, catalog.Slots(p)})
+	}
+}
+
+func (h electionWatch) sealed(m *catalog.Map) {
+	w, heirs := h.world, m.Heirs(h.group)
+	if w.sealed[h.group] || heirs == nil {
+		return
+	}
+	w.sealed[h.group] = true
+	parties := handOver{w.nodesOf(m, m.Placement(h.group).Replicas), w.nodesOf(m, catalog.NodesOf(heirs...))}
+	for _, tell := range w.lookouts {
+		tell(parties)
+	}
+	w.lookouts = nil
 }
 
 // byLeader deals the leases into records by how often their shard had passed to another
@@ -62,12 +93,14 @@ func (w *world) byLeader(history record.Record) []record.Record {
 }
 
 func (w *world) changesOfLeader(key record.Key, by record.Time) (changes int) {
-	shards := w.layout().Shards
-	shard := shards[slices.IndexFunc(shards, func(s record.Shard) bool { return s.FirstKey <= key && key <= s.LastKey })]
-	leader := 0
+	var last election
 	for _, e := range w.elections {
-		if e.group == shard.ID && e.at <= by && e.node != leader {
-			leader, changes = e.node, changes+1
+		// A group that has ended may still have elections.
+		if e.slots.Contains(keys.Slot(uint64(key))) && e.at <= by && e.group >= last.group {
+			if e.node != last.node {
+				changes++
+			}
+			last = e
 		}
 	}
 	return changes

@@ -243,7 +243,11 @@ func (w *world) spoilDisk(kind record.Kind) {
 	if kind == record.Rollback {
 		w.sleep(w.spell())
 	}
-	if n.ailing || backup == nil || slices.ContainsFunc(w.fellows(n), func(other *node) bool { return other.unsound }) {
+	w.returnWith(kind, n, backup)
+}
+
+func (w *world) returnWith(kind record.Kind, n *node, backup *inode) {
+	if n.ailing || backup == nil || kind == record.Rollback && w.trustDisks || slices.ContainsFunc(w.fellows(n), func(other *node) bool { return other.unsound }) {
 		return
 	}
 	n.ailing, n.unsound = true, true
@@ -256,7 +260,7 @@ func (w *world) spoilDisk(kind record.Kind) {
 	case record.Wipe:
 		n.disk.replace(dataDir, nil)
 	case record.Rollback:
-		n.disk.replace(dataDir, backup)
+		n.disk.replace(dataDir, backup.clone())
 	default:
 		note, n.rotten = n.disk.corruptData(w.rand.Uint64()), true
 	}
@@ -281,10 +285,13 @@ func (n *node) backUp() *inode {
 }
 
 // fellows returns the other nodes that hold a group together with n. Until the
-// layout is known, that may be any.
+// layout is known, or if it changes, that may be any.
 func (w *world) fellows(n *node) []*node {
+	if len(w.history.Layouts) == 0 || w.reshapes || w.catalog().Version() == 0 {
+		return w.others(n)
+	}
 	return slices.DeleteFunc(w.others(n), func(other *node) bool {
-		return len(w.history.Layouts) > 0 && !slices.ContainsFunc(w.groups(), func(g group) bool {
+		return !slices.ContainsFunc(w.groups(), func(g group) bool {
 			return slices.Contains(g.nodes, n) && slices.Contains(g.nodes, other)
 		})
 	})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/catalog"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -30,7 +29,7 @@ func reliablePlan(seed uint64, size int) plan {
 func TestShardsGoOnWithoutTheCatalog(t *testing.T) {
 	eachSeed(t, "9-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 9), func(w *world) {
-			keepers := w.groups()[catalog.Group].nodes
+			keepers := w.groups()[0].nodes
 			var restarts []func()
 			for _, n := range keepers {
 				restarts = append(restarts, w.stop(record.Kill, n))
@@ -54,8 +53,8 @@ func TestShardsGoOnWithoutTheCatalog(t *testing.T) {
 
 func TestANodeJoinsLater(t *testing.T) {
 	eachSeed(t, "fourth", func(t *testing.T, seed uint64) {
-		mustHold(t, reliablePlan(seed, 3), func(w *world) {
-			late := w.addNode(w.nodes[0].join, 3)
+		mustHold(t, movingPlan(seed, 3), func(w *world) {
+			late := w.join(1)[0]
 			w.awaitReady()
 			w.mustDeliverVia(late)
 			w.survey(w.nodes[0])

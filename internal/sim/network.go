@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// maxNodes bounds the machines of a run.
-const maxNodes = 10
-
 // A link carries frames one way. Without faults it keeps them in order.
 type link struct {
 	// cuts counts the faults that block it.
@@ -25,12 +22,21 @@ type weather struct {
 	delay                  time.Duration
 }
 
+func (w *world) link(from, to *node) *link {
+	l := from.links[to]
+	if l == nil {
+		l = new(link)
+		from.links[to] = l
+	}
+	return l
+}
+
 func (w *world) transmit(from, to *node, frame []byte) {
 	w.observe(frame)
 	if to == nil {
 		return
 	}
-	l := &w.links[from.index][to.index]
+	l := w.link(from, to)
 	odds := &w.climate
 	if l.weather != nil {
 		odds = l.weather
@@ -76,7 +82,7 @@ func (w *world) sever(these, those []*node) (heal func()) {
 func (w *world) eachLink(senders, receivers []*node, f func(*link)) {
 	for _, from := range senders {
 		for _, to := range receivers {
-			f(&w.links[from.index][to.index])
+			f(w.link(from, to))
 		}
 	}
 }

@@ -20,7 +20,7 @@ const maxSkew = 2 * time.Millisecond
 // A node is a machine. It outlives its processes.
 type node struct {
 	world   *world
-	index   int
+	links   map[*node]*link
 	address string
 	join    []string
 	expect  int
@@ -28,6 +28,8 @@ type node struct {
 	// process is nil while the node is down, and disk is nil while it is up.
 	process *process
 	disk    *inode
+	// oldBackup is a copy of its data from some time ago, or nil.
+	oldBackup *inode
 	// outages counts the faults that keep it down.
 	outages int
 	trap    *trap
@@ -46,7 +48,7 @@ func (n *node) String() string { return n.address }
 // addNode starts a blank machine.
 func (w *world) addNode(join []string, expect int) *node {
 	n := &node{
-		world: w, index: len(w.nodes), address: address(len(w.nodes)), join: join, expect: expect,
+		world: w, links: map[*node]*link{}, address: address(len(w.nodes)), join: join, expect: expect,
 		disk: newDir(), skew: w.between(-maxSkew, maxSkew), unsound: true,
 	}
 	w.nodes, w.byAddress[n.address] = append(w.nodes, n), n
@@ -70,7 +72,7 @@ func (n *node) boot() {
 		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, TrustDisks: w.trustDisks,
 		Self: &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores},
 		Join: n.join, Expect: n.expect,
-		DedupWindow: dedupWindow, Retention: retention, Sizes: w.sizes, Strict: true,
+		DedupWindow: dedupWindow, Retention: retention, ReplaceAfter: w.replaceAfter, Sizes: w.sizes, Strict: true,
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
 	var err error

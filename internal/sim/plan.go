@@ -22,6 +22,9 @@ type plan struct {
 	cores      uint32
 	sizes      engine.Sizes
 	trustDisks bool
+	// reshapes says that shards will split and move.
+	reshapes     bool
+	replaceAfter time.Duration
 
 	// These hold all the time, and excuse no deadline.
 	linkLatency, syncLatency time.Duration

@@ -115,7 +115,8 @@ func (w *world) survey(via *node) record.Exchange {
 			ID: int(s.Id), Leader: int(s.Leader), Replicas: ints(s.Replicas), FirstKey: record.Key(s.FirstKey), LastKey: record.Key(s.LastKey),
 		})
 	}
-	if len(w.history.Layouts) == 0 || !reflect.DeepEqual(w.layout().Shards, layout.Shards) || len(w.layout().Nodes) != len(layout.Nodes) {
+	if len(w.history.Layouts) == 0 || !reflect.DeepEqual(w.layout().Shards, layout.Shards) || len(w.layout().Nodes) != len(layout.Nodes) ||
+		!slices.Equal(w.layout().Catalog, layout.Catalog) {
 		layout.At, w.history.Layouts = e.Done, append(w.history.Layouts, layout)
 	}
 	return e
@@ -129,16 +130,18 @@ type group struct {
 	nodes []*node
 }
 
-// groups lists the catalog and then the shards, so that each is at its id.
-func (w *world) groups() []group {
-	layout := w.layout()
-	var all []group
-	for _, s := range append([]record.Shard{{ID: catalog.Group, Replicas: layout.Catalog}}, layout.Shards...) {
-		g := group{id: uint64(s.ID)}
-		for _, id := range s.Replicas {
-			g.nodes = append(g.nodes, w.byAddress[layout.Address(id)])
-		}
-		all = append(all, g)
+// groups lists the catalog and then the shards. Until they move, each is at its id.
+func (w *world) groups() (all []group) {
+	m := w.catalog()
+	for _, p := range m.Groups()[:1+len(m.Shards)] {
+		all = append(all, group{p.Id, w.nodesOf(m, p.Replicas)})
 	}
 	return all
+}
+
+func (w *world) nodesOf(m *catalog.Map, ids []uint64) (nodes []*node) {
+	for _, id := range ids {
+		nodes = append(nodes, w.byAddress[m.Member(id).PeerAddress])
+	}
+	return nodes
 }

@@ -34,8 +34,13 @@ func logs() io.Writer {
 	return nil
 }
 
-func TestSeeds(t *testing.T) {
-	first, count := *firstSeed, *seedCount
+func TestSeeds(t *testing.T) { runSeeds(t, drawPlan, *seedCount) }
+
+// A run with moves has more nodes and lasts longer.
+func TestSeedsWithMoves(t *testing.T) { runSeeds(t, drawMovingPlan, max(1, *seedCount/3)) }
+
+func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
+	first, name := *firstSeed, t.Name()
 	if *onlySeed != 0 {
 		first, count = *onlySeed, 1
 	}
@@ -46,10 +51,10 @@ func TestSeeds(t *testing.T) {
 		for seed := first; seed < first+count; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				w := simulate(t, drawPlan(seed), logs(), (*world).storm)
+				w := simulate(t, draw(seed), logs(), (*world).storm)
 				v := w.judge()
 				if v.details != "" {
-					t.Fatalf("%s\n%s\nreplay: go test ./internal/sim -run Seeds -seed %d -log -v", w.plan, v.details, seed)
+					t.Fatalf("%s\n%s\nreplay: go test ./internal/sim -run %s$ -seed %d -log -v", w.plan, v.details, name, seed)
 				}
 				mu.Lock()
 				defer mu.Unlock()
@@ -81,7 +86,8 @@ func TestASeedGivesTheSameRunEveryTime(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/20); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			trace := func() uint64 { return simulate(t, drawPlan(seed), logs(), (*world).storm).trace.Sum64() }
+			draw := []func(uint64) plan{drawPlan, drawMovingPlan}[seed%2]
+			trace := func() uint64 { return simulate(t, draw(seed), logs(), (*world).storm).trace.Sum64() }
 			require.Equal(t, trace(), trace())
 		})
 	}

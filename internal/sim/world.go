@@ -22,6 +22,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/millrace-io/millrace/internal/catalog"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -37,14 +38,16 @@ type world struct {
 
 	nodes     []*node
 	byAddress map[string]*node
-	links     [maxNodes][maxNodes]link
 	// clockFreeAt is when another clock may go wrong.
 	clockFreeAt time.Duration
 
 	clients
 	history   record.Record
 	elections []election
-	trace     *xxhash.Digest
+	// lookouts hear of the next hand-over, and sealed has the groups that have had theirs.
+	lookouts []func(handOver)
+	sealed   map[uint64]bool
+	trace    *xxhash.Digest
 	// failures are those that need no record to be seen. The first ends the run.
 	failures []string
 }
@@ -52,7 +55,7 @@ type world struct {
 // simulate starts a cluster and runs script as a task, until that returns or
 // something fails. Logs are written only if there is somewhere to write them.
 func simulate(t *testing.T, p plan, logs io.Writer, script func(*world)) *world {
-	w := &world{plan: p, byAddress: map[string]*node{}, trace: xxhash.New()}
+	w := &world{plan: p, byAddress: map[string]*node{}, sealed: map[uint64]bool{}, trace: xxhash.New()}
 	w.rand, w.logger = rand.New(rand.NewPCG(p.seed, 1)), slog.New(electionWatch{Handler: w.newLogger(logs).Handler(), world: w})
 	w.history.Run = record.Run{Seed: p.seed, Began: w.moment(), Skew: maxSkew}
 	w.clients = clients{tellers: crew{scheduler: &w.scheduler}, workers: crew{scheduler: &w.scheduler}}
@@ -65,6 +68,9 @@ func simulate(t *testing.T, p plan, logs io.Writer, script func(*world)) *world 
 		}
 		for range p.size {
 			w.addNode(join, p.size)
+		}
+		if p.reshapes {
+			w.spawn(w.keepBackups)
 		}
 		director := crew{scheduler: &w.scheduler}
 		director.spawn(func() { script(w) })
@@ -134,4 +140,15 @@ func (w *world) keepSpawning(c *crew, gap time.Duration, f func()) {
 	for end := w.now + w.length; w.now < end; w.sleep(min(w.about(gap), end-w.now)) {
 		c.spawn(f)
 	}
+}
+
+// catalog returns the latest version that any running node has.
+func (w *world) catalog() *catalog.Map {
+	latest := new(catalog.Map)
+	for _, n := range w.nodes {
+		if n.process != nil && n.process.engine.Catalog().Version() > latest.Version() {
+			latest = n.process.engine.Catalog()
+		}
+	}
+	return latest
 }

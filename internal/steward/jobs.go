@@ -107,7 +107,7 @@ func (j *jobs) activate(ask *api.ActivateJobs, q *queue) (found []*api.Job) {
 	var places []shard.JobPlace
 	drained := true
 	j.shard.Jobs(ask.Type, q.from, func(place shard.JobPlace, instance uint64) bool {
-		if _, leased := j.leases[place.Key]; leased {
+		if l, leased := j.leases[place.Key]; leased && l.place == place {
 			return true
 		}
 		if drained = len(places) < limit; drained {

@@ -35,23 +35,31 @@ type round struct {
 
 type parcel struct {
 	round  *round
+	slot   uint32
 	serial uint64
 	weight int
 }
 
 func newPostman(l *lead) *postman {
 	p := &postman{lead: l, rounds: map[uint32]*round{}, underWay: map[uint64]struct{}{}}
-	// One seek for each shard that earlier leaders left mail for.
-	for slot := uint32(0); slot < keys.Slots; {
-		rest := keys.Range{First: slot, Last: keys.Slots - 1}
-		slot = keys.Slots
-		l.shard.Outbox(rest, nil, func(m *record.Mail) bool {
-			r := p.round(m.Slot)
-			r.missed, slot = true, r.slots.Last+1
+	p.findMail(keys.Range{Last: keys.Slots - 1})
+	return p
+}
+
+// findMail takes one seek for each shard among some slots that has mail waiting.
+func (p *postman) findMail(slots keys.Range) {
+	for slots.First <= slots.Last {
+		found := uint32(keys.Slots)
+		p.shard.Outbox(slots, nil, func(m *record.Mail) bool {
+			found = m.Slot
 			return false
 		})
+		if found == keys.Slots {
+			return
+		}
+		r := p.round(found)
+		r.missed, slots.First = true, r.slots.Last+1
 	}
-	return p
 }
 
 func (p *postman) round(slot uint32) *round {
@@ -60,6 +68,13 @@ func (p *postman) round(slot uint32) *round {
 	if r == nil {
 		r = &round{slots: slots}
 		p.rounds[slots.First], p.all = r, append(p.all, r)
+	}
+	if last := r.slots.Last; slots.Last != last {
+		// A move has begun or ended. The slots that it cut off may have mail waiting.
+		r.slots, r.missed = slots, true
+		if slots.Last < last {
+			p.findMail(keys.Range{First: slots.Last + 1, Last: last})
+		}
 	}
 	return r
 }
@@ -77,9 +92,13 @@ func (p *postman) send(mail []*record.Mail) {
 
 func (p *postman) dispatch(r *round, m *record.Mail) {
 	command, _ := (&record.Command{Mail: m}).MarshalVT()
-	sent := parcel{r, m.Serial, 1 + len(command)/1024}
+	sent := parcel{r, m.Slot, m.Serial, 1 + len(command)/1024}
 	r.load += sent.weight
 	p.underWay[m.Serial] = struct{}{}
+	if m.LastSlot > r.slots.Last {
+		p.confirm(sent, m, shard.ProbableBorder(r.slots.Last+1))
+		return
+	}
 	p.Node.Deliver(m.Slot, m.Binding, command, func(receipt *record.Receipt, ok bool) {
 		p.after(0, func() {
 			if ok {
@@ -117,11 +136,16 @@ func (p *postman) logConfirmations() {
 func (p *postman) settle(sent parcel, confirmed bool) {
 	delete(p.underWay, sent.serial)
 	sent.round.load -= sent.weight
-	sent.round.missed = sent.round.missed || !confirmed
+	if !confirmed {
+		p.round(sent.slot).missed = true
+	}
 }
 
 func (p *postman) tick() {
 	for _, r := range p.all {
+		if r.missed || r.reading {
+			p.round(r.slots.First) // Its shard may have split.
+		}
 		p.catchUp(r)
 	}
 }

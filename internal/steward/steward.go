@@ -22,7 +22,7 @@ const commandsPerBreath = 100
 
 // A Node is what a steward needs of the node around it. Its methods are safe on any loop.
 type Node interface {
-	// Owner returns the slots of the shard that owns a slot.
+	// Owner returns the slots of the shard that owns a slot, or is about to.
 	Owner(slot uint32) keys.Range
 	// Deliver has the owner of a slot log a command, with what the binding names if
 	// there is one, and says on some loop whether it surely did.
@@ -41,6 +41,10 @@ type Config struct {
 	Node    Node
 	Runtime loop.Runtime
 	Meter   *Meter
+	// Heir says that the shard began with another's rows.
+	Heir bool
+	// Inherits is nil unless its parent was on this node.
+	Inherits, Leaves *Estate
 }
 
 // A Steward is a replica.Machine.
@@ -61,13 +65,21 @@ type Steward struct {
 
 // Open returns the steward of the shard in a seat's store.
 func Open(seat replica.Seat, config Config) (*Steward, error) {
-	seat.Store().Confine(0, config.Shard.Keeps)
+	owner := uint64(0)
+	if config.Heir {
+		owner = uint64(config.Shard.Slots.First)<<32 | uint64(config.Shard.Slots.Last+1)
+	}
+	seat.Store().Confine(owner, config.Shard.Keeps)
 	state, err := shard.Open(seat.Store(), config.Shard)
 	if err != nil {
 		return nil, err
 	}
 	s := &Steward{Config: config, seat: seat, loop: seat.Loop(), shard: state, view: view.Open(state, seat.Store()), leases: map[uint64]lease{}}
 	s.tendView()
+	s.inherit()
+	if seat.Store().Durable().Index > 0 {
+		s.loop.Post(s.purge)
+	}
 	return s, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"sort"
+	"sync"
 )
 
 // ownFileBytes is the least data that deserves a file to itself. Pebble never
@@ -12,9 +13,11 @@ const ownFileBytes = 1 << 20
 
 // A Checkpoint is a frozen overlay on its way to the disk.
 type Checkpoint struct {
-	disk    *disk
-	rows    *layer
-	at      Position
+	disk *disk
+	rows *layer
+	at   Position
+	// writing lets Fork write a checkpoint that another goroutine has been given.
+	writing sync.Mutex
 	written bool
 }
 
@@ -39,8 +42,11 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	return s.checkpoint
 }
 
-// Finish ends a checkpoint whose Write has succeeded.
+// Finish ends a checkpoint whose Write has succeeded, unless Fork has done so.
 func (s *Store) Finish(c *Checkpoint) {
+	if c.rows == nil {
+		return
+	}
 	if c != s.checkpoint || !c.written {
 		panic(fmt.Sprintf("store: finishing checkpoint %v, which is unwritten or not the outstanding one", c.at))
 	}
@@ -54,6 +60,8 @@ func (s *Store) Finish(c *Checkpoint) {
 // another goroutine while the store is in use. After an error it may be called
 // again, unless Health reports a failure.
 func (c *Checkpoint) Write() error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
 	if c.written {
 		return nil
 	}

@@ -42,6 +42,7 @@ type disk struct {
 	compactions scheduler
 
 	failed atomic.Pointer[error] // the first failure, or ErrClosed
+	urgent atomic.Bool           // see Store.Fork
 	fenced atomic.Bool           // see fencedFS
 
 	inUse  sync.RWMutex // held for reading by other goroutines' calls
@@ -54,7 +55,12 @@ type disk struct {
 }
 
 func openDisk(dir string, opts Options) (*disk, error) {
-	d := &disk{fs: opts.FS, dir: dir, logger: opts.Logger, yield: opts.Yield}
+	d := &disk{fs: opts.FS, dir: dir, logger: opts.Logger}
+	d.yield = func() {
+		if !d.urgent.Load() {
+			opts.Yield()
+		}
+	}
 	err := folder.Make(d.fs, dir)
 	if err == nil {
 		d.lock, err = pebble.LockDirectory(dir, d.fs)

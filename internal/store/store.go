@@ -100,6 +100,8 @@ type Store struct {
 	recentFor int
 
 	confined confinement
+	// flushed says that Fork has begun a checkpoint.
+	flushed bool
 
 	strict bool
 	scans  int

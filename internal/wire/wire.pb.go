@@ -97,17 +97,20 @@ const (
 	Reply_IN_DOUBT Reply_Status = 4
 	// The call may have taken effect, but its answer is not ready: ask again.
 	Reply_NOT_YET Reply_Status = 5
+	// The group has ended, and its heirs have its slots. This attempt did nothing.
+	Reply_MOVED Reply_Status = 70
 )
 
 // Enum value maps for Reply_Status.
 var (
 	Reply_Status_name = map[int32]string{
-		0: "DONE",
-		1: "NOT_LEADER",
-		2: "OVERLOADED",
-		3: "NEEDS_MODEL",
-		4: "IN_DOUBT",
-		5: "NOT_YET",
+		0:  "DONE",
+		1:  "NOT_LEADER",
+		2:  "OVERLOADED",
+		3:  "NEEDS_MODEL",
+		4:  "IN_DOUBT",
+		5:  "NOT_YET",
+		70: "MOVED",
 	}
 	Reply_Status_value = map[string]int32{
 		"DONE":        0,
@@ -116,6 +119,7 @@ var (
 		"NEEDS_MODEL": 3,
 		"IN_DOUBT":    4,
 		"NOT_YET":     5,
+		"MOVED":       70,
 	}
 )
 
@@ -144,6 +148,60 @@ func (x Reply_Status) Number() protoreflect.EnumNumber {
 // Deprecated: Use Reply_Status.Descriptor instead.
 func (Reply_Status) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{1, 0}
+}
+
+type Standing_Stage int32
+
+const (
+	Standing_STALLED Standing_Stage = 0
+	Standing_COPYING Standing_Stage = 1
+	// It keeps up with the log, and its heirs are founded.
+	Standing_CURRENT Standing_Stage = 2
+	// It has also written a checkpoint lately.
+	Standing_READY Standing_Stage = 3
+)
+
+// Enum value maps for Standing_Stage.
+var (
+	Standing_Stage_name = map[int32]string{
+		0: "STALLED",
+		1: "COPYING",
+		2: "CURRENT",
+		3: "READY",
+	}
+	Standing_Stage_value = map[string]int32{
+		"STALLED": 0,
+		"COPYING": 1,
+		"CURRENT": 2,
+		"READY":   3,
+	}
+)
+
+func (x Standing_Stage) Enum() *Standing_Stage {
+	p := new(Standing_Stage)
+	*p = x
+	return p
+}
+
+func (x Standing_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Standing_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_wire_v1_wire_proto_enumTypes[2].Descriptor()
+}
+
+func (Standing_Stage) Type() protoreflect.EnumType {
+	return &file_millrace_wire_v1_wire_proto_enumTypes[2]
+}
+
+func (x Standing_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Standing_Stage.Descriptor instead.
+func (Standing_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Greeting_Kind int32
@@ -182,11 +240,11 @@ func (x Greeting_Kind) String() string {
 }
 
 func (Greeting_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_wire_v1_wire_proto_enumTypes[2].Descriptor()
+	return file_millrace_wire_v1_wire_proto_enumTypes[3].Descriptor()
 }
 
 func (Greeting_Kind) Type() protoreflect.EnumType {
-	return &file_millrace_wire_v1_wire_proto_enumTypes[2]
+	return &file_millrace_wire_v1_wire_proto_enumTypes[3]
 }
 
 func (x Greeting_Kind) Number() protoreflect.EnumNumber {
@@ -195,7 +253,7 @@ func (x Greeting_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Greeting_Kind.Descriptor instead.
 func (Greeting_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Call asks something of the leader of a group: a shard, or the catalog.
@@ -681,6 +739,222 @@ func (x *Chunk) GetTerm() uint64 {
 	return 0
 }
 
+// Tail asks a replica for committed entries, or brings them.
+type Tail struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	After   uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Answer  bool                   `protobuf:"varint,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	Entries []*Entry               `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	More    bool                   `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	// The asker must fetch a snapshot instead.
+	Released      bool   `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
+	Leader        uint64 `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tail) Reset() {
+	*x = Tail{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tail) ProtoMessage() {}
+
+func (x *Tail) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tail.ProtoReflect.Descriptor instead.
+func (*Tail) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Tail) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Tail) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Tail) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
+func (x *Tail) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Tail) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *Tail) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
+func (x *Tail) GetLeader() uint64 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+type Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry) Reset() {
+	*x = Entry{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry) ProtoMessage() {}
+
+func (x *Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
+func (*Entry) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Entry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Entry) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// Standing tells a group how near a node is to taking over from it.
+type Standing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Move  uint64                 `protobuf:"varint,2,opt,name=move,proto3" json:"move,omitempty"`
+	Stage Standing_Stage         `protobuf:"varint,3,opt,name=stage,proto3,enum=millrace.wire.v1.Standing_Stage" json:"stage,omitempty"`
+	// From the leader: all are current, so it is time for that checkpoint.
+	Tidy          bool `protobuf:"varint,4,opt,name=tidy,proto3" json:"tidy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Standing) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Standing) GetMove() uint64 {
+	if x != nil {
+		return x.Move
+	}
+	return 0
+}
+
+func (x *Standing) GetStage() Standing_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Standing_STALLED
+}
+
+func (x *Standing) GetTidy() bool {
+	if x != nil {
+		return x.Tidy
+	}
+	return false
+}
+
 // News says how much of the catalog its sender has on disk, and may bring changes.
 type News struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -697,7 +971,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +983,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +996,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *News) GetVersion() uint64 {
@@ -774,7 +1048,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +1060,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +1073,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Greeting) GetKind() Greeting_Kind {
@@ -840,7 +1114,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +1126,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1139,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Demand) GetWorkers() []*Workers {
@@ -887,7 +1161,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1173,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1186,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Workers) GetJobType() string {
@@ -948,7 +1222,7 @@ type Supply struct {
 
 func (x *Supply) Reset() {
 	*x = Supply{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1234,7 @@ func (x *Supply) String() string {
 func (*Supply) ProtoMessage() {}
 
 func (x *Supply) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1247,7 @@ func (x *Supply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supply.ProtoReflect.Descriptor instead.
 func (*Supply) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Supply) GetJobType() string {
@@ -1011,7 +1285,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1297,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1310,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetSurvey() uint64 {
@@ -1077,7 +1351,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1363,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1376,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -1138,7 +1412,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05START\x10\x01\x12\b\n" +
 	"\x04READ\x10\x02\x12\t\n" +
 	"\x05LEASE\x10\x03\x12\b\n" +
-	"\x04PING\x10\x04\"\xb5\x03\n" +
+	"\x04PING\x10\x04\"\xc0\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -1151,7 +1425,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04more\x18\b \x01(\bR\x04more\x12\x14\n" +
 	"\x05model\x18\n" +
 	" \x01(\x04R\x05model\x125\n" +
-	"\areceipt\x18\v \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"^\n" +
+	"\areceipt\x18\v \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"i\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1160,7 +1434,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"OVERLOADED\x10\x02\x12\x0f\n" +
 	"\vNEEDS_MODEL\x10\x03\x12\f\n" +
 	"\bIN_DOUBT\x10\x04\x12\v\n" +
-	"\aNOT_YET\x10\x05\"X\n" +
+	"\aNOT_YET\x10\x05\x12\t\n" +
+	"\x05MOVED\x10F\"X\n" +
 	"\x05Lease\x125\n" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x18\n" +
 	"\arelease\x18\x02 \x03(\x04R\arelease\"\xaf\x01\n" +
@@ -1181,7 +1456,28 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\b \x01(\x04R\x04term\"\xa5\x01\n" +
+	"\x04term\x18\b \x01(\x04R\x04term\"\xc5\x01\n" +
+	"\x04Tail\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06answer\x18\x03 \x01(\bR\x06answer\x121\n" +
+	"\aentries\x18\x04 \x03(\v2\x17.millrace.wire.v1.EntryR\aentries\x12\x12\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x12\x1a\n" +
+	"\breleased\x18\x06 \x01(\bR\breleased\x12\x16\n" +
+	"\x06leader\x18\a \x01(\x04R\x06leader\"/\n" +
+	"\x05Entry\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xbb\x01\n" +
+	"\bStanding\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
+	"\x04move\x18\x02 \x01(\x04R\x04move\x126\n" +
+	"\x05stage\x18\x03 \x01(\x0e2 .millrace.wire.v1.Standing.StageR\x05stage\x12\x12\n" +
+	"\x04tidy\x18\x04 \x01(\bR\x04tidy\"9\n" +
+	"\x05Stage\x12\v\n" +
+	"\aSTALLED\x10\x00\x12\v\n" +
+	"\aCOPYING\x10\x01\x12\v\n" +
+	"\aCURRENT\x10\x02\x12\t\n" +
+	"\x05READY\x10\x03\"\xa5\x01\n" +
 	"\x04News\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1230,47 +1526,53 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 	return file_millrace_wire_v1_wire_proto_rawDescData
 }
 
-var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),           // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),        // 1: millrace.wire.v1.Reply.Status
-	(Greeting_Kind)(0),       // 2: millrace.wire.v1.Greeting.Kind
-	(*Call)(nil),             // 3: millrace.wire.v1.Call
-	(*Reply)(nil),            // 4: millrace.wire.v1.Reply
-	(*Lease)(nil),            // 5: millrace.wire.v1.Lease
-	(*Probe)(nil),            // 6: millrace.wire.v1.Probe
-	(*Chunk)(nil),            // 7: millrace.wire.v1.Chunk
-	(*News)(nil),             // 8: millrace.wire.v1.News
-	(*Greeting)(nil),         // 9: millrace.wire.v1.Greeting
-	(*Demand)(nil),           // 10: millrace.wire.v1.Demand
-	(*Workers)(nil),          // 11: millrace.wire.v1.Workers
-	(*Supply)(nil),           // 12: millrace.wire.v1.Supply
-	(*Report)(nil),           // 13: millrace.wire.v1.Report
-	(*Leadership)(nil),       // 14: millrace.wire.v1.Leadership
-	(*api.Response)(nil),     // 15: millrace.v1.Response
-	(*record.Receipt)(nil),   // 16: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil), // 17: millrace.v1.ActivateJobs
-	(*record.Change)(nil),    // 18: millrace.record.v1.Change
-	(*record.Member)(nil),    // 19: millrace.record.v1.Member
+	(Standing_Stage)(0),      // 2: millrace.wire.v1.Standing.Stage
+	(Greeting_Kind)(0),       // 3: millrace.wire.v1.Greeting.Kind
+	(*Call)(nil),             // 4: millrace.wire.v1.Call
+	(*Reply)(nil),            // 5: millrace.wire.v1.Reply
+	(*Lease)(nil),            // 6: millrace.wire.v1.Lease
+	(*Probe)(nil),            // 7: millrace.wire.v1.Probe
+	(*Chunk)(nil),            // 8: millrace.wire.v1.Chunk
+	(*Tail)(nil),             // 9: millrace.wire.v1.Tail
+	(*Entry)(nil),            // 10: millrace.wire.v1.Entry
+	(*Standing)(nil),         // 11: millrace.wire.v1.Standing
+	(*News)(nil),             // 12: millrace.wire.v1.News
+	(*Greeting)(nil),         // 13: millrace.wire.v1.Greeting
+	(*Demand)(nil),           // 14: millrace.wire.v1.Demand
+	(*Workers)(nil),          // 15: millrace.wire.v1.Workers
+	(*Supply)(nil),           // 16: millrace.wire.v1.Supply
+	(*Report)(nil),           // 17: millrace.wire.v1.Report
+	(*Leadership)(nil),       // 18: millrace.wire.v1.Leadership
+	(*api.Response)(nil),     // 19: millrace.v1.Response
+	(*record.Receipt)(nil),   // 20: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil), // 21: millrace.v1.ActivateJobs
+	(*record.Change)(nil),    // 22: millrace.record.v1.Change
+	(*record.Member)(nil),    // 23: millrace.record.v1.Member
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	15, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	16, // 3: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
-	17, // 4: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	18, // 5: millrace.wire.v1.News.changes:type_name -> millrace.record.v1.Change
-	2,  // 6: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	19, // 7: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	8,  // 8: millrace.wire.v1.Greeting.news:type_name -> millrace.wire.v1.News
-	11, // 9: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	14, // 10: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	19, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	20, // 3: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	21, // 4: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	10, // 5: millrace.wire.v1.Tail.entries:type_name -> millrace.wire.v1.Entry
+	2,  // 6: millrace.wire.v1.Standing.stage:type_name -> millrace.wire.v1.Standing.Stage
+	22, // 7: millrace.wire.v1.News.changes:type_name -> millrace.record.v1.Change
+	3,  // 8: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	23, // 9: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	12, // 10: millrace.wire.v1.Greeting.news:type_name -> millrace.wire.v1.News
+	15, // 11: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	18, // 12: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -1283,8 +1585,8 @@ func file_millrace_wire_v1_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   12,
+			NumEnums:      4,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

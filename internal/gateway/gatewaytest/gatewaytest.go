@@ -109,6 +109,10 @@ func Sample(req *api.Request) *api.Response {
 				{Id: 1, Leader: 1, Replicas: []uint64{1}, FirstKey: 1, LastKey: 99},
 				{Id: 2, Replicas: []uint64{1}, FirstKey: 100, LastKey: Key + 1},
 			},
+			Moves: []*api.Move{{
+				From: &api.Shard{Id: 1, Leader: 1, Replicas: []uint64{1}, FirstKey: 1, LastKey: 99},
+				To:   []*api.Shard{{Id: 3, Replicas: []uint64{1}, FirstKey: 1, LastKey: 49}, {Id: 4, Replicas: []uint64{2}, FirstKey: 50, LastKey: 99}},
+			}},
 		}}
 	}
 	return resp

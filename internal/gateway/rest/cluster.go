@@ -6,6 +6,14 @@ func getCluster(*call) *api.Request {
 	return &api.Request{Op: &api.Request_GetCluster{GetCluster: &api.GetCluster{}}}
 }
 
+type drainRequest struct {
+	Cancel bool `json:"cancel,omitempty" doc:"Has the node take its share again instead."`
+}
+
+func drain(c *call, body *drainRequest) *api.Request {
+	return &api.Request{Op: &api.Request_Drain{Drain: &api.Drain{Node: c.path("id"), Cancel: body.Cancel}}}
+}
+
 // Cluster is one node's picture of the cluster.
 type Cluster struct {
 	ID              string   `json:"id"`
@@ -13,6 +21,16 @@ type Cluster struct {
 	Nodes           []Node   `json:"nodes"`
 	Shards          []Shard  `json:"shards"`
 	CatalogReplicas []uint64 `json:"catalogReplicas" doc:"The nodes that hold membership and deployments."`
+	CatalogGroup    uint64   `json:"catalogGroup" doc:"The id under which they hold them, as if it were a shard's."`
+	Moves           []Move   `json:"moves"`
+	Settled         bool     `json:"settled" doc:"No move is under way, and none is called for."`
+}
+
+// A Move is a shard's splitting or moving, after which the new shards have its keys.
+type Move struct {
+	From    Shard   `json:"from"`
+	To      []Shard `json:"to"`
+	Catalog bool    `json:"catalog,omitempty" doc:"It is the catalog that moves, and the keys mean nothing."`
 }
 
 // A Node is a member of the cluster.
@@ -25,6 +43,8 @@ type Node struct {
 	Detail      string `json:"detail,omitempty" doc:"Why it is not ready."`
 	Machine     string `json:"machine"`
 	Zone        string `json:"zone,omitempty"`
+	Draining    bool   `json:"draining,omitempty" doc:"An operator has said that it is to hold no replicas."`
+	Gone        bool   `json:"gone,omitempty" doc:"It has been silent for so long that its replicas are made again on others."`
 }
 
 // A Shard owns the instances in a range of keys.
@@ -41,8 +61,10 @@ func clusterOf(resp *api.Response) Cluster {
 	return Cluster{
 		ID: c.GetId(), Self: c.GetSelf(), CatalogReplicas: ids(c.GetCatalogReplicas()), Shards: list(c.GetShards(), shardOf),
 		Nodes: list(c.GetNodes(), func(n *api.Node) Node {
-			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone}
+			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone}
 		}),
+		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(),
+		Moves: list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
 	}
 }
 

@@ -41,6 +41,7 @@ var routes = []route{
 	{"GET", "/api/v1/signals/{key}", api.RoleRead, "Read the status of a signal", withQuery(getSignal), replyOf(signalStatusOf)},
 	{"GET", "/api/v1/shards/{id}/instances", api.RoleRead, "List the instances of a shard", withQuery(listInstances, "after"), replyOf(keysOf)},
 	{"GET", "/api/v1/cluster", api.RoleRead, "Read the nodes and shards", withQuery(getCluster), replyOf(clusterOf)},
+	{"POST", "/api/v1/nodes/{id}/drain", api.RoleAdmin, "Move all replicas off a node", withBody(drain), noContent},
 
 	{"POST", "/v2/process-instances/search", api.RoleRead, "Search instances", withBody(searchInstances), replyOf(instancePageOf)},
 	{"POST", "/v2/process-definitions/search", api.RoleRead, "Search definitions", withBody(searchDefinitions), replyOf(definitionPageOf)},

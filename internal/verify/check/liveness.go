@@ -117,7 +117,7 @@ func (l *liveness) apply(f *record.Fault) {
 		case record.Pause:
 			l.mark(l.stopped[n], from, until)
 		default:
-			if !f.Kind.OfClients() {
+			if !f.Kind.OfClients() && !f.Kind.Reshapes() {
 				l.mark(l.stopped[n], from, until)
 				l.mark(l.unfit[n], from, until.Add(restartGrace))
 			}

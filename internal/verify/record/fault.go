@@ -32,12 +32,16 @@ const (
 	LostReplies Kind = "lost-replies"
 	LateReplies Kind = "late-replies"
 	Flood       Kind = "flood"
+	Join        Kind = "join"
+	Drain       Kind = "drain"
+	Replace     Kind = "replace"
 )
 
 // Kinds lists every kind of fault.
 var Kinds = []Kind{
 	Kill, Exit, Reboot, Pause, Partition, OneWay, Flap, Delay,
 	Wipe, Rollback, Tear, Corrupt, SlowDisk, Clock, LostReplies, LateReplies, Flood,
+	Join, Drain, Replace,
 }
 
 // BadDisk reports whether the nodes return from k with less than they had stored.
@@ -48,6 +52,9 @@ func (k Kind) OfLinks() bool { return k == Partition || k == OneWay || k == Flap
 
 // OfClients reports whether k is done by the clients, leaving the nodes alone.
 func (k Kind) OfClients() bool { return k == LostReplies || k == LateReplies || k == Flood }
+
+// Reshapes reports whether k has shards split and move. It lasts until they are at rest, and excuses nothing.
+func (k Kind) Reshapes() bool { return k == Join || k == Drain || k == Replace }
 
 // A Fault was in force at most from From until Until.
 type Fault struct {
@@ -100,7 +107,7 @@ func (r *Record) validate(f *Fault) error {
 	if f.From.IsZero() || f.Until.Before(f.From) {
 		return errors.New(`give "from" and a later "until", both in RFC 3339`)
 	}
-	if len(f.Nodes) == 0 && !f.Kind.OfClients() {
+	if len(f.Nodes) == 0 && !f.Kind.OfClients() && !f.Kind.Reshapes() {
 		return errors.New(`list the "nodes" that it hit`)
 	}
 	known := r.Addresses()

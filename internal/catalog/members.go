@@ -1,0 +1,65 @@
+package catalog
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+func isActive(member *record.Member) bool { return !member.Gone && !member.Draining }
+
+// active returns the nodes that are to hold replicas.
+func (m *Map) active() []*record.Member {
+	return slices.DeleteFunc(slices.Clone(m.Members), func(member *record.Member) bool { return !isActive(member) })
+}
+
+func (m *Map) activeOf(ids []uint64) (nodes []*record.Member) {
+	for _, id := range ids {
+		if member := m.Member(id); isActive(member) {
+			nodes = append(nodes, member)
+		}
+	}
+	return nodes
+}
+
+// Listing returns how the catalog should list a node that is running and describes itself so.
+func (m *Map) Listing(self *record.Member) *record.Member {
+	listing, known := proto.CloneOf(self), m.MemberAt(self.PeerAddress)
+	listing.Id, listing.Cell, listing.Draining, listing.Gone = known.GetId(), known.GetCell(), known.GetDraining(), false
+	if known == nil {
+		listing.Id = uint64(len(m.Members) + 1)
+	}
+	return listing
+}
+
+func (m *Machine) list(member *record.Member) *api.Response {
+	if !proto.Equal(member, m.current.Member(member.Id)) {
+		m.commit(&record.Change{Members: []*record.Member{member}})
+		if m.arranger != nil {
+			m.arranger.stir()
+		}
+	}
+	return &api.Response{Key: m.current.Version()}
+}
+
+// amend changes what the catalog says of a node.
+func (m *Machine) amend(id uint64, change func(*record.Member)) *api.Response {
+	if m.current.Member(id) == nil {
+		return api.Failure(api.Code_NOT_FOUND, "there is no node %d: millrace status lists them", id)
+	}
+	member := proto.CloneOf(m.current.Member(id))
+	change(member)
+	return m.list(member)
+}
+
+func (m *Machine) drain(op *api.Drain) *api.Response {
+	others := slices.DeleteFunc(m.current.active(), func(member *record.Member) bool { return member.Id == op.Node })
+	if needed := len(m.current.Catalog.Replicas); !op.Cancel && len(others) < needed && m.current.Member(op.Node) != nil {
+		return api.Failure(api.Code_INVALID_STATE,
+			"each shard has %d replicas, and only %d other nodes can hold one: add a node before draining this one", needed, len(others))
+	}
+	return m.amend(op.Node, func(member *record.Member) { member.Draining = !op.Cancel })
+}

@@ -1,0 +1,80 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/steward"
+)
+
+// holdings are the groups that the catalog gives this node.
+type holdings struct {
+	held []*record.Placement
+	// estates has what each shard leaves its heirs on this node, apart from its rows.
+	estates map[uint64]*steward.Estate
+}
+
+// arrange makes the node's replicas those that the latest catalog calls for.
+func (e *Engine) arrange() {
+	m := e.copy.Map()
+	e.held = slices.DeleteFunc(m.Groups(), func(p *record.Placement) bool {
+		return !slices.Contains(p.Replicas, e.self) && !slices.ContainsFunc(m.Heirs(p.Id), e.holds)
+	})
+	shards, estates := 0, map[uint64]*steward.Estate{}
+	for _, p := range e.held {
+		if estates[p.Id] = e.estates[p.Id]; estates[p.Id] == nil {
+			estates[p.Id] = new(steward.Estate)
+		}
+		if p == m.Owner(p.FirstSlot) {
+			shards++
+		}
+	}
+	// A node that has just joined will soon have as many as any other.
+	e.estates, shards = estates, max(shards, len(m.Catalog.Replicas))
+	wanted := replica.Arrangement{LastGroup: m.LastGroup, CheckpointBytes: e.Sizes.CheckpointBytes / shards}
+	for _, p := range e.held {
+		wanted.Groups = append(wanted.Groups, e.describeGroup(m, p, e.Sizes.InstanceCache/shards))
+	}
+	e.host.Arrange(wanted)
+	e.router.ForgetEnded()
+}
+
+func (e *Engine) holds(p *record.Placement) bool { return slices.Contains(p.Replicas, e.self) }
+
+func (e *Engine) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes int) replica.GroupConfig {
+	g, origin := replica.GroupConfig{ID: p.Id, Replicas: p.Replicas}, m.Origin(p.Id)
+	if move := m.MoveOf(p.Id); move != nil {
+		g.Move = replica.Move{ID: catalog.MoveID(move), Nodes: catalog.NodesOf(move.To...)}
+	}
+	config := steward.Config{
+		ID: p.Id, Node: (*stewardsNode)(e), Runtime: e.Runtime, Meter: &e.Meter, Leaves: e.estates[p.Id],
+		Shard: shard.Config{Slots: catalog.Slots(p), Salt: m.Cluster, CacheBytes: cacheBytes},
+	}
+	if origin != nil {
+		g.Origin = replica.Origin{Move: catalog.MoveID(origin), Pending: m.Move(catalog.MoveID(origin)) != nil}
+		config.Heir, config.Inherits = true, e.estates[origin.From]
+	}
+	if m.HoldsCatalog(p.Id) {
+		g.Open = e.openCatalog
+		return g
+	}
+	// Replicas must act alike, so they go by the settings that their leader logs.
+	g.Preamble = marshal(&record.Command{Settings: &record.Settings{DedupWindow: e.DedupWindow.Milliseconds(), Retention: e.Retention.Milliseconds()}})
+	g.Open = func(seat replica.Seat) (replica.Machine, error) { return steward.Open(seat, config) }
+	return g
+}
+
+func (e *Engine) openCatalog(seat replica.Seat) (replica.Machine, error) {
+	return catalog.OpenMachine(seat, e.copy.Map().Changes[0], func(latest *catalog.Map) {
+		e.loop.Post(func() { e.copy.Add(0, latest.Changes) })
+	}), nil
+}
+
+// neighbours returns the nodes that this one talks to anyway: on the ring, and in its cell.
+func (e *Engine) neighbours() []uint64 {
+	ring := &record.Placement{Replicas: e.copy.Map().Neighbours(e.self)}
+	return slices.DeleteFunc(catalog.NodesOf(append(slices.Clip(e.held), ring)...), func(id uint64) bool { return id == e.self })
+}

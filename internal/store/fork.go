@@ -1,0 +1,52 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Fork returns a sealed Import that makes dir a copy of this store, whose rows must be
+// the state at the given position. The two share their files, so the cost is that of
+// writing what is still in memory. The copy is staged beside this store, with a suffix.
+//
+// Somebody is waiting, so from here on the store's checkpoints give way to nobody.
+func (s *Store) Fork(at Position, suffix, dir string, opts Options) (*Import, error) {
+	s.disk.urgent.Store(true)
+	i := &Import{dir: dir, staging: s.disk.dir + suffix, opts: opts.withDefaults(), stage: sealed}
+	i.parts = newParts(s.disk.fs, i.staging, s.disk.yield)
+	err := s.flush(at)
+	if err == nil {
+		err = s.disk.use(func() error { return s.disk.copyTo(i.staging) })
+	}
+	if err != nil {
+		return nil, fmt.Errorf("fork %s: %w", s.disk.dir, err)
+	}
+	return i, nil
+}
+
+// flush writes the outstanding checkpoint, which may be waiting behind those of other
+// stores, and then another. That one is written even if it is empty: Pebble copies none of
+// the manifest of a database that has not changed since it was opened.
+func (s *Store) flush(at Position) error {
+	for !s.flushed || s.checkpoint != nil || s.durable != at {
+		c := s.checkpoint
+		if c == nil {
+			c, s.flushed = s.Freeze(at), true
+		}
+		if err := c.Write(); err != nil {
+			return err
+		}
+		s.Finish(c)
+	}
+	return nil
+}
+
+func (d *disk) copyTo(dir string) error {
+	if err := d.fs.RemoveAll(dir); err != nil {
+		return err
+	}
+	if err := errors.Join(d.db.Checkpoint(dir), d.failure()); err != nil {
+		return err
+	}
+	return writeFormat(d.fs, dir)
+}
