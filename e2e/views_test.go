@@ -36,6 +36,7 @@ func useViewRoutes(d door, definition rest.Key) {
 	require.Equal(t, instance.StartDate, element.StartDate)
 	label := search[rest.VariablePage](d, "variables", object{"name": "label"}).Items[0]
 	require.Equal(t, []any{`"O-1"`, element.ElementInstanceKey}, []any{label.Value, label.ScopeKey})
+	require.Empty(t, search[rest.UserTaskPage](d, "user-tasks", nil).Items)
 	require.Empty(t, search[rest.IncidentPage](d, "incidents", nil).Items)
 	require.Empty(t, search[rest.IncidentPage](d, fmt.Sprintf("process-instances/%d/incidents", instance.ProcessInstanceKey), nil).Items)
 

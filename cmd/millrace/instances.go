@@ -1,48 +1,47 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"net/http"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 )
 
 func init() { root.AddCommand(instancesCommand()) }
 
-// viewsAtOnce is how many views a listing asks for at the same time.
-const viewsAtOnce = 16
-
-// An instanceList gathers the views that pass its filter.
+// An instanceList gathers the pages of a search.
 type instanceList struct {
-	process, state string
-	limit          int
+	process, state, businessID, element string
+	incident, oldestFirst               bool
+	limit                               int
 
 	Items []rest.View `json:"items"`
 	// More says that the limit cut the list short.
-	More bool `json:"more"`
+	More          bool     `json:"more"`
+	MissingShards []uint64 `json:"missingShards"`
 }
 
 func instancesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "instances [INSTANCE]",
-		Short: "List instances, or show one and what it waits for",
-		Long: `List instances, or show one and what it waits for.
-
-The list is in the order of keys. It is made by reading every instance until it
-is full, so a filter that few pass is slow on a large cluster.`,
-		Args: cobra.MaximumNArgs(1),
+		Short: "List instances, newest first, or show one and what it waits for",
+		Args:  cobra.MaximumNArgs(1),
 	}
-	list := &instanceList{Items: []rest.View{}}
+	list := &instanceList{Items: []rest.View{}, MissingShards: []uint64{}}
 	cmd.Flags().StringVar(&list.process, "process", "", "only instances of this process")
 	cmd.Flags().StringVar(&list.state, "state", "", "only instances that are active, completed or terminated")
+	cmd.Flags().StringVar(&list.businessID, "business-id", "", "only instances that were started with this business id")
+	cmd.Flags().StringVar(&list.element, "element", "", "only instances in which this element is active")
+	cmd.Flags().BoolVar(&list.incident, "incident", false, "only instances that have an incident")
+	cmd.Flags().BoolVar(&list.oldestFirst, "oldest-first", false, "begin with the instances that started first")
 	cmd.Flags().IntVar(&list.limit, "limit", 50, "the most to list, or 0 for all")
 	remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		if len(args) == 1 {
@@ -54,68 +53,42 @@ is full, so a filter that few pass is slow on a large cluster.`,
 		if err := list.fill(ctx, r); err != nil {
 			return err
 		}
-		return r.report(list, list.describe)
+		if err := r.report(list, list.describe); err != nil || len(list.MissingShards) == 0 {
+			return err
+		}
+		return fmt.Errorf("the list lacks the instances of shards %v, which did not answer: see `millrace status`", list.MissingShards)
 	})
 	return cmd
 }
 
+func (l *instanceList) search() map[string]any {
+	filter := map[string]any{"processDefinitionId": l.process, "state": strings.ToUpper(l.state), "businessId": l.businessID, "elementId": l.element}
+	maps.DeleteFunc(filter, func(_ string, value any) bool { return value == "" })
+	if l.incident {
+		filter["hasIncident"] = true
+	}
+	search := map[string]any{"filter": filter}
+	if !l.oldestFirst {
+		search["sort"] = []any{map[string]any{"field": "startDate", "order": "DESC"}}
+	}
+	return search
+}
+
 func (l *instanceList) fill(ctx context.Context, r *remote) error {
-	var cluster rest.Cluster
-	if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
-		return err
-	}
-	for _, shard := range cluster.Shards {
-		for after := rest.Key(0); !l.More; {
-			var page rest.Keys
-			if err := r.get(ctx, &page, "/api/v1/shards/%d/instances?after=%d", shard.ID, after); err != nil {
-				return fmt.Errorf("shard %d: %w", shard.ID, err)
-			}
-			if len(page.Keys) == 0 {
-				break
-			}
-			if err := l.add(ctx, r, page.Keys); err != nil {
-				return err
-			}
-			after = page.Keys[len(page.Keys)-1]
-		}
-	}
-	return nil
-}
-
-func (l *instanceList) add(ctx context.Context, r *remote, keys []rest.Key) error {
-	for chunk := range slices.Chunk(keys, viewsAtOnce) {
-		views, err := r.views(ctx, chunk)
-		if err != nil {
+	const largestPage = 1000
+	search, limit := l.search(), cmp.Or(max(0, l.limit), math.MaxInt)
+	var page rest.InstancePage
+	for l.More = true; l.More && len(l.Items) < limit; l.More = page.Page.HasMore {
+		search["page"] = map[string]any{"limit": min(largestPage, limit-len(l.Items)), "after": page.Page.EndCursor}
+		page = rest.InstancePage{}
+		if err := r.post(ctx, "/v2/process-instances/search", search, &page); err != nil {
 			return err
 		}
-		for _, v := range views {
-			if l.process != "" && l.process != v.ProcessDefinitionID || l.state != "" && !strings.EqualFold(l.state, v.State) {
-				continue
-			}
-			if l.More = l.limit > 0 && len(l.Items) == l.limit; l.More {
-				return nil
-			}
-			l.Items = append(l.Items, v)
-		}
+		l.Items, l.MissingShards = append(l.Items, page.Items...), append(l.MissingShards, page.MissingShards...)
 	}
+	slices.Sort(l.MissingShards)
+	l.MissingShards = slices.Compact(l.MissingShards)
 	return nil
-}
-
-// views waits for the views of keys, and leaves out instances that retention has just removed.
-func (r *remote) views(ctx context.Context, keys []rest.Key) ([]rest.View, error) {
-	views := make([]rest.View, len(keys))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, key := range keys {
-		group.Go(func() error {
-			err := r.get(ctx, &views[i], "/v2/process-instances/%d?minVersion=1", key)
-			if problem, ok := errors.AsType[*rest.Problem](err); ok && problem.Status == http.StatusNotFound {
-				return nil
-			}
-			return err
-		})
-	}
-	err := group.Wait()
-	return slices.DeleteFunc(views, func(v rest.View) bool { return v.ProcessInstanceKey == 0 }), err
 }
 
 func (l *instanceList) describe(w io.Writer) {

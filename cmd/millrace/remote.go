@@ -118,7 +118,7 @@ func (r *remote) do(ctx context.Context, call remoteCall, reply any) error {
 	switch {
 	case failure == nil:
 		return ctx.Err()
-	case inDoubt && call.method != http.MethodGet:
+	case inDoubt && r.requestID != "":
 		return fmt.Errorf("%w\nIt may still take effect. To find out safely, run the command again with --request-id %s", failure, r.requestID)
 	case neverConnected(failure):
 		return fmt.Errorf("%w\nIs a node running there? Start one with `millrace up`, or give --address", failure)

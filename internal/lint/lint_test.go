@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"record", "auth", "gateway/serve", "bpmn", "dmn", "index", "search", "mesh", "loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
 	{"wire", "backup", "deployment", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
 	{"shard", "replica", "login"},
-	{"view", "router"},
+	{"view", "export", "router"},
 	{"steward", "catalog"},
 	{"dispatch"},
 	{"engine"},

@@ -33,6 +33,9 @@ func (inst *Instance) Scopes() iter.Seq[ActiveElement] {
 	}
 }
 
+// Holder returns the element that the wait ends with.
+func (w *Wait) Holder() ActiveElement { return ActiveElement{w.token} }
+
 // Element returns the element of the model.
 func (a ActiveElement) Element() *bpmn.Element { return a.token.element }
 

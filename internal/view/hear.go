@@ -77,8 +77,11 @@ func (b *batch) outline(inst *process.Instance) {
 		add(index.Troubled, 0)
 	}
 	for w := range inst.Waits() {
-		if w.Kind == process.TimerWait {
+		switch w.Kind {
+		case process.TimerWait:
 			b.terms = append(b.terms, index.NewTerm(index.Timer, 0, uint64(max(w.DueAt, w.OpenedAt)/hour)))
+		case process.UserTaskWait:
+			add(index.Task, w.Holder().Element().Index)
 		}
 	}
 	b.entries = index.AppendEntry(b.entries, inst.StartedAt, inst.EndedAt, inst.DefinitionKey, b.terms)

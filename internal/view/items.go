@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/bpmn"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/search"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -40,6 +39,8 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 			}
 		case api.Search_VARIABLES:
 			s.variables(kept, emit)
+		case api.Search_USER_TASKS:
+			s.userTasks(kept, emit)
 		default:
 			s.elements(kept, emit)
 		}
@@ -75,6 +76,18 @@ func (s *Search) elements(kept shard.Kept, emit emitter) {
 	}
 }
 
+func (s *Search) userTasks(kept shard.Kept, emit emitter) {
+	for w := range kept.Waits() {
+		if w.Kind != process.UserTaskWait || s.passed(kept, w.ID) {
+			continue
+		}
+		task := kept.UserTask(w.Holder().Key())
+		if task.Definition = kept.Definition(); s.admits(ofUserTask(task)) && !emit(&api.Item{UserTask: task}, w.ID, "") {
+			return
+		}
+	}
+}
+
 func (s *Search) variables(kept shard.Kept, emit emitter) {
 	for scope := range kept.Scopes() {
 		if s.passed(kept, scope.Version()) {
@@ -95,110 +108,5 @@ func (s *Search) variables(kept shard.Kept, emit emitter) {
 				return
 			}
 		}
-	}
-}
-
-func ofOwner(inst *process.Instance) search.Facts {
-	return func(c search.Condition) search.Verdict {
-		switch c.Field {
-		case api.FieldInstanceKey:
-			return c.Number(int64(inst.Key))
-		case api.FieldBusinessID:
-			return c.Texts(inst.BusinessID)
-		}
-		return search.Unknown
-	}
-}
-
-func ofTimes(startedAt, endedAt int64) search.Facts {
-	return func(c search.Condition) search.Verdict {
-		switch c.Field {
-		case api.FieldStartDate:
-			return c.Number(startedAt)
-		case api.FieldEndDate:
-			return c.Optional(endedAt)
-		}
-		return search.Unknown
-	}
-}
-
-func ofInstance(inst *process.Instance) search.Facts {
-	each := func(text func(process.ActiveElement) string) (texts []string) {
-		for active := range inst.ActiveElements() {
-			texts = append(texts, text(active))
-		}
-		return texts
-	}
-	return func(c search.Condition) search.Verdict {
-		switch c.Field {
-		case api.FieldState:
-			return c.Texts(inst.State.String())
-		case api.FieldHasIncident:
-			return c.Truth(inst.Summary().HasIncident)
-		case api.FieldParentKey:
-			return c.Optional(int64(inst.Summary().View(inst.Key).ParentInstanceKey))
-		case api.FieldElementID:
-			return c.Texts(each(func(a process.ActiveElement) string { return a.Element().ID })...)
-		case api.FieldErrorMessage:
-			return c.Texts(each(func(a process.ActiveElement) string { return a.Describe().Incident.GetMessage() })...)
-		case api.FieldVariables:
-			var values []string
-			for scope := range inst.Scopes() {
-				values = append(values, string(scope.Variable(c.Variable)))
-			}
-			return c.Texts(values...)
-		}
-		return search.Unknown
-	}
-}
-
-func ofElement(e *bpmn.Element) search.Facts {
-	return func(c search.Condition) search.Verdict {
-		switch c.Field {
-		case api.FieldElementID:
-			return c.Texts(e.ID)
-		case api.FieldElementName:
-			return c.Texts(cmp.Or(e.Name, e.ID))
-		case api.FieldType:
-			return c.Texts(e.Type)
-		}
-		return search.Unknown
-	}
-}
-
-// ofElementInstance leaves out the state, which the gateway has seen to.
-func ofElementInstance(e *api.ElementInstance) search.Facts {
-	return func(c search.Condition) search.Verdict {
-		switch c.Field {
-		case api.FieldElementInstanceKey:
-			return c.Optional(int64(e.Key))
-		case api.FieldHasIncident:
-			return c.Truth(e.Incident != nil)
-		case api.FieldIncidentKey:
-			return c.Optional(int64(e.Incident.GetKey()))
-		case api.FieldJobKey:
-			return c.Optional(int64(e.Incident.GetJobKey()))
-		case api.FieldErrorType:
-			return c.Texts(e.Incident.GetType())
-		case api.FieldErrorMessage:
-			return c.Texts(e.Incident.GetMessage())
-		case api.FieldCreationTime:
-			return c.Optional(e.Incident.GetRaisedAt())
-		}
-		return search.Unknown
-	}
-}
-
-func ofVariable(v *api.Variable) search.Facts {
-	return func(c search.Condition) search.Verdict {
-		switch c.Field {
-		case api.FieldName:
-			return c.Texts(v.Name)
-		case api.FieldValue:
-			return c.Texts(string(v.Value))
-		case api.FieldScopeKey:
-			return c.Optional(int64(v.ScopeKey))
-		}
-		return search.Unknown
 	}
 }

@@ -28,6 +28,7 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 			Key: 6, ElementId: "book", Name: "Book", Type: "SERVICE_TASK", StartedAt: Time,
 			Incident: &api.Incident{Key: 5, Type: "JOB_NO_RETRIES", Message: "no ship", RaisedAt: Time, JobKey: 7},
 		},
+		UserTask: &api.UserTask{Key: 6, InstanceKey: Key, Definition: instance.Definition, ElementId: "check", CreatedAt: Time},
 		Variable: &api.Variable{Name: "port", Value: []byte(`"Oslo"`), ScopeKey: Key},
 	}}}
 	if req.GetSearch().GetLimit() == 1 && req.GetSearch().From == nil {

@@ -20,6 +20,7 @@ type (
 	incidentFilter   filter
 	elementFilter    filter
 	variableFilter   filter
+	userTaskFilter   filter
 )
 
 var filterKinds = map[reflect.Type]api.Search_Kind{
@@ -28,6 +29,7 @@ var filterKinds = map[reflect.Type]api.Search_Kind{
 	reflect.TypeFor[incidentFilter]():   api.Search_INCIDENTS,
 	reflect.TypeFor[elementFilter]():    api.Search_ELEMENTS,
 	reflect.TypeFor[variableFilter]():   api.Search_VARIABLES,
+	reflect.TypeFor[userTaskFilter]():   api.Search_USER_TASKS,
 }
 
 var operators = map[string]api.Condition_Operator{

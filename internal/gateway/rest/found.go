@@ -13,10 +13,15 @@ type (
 	IncidentPage   Page[Incident]
 	ElementPage    Page[ElementInstance]
 	VariablePage   Page[Variable]
+	UserTaskPage   Page[UserTask]
 )
 
 func instancePageOf(resp *api.Response) InstancePage {
 	return InstancePage(pageOf(resp, func(item *api.Item) View { return viewOf(item.Instance) }))
+}
+
+func userTaskPageOf(resp *api.Response) UserTaskPage {
+	return UserTaskPage(pageOf(resp, func(item *api.Item) UserTask { return userTaskOf(item.UserTask) }))
 }
 
 // A ProcessDefinition is one version of a process.

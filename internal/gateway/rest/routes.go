@@ -49,6 +49,7 @@ var routes = []route{
 	{"POST", "/v2/process-instances/{key}/incidents/search", api.RoleRead, "Search the incidents of an instance",
 		withBody(searchIncidentsOfInstance), replyOf(incidentPageOf)},
 	{"POST", "/v2/element-instances/search", api.RoleRead, "Search element instances", withBody(searchElements), replyOf(elementPageOf)},
+	{"POST", "/v2/user-tasks/search", api.RoleRead, "Search user tasks", withBody(searchUserTasks), replyOf(userTaskPageOf)},
 	{"POST", "/v2/variables/search", api.RoleRead, "Search variables", withBody(searchVariables).and("truncateValues"), replyOf(variablePageOf)},
 	{"GET", "/v2/process-definitions/{key}", api.RoleRead, "Read a definition", withQuery(getDefinition), replyOf(processDefinitionReply)},
 	{"GET", "/v2/process-definitions/{key}/xml", api.RoleRead, "Read the XML of a definition", withQuery(getDefinition), replyOf(xmlOf)},

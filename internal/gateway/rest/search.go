@@ -33,6 +33,7 @@ type (
 	incidentSearch   searchRequest[incidentFilter]
 	elementSearch    searchRequest[elementFilter]
 	variableSearch   searchRequest[variableFilter]
+	userTaskSearch   searchRequest[userTaskFilter]
 )
 
 func searchInstances(c *call, b *instanceSearch) *api.Request {
@@ -62,6 +63,10 @@ func searchVariables(c *call, b *variableSearch) *api.Request {
 	req := (*searchRequest[variableFilter])(b).parse(c, api.Search_VARIABLES)
 	req.GetSearch().Truncate = c.flag("truncateValues", true)
 	return req
+}
+
+func searchUserTasks(c *call, b *userTaskSearch) *api.Request {
+	return (*searchRequest[userTaskFilter])(b).parse(c, api.Search_USER_TASKS)
 }
 
 func (b *searchRequest[Filter]) parse(c *call, kind api.Search_Kind) *api.Request {

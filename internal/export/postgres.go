@@ -1,0 +1,212 @@
+// Package export copies the change feed into PostgreSQL.
+//
+// The database holds the cursors beside the events, and one transaction locks a cursor,
+// stores a page and moves the cursor on. So each event is written once however a copy
+// ends, and copies share the work without knowing of each other.
+package export
+
+import (
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+//go:embed schema.sql
+var schema string
+
+const (
+	// restFor is how long a cursor that has caught up is left alone, and retryAfter one that failed.
+	restFor, retryAfter = 200 * time.Millisecond, time.Second
+	// A copy that freezes or is cut off loses its cursor to the others after lockFor.
+	// Reading the feed takes less.
+	lockFor, readFor = 30 * time.Second, 20 * time.Second
+)
+
+// ErrPassed says that retention has deleted events which were not exported.
+var ErrPassed = errors.New("retention has passed the export, and some events are gone")
+
+// Config describes one copy of the export.
+type Config struct {
+	// URL is PostgreSQL's connection string. The tables go into its default schema.
+	URL string
+	// Cluster is the id of the cluster that Read reads.
+	Cluster string
+	// Read returns a page of the feed.
+	Read func(ctx context.Context, cursor string, acceptLoss bool) (rest.Feed, error)
+	// Workers is how many cursors this copy follows at a time.
+	Workers    int
+	AcceptLoss bool
+	Logger     *slog.Logger
+}
+
+type exporter struct {
+	Config
+	pool *pgxpool.Pool
+}
+
+// Postgres exports until ctx ends, or until something is wrong that waiting will not mend.
+func Postgres(ctx context.Context, config Config) error {
+	settings, err := pgxpool.ParseConfig(config.URL)
+	if err != nil {
+		return err
+	}
+	settings.MaxConns = int32(config.Workers)
+	pool, err := pgxpool.NewWithConfig(ctx, settings)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	e := &exporter{config, pool}
+	if err := pgx.BeginFunc(ctx, pool, func(tx pgx.Tx) error { return e.prepare(ctx, tx) }); err != nil {
+		return fmt.Errorf("cannot prepare the database: %w", err)
+	}
+	e.Logger.Info("exporting", "cluster", e.Cluster)
+	workers, working := errgroup.WithContext(ctx)
+	for range e.Workers {
+		workers.Go(func() error { return e.work(working) })
+	}
+	return workers.Wait()
+}
+
+// prepare makes the tables and the first cursor, unless another copy has.
+func (e *exporter) prepare(ctx context.Context, tx pgx.Tx) error {
+	if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtext('millrace_cursors'));"+schema); err != nil {
+		return err
+	}
+	var cluster string
+	switch err := tx.QueryRow(ctx, "SELECT cluster FROM millrace_cursors LIMIT 1").Scan(&cluster); {
+	case errors.Is(err, pgx.ErrNoRows):
+		return e.addCursor(ctx, tx, "")
+	case err == nil && cluster != e.Cluster:
+		return fmt.Errorf("it has the events of cluster %s, and this is cluster %s: use another database or schema", cluster, e.Cluster)
+	default:
+		return err
+	}
+}
+
+func (e *exporter) addCursor(ctx context.Context, tx pgx.Tx, cursor string) error {
+	_, err := tx.Exec(ctx, "INSERT INTO millrace_cursors (cluster, cursor) VALUES ($1, $2)", e.Cluster, cursor)
+	return err
+}
+
+func (e *exporter) work(ctx context.Context) error {
+	for {
+		var pause time.Duration
+		switch err := pgx.BeginFunc(ctx, e.pool, func(tx pgx.Tx) error { return e.turn(ctx, tx) }); {
+		case ctx.Err() != nil:
+			return nil
+		case err == nil:
+		case errors.Is(err, pgx.ErrNoRows):
+			pause = restFor / 2
+		case lasting(err):
+			return err
+		default:
+			e.Logger.Warn("the database failed; trying again", "error", err)
+			pause = retryAfter
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// lasting reports whether an error is in the request, the data or the tables.
+func lasting(err error) bool {
+	if problem, ok := errors.AsType[*rest.Problem](err); ok {
+		return problem.Status < http.StatusInternalServerError
+	}
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		const badData, brokenConstraint, badStatementOrRights = "22", "23", "42"
+		class := refusal.Code[:2]
+		return class == badData || class == brokenConstraint || class == badStatementOrRights
+	}
+	return errors.Is(err, ErrPassed)
+}
+
+// turn moves on the cursor that has waited longest, of those that no other worker has.
+func (e *exporter) turn(ctx context.Context, tx pgx.Tx) error {
+	if _, err := tx.Exec(ctx, fmt.Sprint("SET LOCAL idle_in_transaction_session_timeout = ", lockFor.Milliseconds())); err != nil {
+		return err
+	}
+	var id int64
+	var cursor string
+	const take = "SELECT id, cursor FROM millrace_cursors WHERE due_at <= now() ORDER BY due_at LIMIT 1 FOR UPDATE SKIP LOCKED"
+	if err := tx.QueryRow(ctx, take).Scan(&id, &cursor); err != nil {
+		return err
+	}
+	page, pause, err := e.read(ctx, cursor)
+	if err == nil && len(page.Events) > 0 {
+		err = store(ctx, tx, page.Events)
+	}
+	if err == nil && page.Rest != "" {
+		err = e.addCursor(ctx, tx, page.Rest)
+	}
+	if err == nil {
+		const move = "UPDATE millrace_cursors SET cursor = $2, due_at = clock_timestamp() + $3, lost_at = CASE WHEN $4 THEN now() ELSE lost_at END WHERE id = $1"
+		_, err = tx.Exec(ctx, move, id, page.Cursor, pause, page.Lost)
+	}
+	return err
+}
+
+// read returns an empty page for a shard that is down, so that its cursor goes to the
+// back of the queue and the other shards are exported meanwhile.
+func (e *exporter) read(ctx context.Context, cursor string) (page rest.Feed, pause time.Duration, err error) {
+	reading, cancel := context.WithTimeout(ctx, readFor)
+	defer cancel()
+	page, err = e.Read(reading, cursor, e.AcceptLoss)
+	problem, _ := errors.AsType[*rest.Problem](err)
+	switch {
+	case problem != nil && problem.Status == http.StatusConflict:
+		return page, 0, ErrPassed
+	case err != nil && (lasting(err) || ctx.Err() != nil):
+		return page, 0, err
+	case err != nil:
+		e.Logger.Warn("cannot read the feed; trying again", "cursor", cursor, "error", err)
+		return rest.Feed{Cursor: cursor}, retryAfter, nil
+	case page.Lost:
+		e.Logger.Warn("retention has passed the export; going on without some events", "cursor", cursor)
+	}
+	if page.CaughtUp {
+		pause = restFor
+	}
+	return page, pause, nil
+}
+
+var columns = []string{
+	"process_instance_key", "version", "type", "time", "process_definition_id", "process_definition_version", "business_id", "element_id", "event",
+}
+
+func store(ctx context.Context, tx pgx.Tx, events []rest.FeedEvent) error {
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"millrace_events"}, columns, pgx.CopyFromSlice(len(events), func(i int) ([]any, error) {
+		e := &events[i]
+		at, badTime := time.Parse(time.RFC3339, string(e.Time))
+		whole, badEvent := json.Marshal(e)
+		return []any{
+			int64(e.ProcessInstanceKey), int64(e.Version), e.Type, at, text(e.ProcessDefinitionID), e.ProcessDefinitionVersion,
+			text(e.BusinessID), text(e.ElementID), whole,
+		}, errors.Join(badTime, badEvent)
+	}))
+	return err
+}
+
+// text returns NULL for nothing, and replaces the one character that PostgreSQL cannot hold.
+func text(s string) any {
+	if s == "" {
+		return nil
+	}
+	return strings.ReplaceAll(s, "\x00", "\uFFFD")
+}
