@@ -1,4 +1,4 @@
-# All but test-clients needs only Go. The tools are fetched by `go run`.
+# All but test-clients and test-postgres needs only Go. The tools are fetched by `go run`.
 STATICCHECK := go run honnef.co/go/tools/cmd/staticcheck@v0.8.2
 BUF         := go run github.com/bufbuild/buf/cmd/buf@v1.76.0
 MODULE      := github.com/millrace-io/millrace
@@ -15,7 +15,7 @@ RACE_E2E      := KillingEachNode|Snapshot|EveryRoute
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
-.PHONY: build demo test test-unit test-race test-cluster test-disk test-clients lint generate soak test-feel fuzz bench
+.PHONY: build demo test test-unit test-race test-cluster test-disk test-clients test-postgres lint generate soak test-feel fuzz bench
 .NOTPARALLEL:
 
 build:
@@ -24,7 +24,7 @@ build:
 demo: build
 	bin/millrace demo
 
-test: lint test-unit test-race test-cluster test-disk test-clients
+test: lint test-unit test-race test-cluster test-disk test-clients test-postgres
 
 test-unit:
 	go test $(UNIT_TESTS)
@@ -46,10 +46,14 @@ include e2e/clients.mk
 test-clients: $(CLIENTS)
 	go test -count 1 -tags clients -run StockClients ./e2e
 
+test-postgres:
+	@command -v initdb >/dev/null || ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || { set -x; apt-get update -q && apt-get install -qy postgresql; }
+	go test -count 1 -tags postgres -run Postgres ./e2e
+
 lint:
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l .) && [ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags mount,clients,oracle ./...
-	$(STATICCHECK) -tags mount,clients,oracle ./...
+	go vet -tags mount,clients,postgres,oracle ./...
+	$(STATICCHECK) -tags mount,clients,postgres,oracle ./...
 
 generate:
 	$(BUF) generate

@@ -71,12 +71,9 @@ func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 	t.Logf("faults: %v\ncases: %v\nwith a live majority, the latest timer: %d ms, the longest wait: %d ms", struck, cases, latest, longest)
 	if count >= 100 {
 		maps.DeleteFunc(cases, func(_ string, n int) bool { return n > 0 })
-		require.Subset(t, append(rulesOutOfReach, scriptedRules...), slices.Collect(maps.Keys(cases)), "these rules had no case")
+		require.Subset(t, scriptedRules, slices.Collect(maps.Keys(cases)), "these rules had no case")
 	}
 }
-
-// Search is not among the engine's requests.
-var rulesOutOfReach = []string{"search-never-goes-back"}
 
 // These get a handful of cases in 500 seeds, or none, so a script of their own
 // makes sure of them: TestLiveShardsDeliverASignalPastADeadOne.

@@ -130,9 +130,12 @@ func (w *world) storm() {
 	if !w.roughStart {
 		vandals.spawn(vandalize)
 	}
+	onlooker := newOnlooker(w)
+	w.employ(onlooker.look)
 	w.tellStories()
 	w.must(w.eventually(time.Hour, vandals.idle), "a fault never ended")
 	w.close()
+	onlooker.audit()
 }
 
 // keepSpawning starts tasks at random for the length of the plan, however the earlier ones fare.

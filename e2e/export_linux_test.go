@@ -1,0 +1,194 @@
+//go:build postgres
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+// A database is a PostgreSQL of the test's own, reached through a socket in its folder.
+type database struct {
+	t        *testing.T
+	dir, bin string
+	owner    *syscall.Credential
+	server   *exec.Cmd
+}
+
+func startDatabase(t *testing.T) *database {
+	initdb, err := exec.LookPath("initdb")
+	if err != nil {
+		found, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
+		require.NotEmpty(t, found, "this test needs PostgreSQL's programs: install them, or put initdb on the PATH")
+		initdb = found[0]
+	}
+	// The test's own temporary folder is closed to other users.
+	dir, err := os.MkdirTemp("", "millrace-postgres-")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(dir)) })
+	db := &database{t: t, dir: dir, bin: filepath.Dir(initdb)}
+	if os.Geteuid() == 0 { // PostgreSQL refuses to run as root.
+		nobody, err := user.Lookup("nobody")
+		require.NoError(t, err)
+		uid, _ := strconv.Atoi(nobody.Uid)
+		db.owner = &syscall.Credential{Uid: uint32(uid), Gid: uint32(uid)}
+		require.NoError(t, os.Chown(dir, uid, uid))
+	}
+	output, err := db.program("initdb", "--no-sync", "--auth=trust", "--username=test", "--encoding=UTF8", "--locale=C").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	db.start()
+	t.Cleanup(db.crash)
+	return db
+}
+
+func (db *database) program(name string, args ...string) *exec.Cmd {
+	cmd := exec.Command(filepath.Join(db.bin, name), append(args, "-D", filepath.Join(db.dir, "data"))...)
+	cmd.Dir, cmd.SysProcAttr = db.dir, &syscall.SysProcAttr{Credential: db.owner}
+	return cmd
+}
+
+func (db *database) url() string { return "postgres://test@/postgres?host=" + db.dir }
+
+func (db *database) start() {
+	db.server = db.program("postgres", "-h", "", "-k", db.dir)
+	require.NoError(db.t, db.server.Start())
+	await(db.t, "PostgreSQL answers", func() bool { return db.number("SELECT 1") == 1 })
+}
+
+// crash stops the server at once, so that it has to recover from its log.
+func (db *database) crash() {
+	require.NoError(db.t, db.server.Process.Signal(syscall.SIGQUIT))
+	_ = db.server.Wait()
+}
+
+func query[T any](db *database, sql string) ([]T, error) {
+	conn, err := pgx.Connect(db.t.Context(), db.url())
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close(db.t.Context())
+	rows, _ := conn.Query(db.t.Context(), sql)
+	return pgx.CollectRows(rows, pgx.RowTo[T])
+}
+
+// number returns zero while the query cannot be answered.
+func (db *database) number(sql string) int {
+	numbers, err := query[int](db, sql)
+	if err != nil {
+		return 0
+	}
+	return numbers[0]
+}
+
+func (db *database) events() int { return db.number("SELECT count(*) FROM millrace_events") }
+
+// An exporter is a copy of `millrace export postgres`.
+type exporter struct {
+	*exec.Cmd
+	t   *testing.T
+	log strings.Builder
+}
+
+func (c *cluster) export(db *database, flags ...string) *exporter {
+	var addresses []string
+	for _, n := range c.Nodes {
+		addresses = append(addresses, n.HTTP)
+	}
+	args := append([]string{"export", "postgres", "--database", db.url(), "--workers", "2", "--address", strings.Join(addresses, ",")}, flags...)
+	e := &exporter{Cmd: exec.CommandContext(c.t.Context(), binary, args...), t: c.t}
+	e.Stderr = &e.log
+	require.NoError(c.t, e.Start())
+	return e
+}
+
+// stop requires that the copy was still at work.
+func (e *exporter) stop(with syscall.Signal) {
+	require.NoError(e.t, e.Process.Signal(with))
+	_ = e.Wait()
+	require.NotEqual(e.t, 1, e.ProcessState.ExitCode(), e.log.String())
+}
+
+// requireExported waits until the database has as many events as the journals, and compares them.
+func (c *cluster) requireExported(db *database) {
+	var want []rest.FeedEvent
+	for _, key := range c.door(0).census() {
+		instance := c.door(0).instance(key)
+		for _, e := range c.door(0).journal(key) {
+			want = append(want, rest.FeedEvent{ProcessInstanceKey: key, BusinessID: instance.BusinessID, Definition: instance.Definition, Event: e})
+		}
+	}
+	await(c.t, fmt.Sprint(len(want), " events are exported"), func() bool { return db.events() >= len(want) })
+	got, err := query[rest.FeedEvent](db, "SELECT event FROM millrace_events ORDER BY process_instance_key, version")
+	require.NoError(c.t, err)
+	require.Equal(c.t, want, got)
+}
+
+func TestPostgresGetsEachEventOnceWhateverFails(t *testing.T) {
+	c, db := found(t, 3), startDatabase(t)
+	l := c.load()
+	progress := func() {
+		l.advance(150)
+		goal := db.events() + 100
+		await(t, "the export goes on", func() bool { return db.events() > goal })
+	}
+	copies := []*exporter{c.export(db), c.export(db), c.export(db)}
+	for turn := range 9 {
+		progress()
+		copies[turn%3].stop(syscall.SIGKILL)
+		copies[turn%3] = c.export(db)
+	}
+	progress()
+	c.Nodes[0].Kill()
+	progress()
+	c.revive(c.Nodes[0])
+	db.crash()
+	db.start()
+	progress()
+	l.audit()
+
+	// PostgreSQL's text and jsonb cannot hold these.
+	odd := object{"processDefinitionId": "order", "businessId": "a\x00b", "variables": object{"ref": "\x00", "queue": "none"}}
+	c.door(0).must(post(odd, "/v2/process-instances"))
+	c.requireExported(db)
+	for _, e := range copies {
+		e.stop(syscall.SIGINT)
+	}
+
+	other := found(t, 1).export(db)
+	require.Error(t, other.Wait())
+	require.Contains(t, other.log.String(), "use another database")
+}
+
+func TestPostgresIsToldWhenRetentionHasPassedIt(t *testing.T) {
+	c, db := found(t, 1, "--retention", "1s"), startDatabase(t)
+	d, o := c.door(0), order{ref: "o-1"}
+	e, key := c.export(db), d.start(o)
+	await(t, "the start is exported", func() bool { return db.events() > 0 })
+	e.stop(syscall.SIGKILL)
+	d.pack(key)
+	d.must(post(nil, "/v2/process-instances/%d/cancellation", key))
+	await(t, "the instance is deleted", func() bool { return d.send(get("/api/v1/instances/%d", key)).status == 404 })
+
+	e = c.export(db)
+	require.Error(t, e.Wait())
+	require.Contains(t, e.log.String(), "--accept-loss")
+
+	e, key = c.export(db, "--accept-loss"), d.start(order{ref: "o-2"})
+	await(t, "the export goes on", func() bool {
+		return db.number(fmt.Sprint("SELECT count(*) FROM millrace_events WHERE process_instance_key = ", key)) > 0
+	})
+	require.Equal(t, 1, db.number("SELECT count(lost_at) FROM millrace_cursors"))
+	e.stop(syscall.SIGINT)
+}

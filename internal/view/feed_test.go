@@ -1,0 +1,124 @@
+package view
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+func beginning() *api.FeedCursor {
+	return &api.FeedCursor{Progress: &api.Progress{LastSlot: keys.Slots - 1}}
+}
+
+// A consumer has the events that it was given, by instance.
+type consumer map[uint64][]*api.Event
+
+func (c consumer) read(f *fixture, cursor *api.FeedCursor, limit uint32) *api.Feed {
+	response := f.Feed(&api.ReadFeed{Cursor: cursor, Limit: limit})
+	require.Equal(f.t, api.Code_OK, response.Code, response.Detail)
+	for _, step := range response.GetFeed().Steps {
+		c[step.InstanceKey] = append(c[step.InstanceKey], step.Events...)
+	}
+	return response.GetFeed()
+}
+
+// drain returns the last cursor for other slots that it was given.
+func (c consumer) drain(f *fixture, cursor *api.FeedCursor) (rest *api.FeedCursor) {
+	for page := (&api.Feed{Next: cursor}); !page.CaughtUp; {
+		if page = c.read(f, page.Next, 7); page.Rest != nil {
+			require.Nil(f.t, rest)
+			rest = page.Rest
+		}
+	}
+	return rest
+}
+
+func (f *fixture) journals(into consumer, instances []uint64) {
+	for _, key := range instances {
+		req := &api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key, Limit: 10_000}}}
+		if journal := f.shard.Read(req, f.now).GetJournal(); journal != nil {
+			into[key] = journal.Events
+		}
+	}
+}
+
+func TestACursorInTheMiddleOfACommitGoesOnInBothHalves(t *testing.T) {
+	low, high := newFixture(t), newFixture(t)
+	var started []uint64
+	for _, f := range []*fixture{low, high} {
+		var commands []*record.Command
+		for _, id := range "abcdefghijklmnopqrstuvwxyz" {
+			commands = append(commands, f.startCommand(parcel, string(id), ""))
+		}
+		f.commit(commands...)
+		started = instancesOf(f.find(api.Search_INSTANCES))
+	}
+	got, want := consumer{}, consumer{}
+	cursor := got.read(low, beginning(), 50).Next
+	require.NotZero(t, cursor.Steps)
+
+	low.keep(lowHalf)
+	high.keep(highHalf)
+	for _, f := range []*fixture{low, high} {
+		for _, key := range started {
+			for _, job := range f.jobs(key) {
+				f.complete(job)
+			}
+		}
+		f.journals(want, started)
+	}
+	require.Nil(t, got.drain(high, got.drain(low, cursor)))
+	require.Len(t, want, 26)
+	require.Equal(t, want, got)
+}
+
+func TestTheFeedFollowsAJournalIntoItsChunks(t *testing.T) {
+	f := newFixture(t)
+	key := f.startOrders(1)[0]
+	for i := range 500 {
+		f.must(f.command(&api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{ScopeKey: key, Variables: []byte(`{"a":"some text"}`)}}}))
+		if i%100 == 0 {
+			f.reopen()
+		}
+	}
+	got, want := consumer{}, consumer{}
+	got.drain(f, beginning())
+	f.journals(want, []uint64{key})
+	require.Equal(t, want, got)
+}
+
+func TestAConsumerIsToldOfWhatRetentionTook(t *testing.T) {
+	for name, lose := range map[string]func(*fixture, uint64){
+		"a journal":        func(f *fixture, key uint64) { f.cancel(key); f.pass(retention - 2000); f.startOrders(1); f.pass(3000) },
+		"the commit order": func(f *fixture, key uint64) { f.pass(2 * retention); f.pass(2 * retention) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.startOrders(1)
+			behind := consumer{}.read(f, beginning(), 100).Next
+			f.now++
+			lose(f, f.startOrders(1)[0])
+			require.Equal(t, name == "a journal", f.shard.TrimmedChange() <= behind.Progress.Change)
+			latest := f.startOrders(1)[0]
+
+			require.Equal(t, api.Code_INVALID_STATE, f.Feed(&api.ReadFeed{Cursor: behind, Limit: 100}).Code)
+			page := f.Feed(&api.ReadFeed{Cursor: behind, Limit: 100, AcceptLoss: true}).GetFeed()
+			require.True(t, page.Lost && page.CaughtUp)
+			require.Equal(t, latest, page.Steps[len(page.Steps)-1].InstanceKey)
+
+			// One that has read everything loses nothing, however long it stays away.
+			f.pass(2 * retention)
+			require.True(t, consumer{}.read(f, page.Next, 100).CaughtUp)
+		})
+	}
+}
+
+func TestACursorFromElsewhereIsRefused(t *testing.T) {
+	cursor := beginning()
+	cursor.Progress.Change = 5
+	require.Equal(t, api.Code_INVALID_ARGUMENT, newFixture(t).Feed(&api.ReadFeed{Cursor: cursor}).Code)
+}
