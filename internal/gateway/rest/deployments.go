@@ -92,7 +92,10 @@ func deleteResource(c *call, _ *deletionRequest) *api.Request {
 }
 
 type deletion struct {
-	ResourceKey Key `json:"resourceKey"`
+	ResourceKey    Key      `json:"resourceKey"`
+	UnreachedNodes []uint64 `json:"unreachedNodes" doc:"The nodes that may still start it."`
 }
 
-func deletionOf(resp *api.Response) deletion { return deletion{Key(resp.Key)} }
+func deletionOf(resp *api.Response) deletion {
+	return deletion{Key(resp.Key), ids(resp.GetDeployment().GetUnreachedNodes())}
+}

@@ -7,18 +7,12 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 )
 
-const (
-	// maxJobsMessage keeps a message with several jobs under the 4 MiB that clients accept by default.
-	maxJobsMessage = 3 << 20
-	// streamBatch is how many jobs a stream leases at a time. A worker that stops
-	// reading holds these, beyond what its own buffers took.
-	streamBatch = 32
-)
+// maxJobsMessage keeps a message with several jobs under the 4 MiB that clients accept by default.
+const maxJobsMessage = 3 << 20
 
 // activate waits for the engine even past the caller's deadline. The engine ends
 // a poll whose caller has left, and gives back the jobs that it had leased for it.
@@ -55,30 +49,6 @@ func fitInMessage(jobs []*zeebepb.Job) int {
 		return len(jobs)
 	}
 	return max(over, 1)
-}
-
-// StreamActivatedJobs polls on the worker's behalf. It asks for more only once
-// gRPC's flow control has taken the last batch, so a stalled worker gets no more.
-func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerStreamingServer[zeebepb.Job]) error {
-	if err := checkTenants(in.Tenants...); err != nil {
-		return err
-	}
-	ctx := rpc.Context()
-	for ctx.Err() == nil {
-		jobs, err := s.activate(ctx, &api.ActivateJobs{
-			Type: in.Type, Worker: in.Worker, Timeout: in.Timeout, MaxJobs: streamBatch,
-			FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait,
-		})
-		if err != nil {
-			return err
-		}
-		for _, job := range jobs {
-			if err := rpc.Send(job); err != nil {
-				return err
-			}
-		}
-	}
-	return ctx.Err()
 }
 
 func jobOf(j *api.Job) *zeebepb.Job {

@@ -166,20 +166,33 @@ func TestWaitsEndBeforeTheCallersDeadline(t *testing.T) {
 	})
 }
 
-// endlessJobs answers every poll in full, and counts the jobs.
-func endlessJobs(leased *atomic.Uint64, size int) api.Backend {
-	variables := make([]byte, size)
-	return gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
-		jobs := new(api.Jobs)
-		for range req.GetActivateJobs().MaxJobs {
-			jobs.Jobs = append(jobs.Jobs, &api.Job{Key: leased.Add(1), Variables: variables})
+// A backlog answers every poll in full. Each job has an instance of its own, with the same key.
+type backlog struct {
+	variables []byte
+	leased    atomic.Uint64
+	// The jobs up to finished are done, but for the one that is stuck.
+	finished, stuck atomic.Uint64
+}
+
+func (b *backlog) Submit(_ context.Context, req *api.Request, done func(*api.Response)) {
+	if key := req.GetGetInstance().GetInstanceKey(); key != 0 {
+		instance := new(api.Instance)
+		if key > b.finished.Load() || key == b.stuck.Load() {
+			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key}}
 		}
-		done(&api.Response{Result: &api.Response_Jobs{Jobs: jobs}})
-	})
+		done(&api.Response{Result: &api.Response_Instance{Instance: instance}})
+		return
+	}
+	jobs := new(api.Jobs)
+	for range req.GetActivateJobs().MaxJobs {
+		key := b.leased.Add(1)
+		jobs.Jobs = append(jobs.Jobs, &api.Job{Key: key, InstanceKey: key, Variables: b.variables})
+	}
+	done(&api.Response{Result: &api.Response_Jobs{Jobs: jobs}})
 }
 
 func TestLargeJobsComeInMessagesThatAClientAccepts(t *testing.T) {
-	gateway := zeebepb.NewGatewayClient(connect(t, endlessJobs(new(atomic.Uint64), 900_000)))
+	gateway := zeebepb.NewGatewayClient(connect(t, &backlog{variables: make([]byte, 900_000)}))
 	rpc, err := gateway.ActivateJobs(t.Context(), &zeebepb.Poll{Type: "book", Timeout: 1, MaxJobs: 7})
 	require.NoError(t, err)
 	for _, want := range []int{3, 3, 1} {
@@ -189,18 +202,27 @@ func TestLargeJobsComeInMessagesThatAClientAccepts(t *testing.T) {
 	}
 }
 
-func TestAStreamLeasesNoMoreWhileItsWorkerDoesNotRead(t *testing.T) {
+func TestAStreamLeasesNoMoreThanItsWorkerFinishes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var leased atomic.Uint64
-		gateway := zeebepb.NewGatewayClient(connect(t, endlessJobs(&leased, 10_000)))
-		rpc, err := gateway.StreamActivatedJobs(t.Context(), &zeebepb.Subscription{Type: "book", Timeout: 1})
+		const full = maxSamples * streamBatch
+		jobs := new(backlog)
+		rpc, err := zeebepb.NewGatewayClient(connect(t, jobs)).StreamActivatedJobs(t.Context(), &zeebepb.Subscription{Type: "book", Timeout: 30_000})
 		require.NoError(t, err)
-		synctest.Wait()
-		require.EqualValues(t, streamBatch, leased.Load())
-		for key := range uint64(3 * streamBatch) {
-			job, err := rpc.Recv()
-			require.NoError(t, err)
-			require.Equal(t, key+1, job.Key)
+		go func() { // Like the stock clients, it reads all that it is sent.
+			for _, err := rpc.Recv(); err == nil; _, err = rpc.Recv() {
+			}
+		}()
+		leasedAfter := func(d time.Duration) uint64 {
+			time.Sleep(d)
+			synctest.Wait()
+			return jobs.leased.Load()
 		}
+		require.EqualValues(t, full, leasedAfter(10*time.Second))
+
+		jobs.stuck.Store(streamBatch)
+		jobs.finished.Store(3 * streamBatch)
+		require.EqualValues(t, full+2*streamBatch, leasedAfter(10*time.Second), "one slow job holds up only its own share")
+
+		require.EqualValues(t, 2*full, leasedAfter(15*time.Second), "a job whose lease has run out no longer counts")
 	})
 }

@@ -1,0 +1,126 @@
+//go:build clients
+
+package e2e
+
+import (
+	_ "embed"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/dmn/dmntest"
+	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/localcluster"
+)
+
+// parcelModel is the process "parcel": a job, whose error leads to a user task.
+//
+//go:embed testdata/clients/parcel.bpmn
+var parcelModel string
+
+// A tour makes its calls through one node, and looks at what they did through another.
+type tour struct {
+	session
+	witness door
+}
+
+// The Java client has every call on both protocols. It was generated from Camunda's
+// own definitions, so this also holds our field numbers and members to theirs.
+func TestStockClientsMakeEveryCall(t *testing.T) {
+	forEach(t, []stockClient{javaREST, javaGRPC}, func(t *testing.T, client stockClient) {
+		c := launch(t, localcluster.Config{Nodes: 3})
+		r := tour{client.open(t, client.addressing("http", c.Nodes[0].HTTP, c.Nodes[0].GRPC)), c.door(1)}
+		first := r.deployAndDecide()
+		r.awaitResults()
+		r.failAndRecover()
+		r.throwToAPerson()
+		r.repairAndDelete(first)
+		r.refused("conditional", nil, "not implemented")
+	})
+}
+
+func (r tour) deployAndDecide() rest.Key {
+	deployed := r.deploy(map[string]string{
+		"parcel.bpmn": parcelModel,
+		"fees.dmn":    string(dmntest.Sketch("fees", "fee: FIRST\nweight => fee\n> 5 => 10\n- => 3")),
+		"claim.form":  `{"id": "claim", "type": "default", "components": []}`,
+	})
+	require.Equal(r.t, []string{"parcel v1 in parcel.bpmn", "fee v1 in fees", "fees v1 in fees.dmn", "claim v1 in claim.form"}, deployed.Facts)
+	evaluation := r.must("evaluate", object{"decision": "fee", "variables": object{"weight": 2}})
+	require.Equal(r.t, []string{"3", "DECISION_TABLE", "2", "rule 2", "3"}, evaluation.Facts)
+	return deployed.Key
+}
+
+func (r tour) awaitResults() {
+	r.deploy(map[string]string{"quote.bpmn": quoteModel})
+	quote := object{"process": "quote", "variables": object{"weight": 4, gateway.RequestIDVariable: "quote-1"}}
+	result := r.must("result", quote)
+	require.Equal(r.t, object{"weight": 4.0, "price": 12.0}, result.Variables)
+	require.Equal(r.t, result, r.must("result", quote))
+}
+
+func (r tour) failAndRecover() {
+	start := object{"process": "parcel", "businessId": "P-1", "variables": object{"weight": 4}}
+	key := r.must("start", start).Key
+	r.refused("start", start, fmt.Sprint("active instance ", key))
+	job := r.must("stream", object{"type": "weigh"})
+	require.Equal(r.t, []string{"parcel v1", "weigh", "3 retries", "{scale=east}", "BPMN_ELEMENT UNSPECIFIED"}, job.Facts)
+
+	r.must("timeout", object{"key": job.Key, "timeout": 1})
+	require.Equal(r.t, job, r.nextJob(), "the job did not come back when its lease was cut short")
+
+	r.must("fail", object{"key": job.Key, "message": "the scale is stuck", "variables": object{"tried": true}})
+	incident := r.witness.waitOf(key, "INCIDENT")
+	require.Equal(r.t, "the scale is stuck", incident.ErrorMessage)
+	r.must("set", object{"key": incident.ElementInstanceKey, "variables": object{"weight": 5}})
+	r.must("retries", object{"key": job.Key, "retries": 7})
+	r.must("resolve", object{"key": incident.Key})
+	job = r.nextJob()
+	require.Equal(r.t, object{"weight": 5.0, "tried": true}, job.Variables)
+	require.Contains(r.t, job.Facts, "7 retries")
+
+	r.must("complete", object{"key": job.Key, "variables": object{"weighed": true}})
+	r.requireCompleted(key, `{"weight": 4, "weighed": true}`)
+}
+
+func (r tour) throwToAPerson() {
+	key := r.must("start", object{"process": "parcel"}).Key
+	r.must("throw", object{"key": r.nextJob().Key, "code": "too-heavy", "variables": object{"weight": 40}})
+	task := r.witness.waitOf(key, "USER_TASK").Key
+	r.must("assign", object{"key": task, "assignee": "ada"})
+	r.refused("assign", object{"key": task, "assignee": "bob"}, "409")
+	r.must("update", object{"key": task, "group": "customs"})
+	require.Equal(r.t, reply{Key: key, Facts: []string{"CREATED", "ada", "[customs]", "priority 70"}}, r.must("task", object{"key": task}))
+	r.must("unassign", object{"key": task})
+	r.must("finish", object{"key": task, "variables": object{"passed": true}})
+	require.Equal(r.t, []string{"COMPLETED", "null", "[customs]", "priority 70"}, r.must("task", object{"key": task}).Facts)
+	r.requireCompleted(key, `{"weight": 40, "passed": true}`)
+}
+
+func (r tour) repairAndDelete(first rest.Key) {
+	key := r.must("start", object{"process": "parcel", "before": "inspect"}).Key
+	inspection := r.witness.waitOf(key, "USER_TASK").ElementInstanceKey
+	r.must("modify", object{"key": key, "terminate": inspection, "activate": "weigh", "variables": object{"again": true}})
+
+	renamed := strings.NewReplacer(`id="weigh"`, `id="measure"`, `Ref="weigh"`, `Ref="measure"`).Replace(parcelModel)
+	second := r.deploy(map[string]string{"parcel.bpmn": renamed}).Key
+	r.must("migrate", object{"key": key, "definition": second, "from": "weigh", "to": "measure"})
+	job := r.nextJob()
+	require.Equal(r.t, []string{"parcel v2", "measure"}, job.Facts[:2])
+
+	require.Equal(r.t, first, r.must("delete", object{"key": first}).Key)
+	r.must("delete", object{"key": second})
+	r.refused("start", object{"process": "parcel"}, "has been deleted")
+	r.must("complete", object{"key": job.Key})
+	r.requireCompleted(key, `{"again": true}`)
+}
+
+func (r tour) nextJob() reply { return r.insist("activate", object{"type": "weigh"}) }
+
+func (r tour) requireCompleted(key rest.Key, variables string) {
+	r.witness.awaitState(key, "COMPLETED")
+	require.JSONEq(r.t, variables, string(r.witness.instance(key).Variables))
+}

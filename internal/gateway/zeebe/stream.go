@@ -1,0 +1,109 @@
+package zeebe
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+)
+
+const (
+	// streamBatch is how many jobs a stream leases at a time, and how many one sample stands for.
+	streamBatch = 32
+	// maxSamples lets a stream's worker have about 512 unfinished jobs.
+	maxSamples = 16
+	// A full window is looked at again after a pause, which doubles while it stays full.
+	firstPause, lastPause = 10 * time.Millisecond, time.Second
+)
+
+// StreamActivatedJobs polls on the worker's behalf, for as long as the worker keeps up.
+func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerStreamingServer[zeebepb.Job]) error {
+	if err := checkTenants(in.Tenants...); err != nil {
+		return err
+	}
+	ctx, w := rpc.Context(), window{server: s, lease: time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond}
+	for w.awaitRoom(ctx) {
+		jobs, err := s.activate(ctx, &api.ActivateJobs{
+			Type: in.Type, Worker: in.Worker, Timeout: in.Timeout, MaxJobs: streamBatch,
+			FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait,
+		})
+		if err != nil {
+			return err
+		}
+		for _, job := range jobs {
+			w.add(job)
+			if err := rpc.Send(job); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// A window estimates how many of a stream's jobs are unfinished.
+//
+// The protocol gives a worker no way to say that it is busy, and the stock clients
+// read all they are sent: gRPC's flow control let a stuck one lease a whole backlog.
+// Nor need its results pass through this node. So the window asks the instances of
+// a sample of the jobs.
+type window struct {
+	server  *server
+	lease   time.Duration
+	sent    int
+	samples []sample
+}
+
+type sample struct {
+	job, instance uint64
+	retries       int32
+	leasedUntil   time.Time
+	over          bool
+}
+
+func (w *window) add(job *zeebepb.Job) {
+	if w.sent++; w.sent%streamBatch == 0 {
+		w.samples = append(w.samples, sample{job: job.Key, instance: job.InstanceKey, retries: job.Retries, leasedUntil: time.Now().Add(w.lease)})
+	}
+}
+
+// awaitRoom reports false if ctx ends first.
+func (w *window) awaitRoom(ctx context.Context) bool {
+	for pause := firstPause; ctx.Err() == nil && w.full(ctx); pause = min(2*pause, lastPause) {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+func (w *window) full(ctx context.Context) bool {
+	if len(w.samples) < maxSamples {
+		return false
+	}
+	var looks sync.WaitGroup
+	for i, s := range w.samples {
+		looks.Go(func() { w.samples[i].over = w.isOver(ctx, s) })
+	}
+	looks.Wait()
+	w.samples = slices.DeleteFunc(w.samples, func(s sample) bool { return s.over })
+	return len(w.samples) == maxSamples
+}
+
+// isOver also holds where the instance cannot be read, lest a shard that is down
+// keep the worker from the jobs of the others.
+func (w *window) isOver(ctx context.Context, s sample) bool {
+	if time.Now().After(s.leasedUntil) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, lastPause)
+	defer cancel()
+	resp, _ := w.server.ask(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: s.instance}}})
+	return !slices.ContainsFunc(resp.GetInstance().GetWaits(), func(wait *api.Wait) bool { return wait.Key == s.job && wait.Retries == s.retries })
+}
