@@ -3,9 +3,7 @@
 package e2e
 
 import (
-	_ "embed"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,11 +13,6 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/localcluster"
 )
-
-// parcelModel is the process "parcel": a job, whose error leads to a user task.
-//
-//go:embed testdata/clients/parcel.bpmn
-var parcelModel string
 
 // A tour makes its calls through one node, and looks at what they did through another.
 type tour struct {
@@ -75,6 +68,7 @@ func (r tour) failAndRecover() {
 	r.must("fail", object{"key": job.Key, "message": "the scale is stuck", "variables": object{"tried": true}})
 	incident := r.witness.waitOf(key, "INCIDENT")
 	require.Equal(r.t, "the scale is stuck", incident.ErrorMessage)
+	require.Equal(r.t, []string{"ACTIVE", "ACTIVE", "parcel v1", "JOB_NO_RETRIES", "weigh SERVICE_TASK", "weight=4"}, r.must("search", object{"key": key}).Facts)
 	r.must("set", object{"key": incident.ElementInstanceKey, "variables": object{"weight": 5}})
 	r.must("retries", object{"key": job.Key, "retries": 7})
 	r.must("resolve", object{"key": incident.Key})
@@ -105,8 +99,7 @@ func (r tour) repairAndDelete(first rest.Key) {
 	inspection := r.witness.waitOf(key, "USER_TASK").ElementInstanceKey
 	r.must("modify", object{"key": key, "terminate": inspection, "activate": "weigh", "variables": object{"again": true}})
 
-	renamed := strings.NewReplacer(`id="weigh"`, `id="measure"`, `Ref="weigh"`, `Ref="measure"`).Replace(parcelModel)
-	second := r.deploy(map[string]string{"parcel.bpmn": renamed}).Key
+	second := r.deploy(map[string]string{"parcel.bpmn": remeasured}).Key
 	r.must("migrate", object{"key": key, "definition": second, "from": "weigh", "to": "measure"})
 	job := r.nextJob()
 	require.Equal(r.t, []string{"parcel v2", "measure"}, job.Facts[:2])

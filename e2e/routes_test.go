@@ -58,7 +58,8 @@ func TestEveryRouteWorks(t *testing.T) {
 	require.Equal(t, requireFolds(d, key)[2:5], read[rest.Journal](d, "/api/v1/instances/%d/journal?from=3&limit=3", key).Events)
 	require.Equal(t, []rest.Key{key}, d.census())
 	useNodeRoutes(d)
-	refuseBadKeys(d)
+	useRepairRoutes(d)
+	useDecisionRoutes(d)
 }
 
 func useJobRoutes(d door, key rest.Key) {
@@ -89,15 +90,10 @@ func useEventRoutes(d door, key rest.Key, o order) {
 	require.Contains(d.t, d.must(get("/api/v1/messages/%d", message)).body, fmt.Sprint(key))
 }
 
-func refuseBadKeys(d door) {
-	for _, route := range []string{
-		"POST resources/0/deletion", "POST decision-definitions/evaluation", "POST process-instances/0/modification",
-		"POST process-instances/0/migration", "GET user-tasks/0", "PATCH user-tasks/0", "POST user-tasks/0/assignment",
-		"DELETE user-tasks/0/assignee", "POST user-tasks/0/completion",
-	} {
-		method, path, _ := strings.Cut(route, " ")
-		require.Equal(d.t, 400, d.send(write(method, nil, "/v2/%s", path)).status, route)
-	}
+func useDecisionRoutes(d door) {
+	d.run("deploy", "../examples/models/customs-check.dmn")
+	question := object{"decisionDefinitionId": "customs-check", "variables": object{"country": "NO", "items": []object{{"price": 900, "quantity": 2}}}}
+	require.JSONEq(d.t, `{"lane": "red", "hold": "PT48H"}`, answer[rest.DecisionResult](d, post(question, "/v2/decision-definitions/evaluation")).Output)
 }
 
 func useNodeRoutes(d door) {

@@ -64,6 +64,7 @@ public class Driver {
       case "stream" -> stream();
       case "evaluate" -> evaluate();
       case "delete" -> Map.of("key", client.newDeleteResourceCommand(number("key")).execute().getResourceKey());
+      case "search" -> search(number("key"));
       case "task" -> task();
       default -> {
         command(number("key"));
@@ -151,6 +152,17 @@ public class Driver {
     var rule = table.getMatchedRules().get(0);
     return Map.of("facts", List.of(evaluation.getDecisionOutput(), table.getDecisionType(),
         table.getEvaluatedInputs().get(0).getInputValue(), "rule " + rule.getRuleIndex(), rule.getEvaluatedOutputs().get(0).getOutputValue()));
+  }
+
+  private Map<String, ?> search(long key) {
+    var instance = client.newProcessInstanceSearchRequest().filter(f -> f.processInstanceKey(key)).execute().singleItem();
+    var definition = client.newProcessDefinitionGetRequest(instance.getProcessDefinitionKey()).execute();
+    var incident = client.newIncidentSearchRequest().filter(f -> f.processInstanceKey(key)).execute().singleItem();
+    var element = client.newElementInstanceSearchRequest().filter(f -> f.processInstanceKey(key).elementId("weigh")).execute().singleItem();
+    var variable = client.newVariableSearchRequest().filter(f -> f.processInstanceKey(key).name("weight")).execute().singleItem();
+    return Map.of("facts", List.of(instance.getState().name(), client.newProcessInstanceGetRequest(key).execute().getState().name(),
+        definition.getProcessDefinitionId() + " v" + definition.getVersion(), incident.getErrorType().name(),
+        element.getElementId() + " " + element.getType(), variable.getName() + "=" + variable.getValue()));
   }
 
   private Map<String, ?> task() {
