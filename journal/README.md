@@ -19,5 +19,6 @@ One file for each decision: the problem, what was tried, and what failed.
 | [admission](admission.md) | Refusing starts |
 | [slow-requests](slow-requests.md) | Where the slow requests came from |
 | [client-stream](client-stream.md) | Batching between clients and nodes |
+| [stock-clients](stock-clients.md) | Serving clients that we cannot change, and job streams that take too much |
 | [load-generator](load-generator.md) | Checking millions of shipments without remembering them |
 | [verify](verify.md), [simulation](simulation.md) | Judging the promises |

@@ -122,6 +122,7 @@ func TestTheDocumentsAgreeOnTheRoutes(t *testing.T) {
 		return routes
 	}
 	require.NotEmpty(t, named("contract.md"))
+	require.NotEmpty(t, named("coverage.md"))
 	explained := named("api.md")
 	for _, route := range routes {
 		require.Contains(t, explained, route.method+" "+route.path)

@@ -37,6 +37,11 @@ func (s *server) CreateProcessInstance(ctx context.Context, in *zeebepb.Start) (
 }
 
 func (s *server) CreateProcessInstanceWithResult(ctx context.Context, in *zeebepb.AwaitedStart) (*zeebepb.Result, error) {
+	// A stopping node cannot wait for the end. To be cut off would look like
+	// UNAVAILABLE, and a stock client would start another instance.
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	defer context.AfterFunc(s.open, giveUp)()
 	resp, err := s.start(ctx, in.Start, &api.Await{Timeout: fit(ctx, max(in.Timeout, 0)), FetchVariables: in.FetchVariables})
 	if err != nil {
 		return nil, err

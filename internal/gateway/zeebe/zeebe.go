@@ -29,18 +29,25 @@ func ServerOption() grpc.ServerOption {
 }
 
 // Register serves the gateway protocol and gRPC's health service on s. Requests
-// are checked before backend sees them.
-func Register(s *grpc.Server, backend api.Backend) {
-	zeebepb.RegisterGatewayServer(s, &server{backend: gateway.Checked(backend)})
+// are checked before backend sees them. A node that is stopping calls windUp.
+func Register(s *grpc.Server, backend api.Backend) (windUp func()) {
+	open, stop := context.WithCancel(context.Background())
+	zeebepb.RegisterGatewayServer(s, &server{backend: gateway.Checked(backend), open: open})
 	alive := health.NewServer()
 	// The Java client asks after the service by name.
 	alive.SetServingStatus(zeebepb.Gateway_ServiceDesc.ServiceName, healthpb.HealthCheckResponse_SERVING)
 	healthpb.RegisterHealthServer(s, alive)
+	return func() {
+		alive.Shutdown()
+		stop()
+	}
 }
 
 type server struct {
 	zeebepb.UnimplementedGatewayServer
 	backend api.Backend
+	// open ends when the node begins to stop.
+	open context.Context
 }
 
 // ask returns the response to req if its code is OK, and else a status.
@@ -63,7 +70,7 @@ func (s *server) ask(ctx context.Context, req *api.Request) (*api.Response, erro
 		return resp, statusOf(resp)
 	case <-ctx.Done():
 		return nil, statusOf(api.Failure(api.Code_UNKNOWN,
-			"there was no answer before the call's deadline, and a write may still take effect: repeat it with the same request id"))
+			"the call's time is up or this node is stopping, and a write may still take effect: repeat it with the same request id"))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -33,18 +34,23 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 )
 
+type node struct {
+	*grpc.ClientConn
+	windUp func()
+}
+
 // connect serves backend in memory, with a node's options, to a client that has none.
-func connect(t *testing.T, backend api.Backend, options ...grpc.ServerOption) *grpc.ClientConn {
+func connect(t *testing.T, backend api.Backend, options ...grpc.ServerOption) node {
 	listener := bufconn.Listen(1 << 20)
 	server := grpc.NewServer(append(append(options, stream.ServerOptions()...), ServerOption())...)
-	Register(server, backend)
+	windUp := Register(server, backend)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	conn, err := grpc.NewClient("passthrough:node", grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	return conn
+	return node{conn, windUp}
 }
 
 var methods = zeebepb.File_zeebe_gateway_proto.Services().Get(0).Methods()
@@ -89,7 +95,7 @@ func callerIs(caller api.Caller) tap.ServerInHandle {
 }
 
 // call makes any kind of call as a stream, which is all the same on the wire.
-func call(ctx context.Context, t *testing.T, conn *grpc.ClientConn, name, message string) (answers string) {
+func call(ctx context.Context, t *testing.T, conn node, name, message string) (answers string) {
 	method := methods.ByName(protoreflect.Name(name))
 	in := dynamicpb.NewMessage(method.Input())
 	require.NoError(t, prototext.Unmarshal([]byte(message), in))
@@ -151,6 +157,23 @@ func TestAWriteIsUnknownBeforeTheCallersDeadlinePasses(t *testing.T) {
 		require.Equal(t, codes.Aborted, status.Code(err))
 		require.NoError(t, ctx.Err())
 	})
+}
+
+func TestAStoppingNodeSaysSoAndCallsAnAwaitedResultUnknown(t *testing.T) {
+	var n node
+	n = connect(t, gatewaytest.Func(func(context.Context, *api.Request, func(*api.Response)) { n.windUp() }))
+	require.Contains(t, call(t.Context(), t, n, "CreateProcessInstanceWithResult", `start {process_id: "p"}`), "Aborted: ")
+	resp, err := healthpb.NewHealthClient(n).Check(t.Context(), new(healthpb.HealthCheckRequest))
+	require.NoError(t, err)
+	require.Equal(t, healthpb.HealthCheckResponse_NOT_SERVING, resp.Status)
+}
+
+func TestTheTableOfCoverageNamesEveryMethod(t *testing.T) {
+	document, err := os.ReadFile("../../../docs/coverage.md")
+	require.NoError(t, err)
+	for i := range methods.Len() {
+		require.Contains(t, string(document), fmt.Sprintf("`%s`", methods.Get(i).Name()))
+	}
 }
 
 func TestWaitsEndBeforeTheCallersDeadline(t *testing.T) {
