@@ -105,4 +105,5 @@ func useNodeRoutes(d door) {
 		require.Contains(d.t, d.must(get("%s", path)).body, want)
 	}
 	require.Contains(d.t, d.send(post(nil, "/api/v1/shards/1/accept-data-loss")).body, "INVALID_STATE")
+	require.Contains(d.t, d.send(post(nil, "/api/v1/nodes/1/drain")).body, "add a node before draining this one")
 }

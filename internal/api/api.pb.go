@@ -964,7 +964,7 @@ type Response struct {
 	Code  Code                   `protobuf:"varint,2,opt,name=code,proto3,enum=millrace.v1.Code" json:"code,omitempty"`
 	// For any code but OK: what went wrong and what to change.
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
-	// The key of the instance started, message published or signal broadcast.
+	// The key of the instance started, message published, signal broadcast or resource deleted.
 	Key uint64 `protobuf:"varint,4,opt,name=key,proto3" json:"key,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
