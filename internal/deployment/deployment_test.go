@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/examples/models"
 	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/dmn/dmntest"
 )
 
@@ -54,4 +55,12 @@ func TestADeploymentDefinesOnlySoMuch(t *testing.T) {
 	}
 	_, err := Parse([]*api.Resource{file("many.dmn", dmntest.Sketch("many", decisions.String()))})
 	require.ErrorContains(t, err, "this one has 1001: deploy them in parts")
+}
+
+func TestWhatIsBoundToTheDeploymentMustBeInIt(t *testing.T) {
+	parent := file("parent.bpmn", bpmntest.Sketch("parent", "call: callActivity; call shipment bindingType deployment\nstart -> call"))
+	_, err := Parse([]*api.Resource{parent, file("shipment.bpmn", models.Shipment)})
+	require.NoError(t, err)
+	_, err = Parse([]*api.Resource{parent})
+	require.ErrorContains(t, err, `parent.bpmn: "call" is bound to the process "shipment" of this deployment, which has none`)
 }

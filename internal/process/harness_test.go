@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	testKey        = 1000
-	testDefinition = 77
+	testKey               = 1000
+	testDefinition        = 77
+	testChild, testParent = 2000, 3000
 )
 
 var epoch = time.Date(2030, 1, 31, 0, 0, 0, 0, time.UTC).UnixMilli()
@@ -51,7 +52,7 @@ func cancel(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
 	return inst, step, refusal
 }
 
-// end ends a wait in the way that its kind calls for, or opens a pending one.
+// end ends a wait in the way that its kind calls for, or opens a pending one, or starts its child.
 func end(w *Wait, doc []byte) input {
 	return func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
 		switch {
@@ -61,6 +62,14 @@ func end(w *Wait, doc []byte) input {
 			return inst, r.FireTimer(inst, c, w.ID), nil
 		case w.Kind == MessageWait:
 			return inst, r.Correlate(inst, c, w.ID, Message{Key: 5, Name: w.Name, CorrelationKey: w.CorrelationKey, Variables: doc}), nil
+		case w.Kind == UserTaskWait:
+			return request((*Runner).CompleteUserTask, &api.CompleteUserTask{UserTaskKey: inst.Wait(w.ID).token.key, Variables: doc})(r, inst, c)
+		case w.Kind == ChildWait && inst.Wait(w.ID).Child == 0:
+			return inst, r.ChildStarted(inst, c, w.ID, testChild), nil
+		case w.Kind == ChildWait:
+			return inst, r.ChildCompleted(inst, c, w.ID, doc), nil
+		case w.Kind == ParentWait:
+			return inst, r.ThrowReturned(inst, c, w.ID, ""), nil
 		case inst.Wait(w.ID).Pending:
 			return inst, r.OpenSignalWait(inst, c, w.ID), nil
 		}
@@ -185,7 +194,8 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 	}
 	// An event subprocess is activated before its start event happens.
 	cause := events[bit(events[0].Type == "ELEMENT_ACTIVATED")]
-	unrequested := slices.Contains([]string{"TIMER_FIRED", "TIMER_SKIPPED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED"}, cause.Type)
+	unrequested := slices.Contains([]string{"TIMER_FIRED", "TIMER_SKIPPED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED",
+		"CHILD_STARTED", "CHILD_COMPLETED", "THROW_RETURNED", "ERROR_CAUGHT", "ESCALATION_CAUGHT"}, cause.Type)
 	require.Equal(h.t, int(bit(!unrequested)), shown, "events that show the request id")
 	last := events[len(events)-1]
 	require.Equal(h.t, h.live.Version, last.Version)

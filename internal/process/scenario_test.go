@@ -30,7 +30,10 @@ func shipment(t testing.TB) *bpmn.Process {
 //
 //	model | shipment            a sketch of a model, or the example
 //	target [process=]           a sketch of the model to migrate to
-//	start [message=] [before=] [anonymous]
+//	start [message=] [before=] [anonymous] [depth=]    with a depth, it is a child
+//	assign task= [to=] [claim] | amend task= [groups=] [due=] [priority=] | task task=
+//	call at=                    what a call activity passes down
+//	rethrow at= error= [escalation]    a child's throw arrives
 //	modify [activate=] [ancestor=] [in=] [terminate=]
 //	migrate map=(source:target, same)
 //	trigger at= [newest]        ends the oldest wait at an element, or the newest
@@ -69,6 +72,13 @@ func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
 		job := s.live.Job(arg[uint64](s, "job"), arg[[]string](s, "fetch"))
 		return fmt.Sprintf("%s at %s (%d) retries=%d headers=%s variables=%s",
 			job.Type, job.ElementId, job.ElementInstanceKey, job.Retries, job.CustomHeaders, job.Variables)
+	case "task":
+		u := s.live.UserTask(arg[uint64](s, "task"))
+		return showLine(u.State.String(), "assignee=", u.Assignee, "users=", strings.Join(u.CandidateUsers, "|"), "groups=", strings.Join(u.CandidateGroups, "|"),
+			"due=", u.DueDate, "followUp=", u.FollowUpDate, "priority=", u.Priority, "form=", u.FormId+u.ExternalFormReference, "headers=", string(u.CustomHeaders))
+	case "call":
+		_, _, doc := s.live.Call(s.waitsAt()[0])
+		return cmp.Or(string(doc), "nothing")
 	default:
 		doc, err := variables.Normalize([]byte(d.Input))
 		require.NoError(t, err)
@@ -90,6 +100,12 @@ func (s *scenario) step(doc []byte) ([]*api.Event, *Refusal) {
 	if s.targets = targets; s.d.HasArg("anonymous") {
 		s.businessID = ""
 	}
+	if s.d.HasArg("depth") {
+		return s.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
+			inst := s.blank()
+			return inst, r.StartByCall(inst, testDefinition, c, Caller{testParent, 7, testParent + 1, uint32(arg[int](s, "depth"))}, "", doc), nil
+		})
+	}
 	if !s.d.HasArg("message") {
 		return s.start(doc, arg[[]string](s, "before")...)
 	}
@@ -105,11 +121,7 @@ func (s *scenario) input(doc []byte) input {
 	job, retries := arg[uint64](s, "job"), int32(arg[int](s, "retries"))
 	switch s.d.Cmd {
 	case "trigger":
-		waits := slices.DeleteFunc(slices.Clone(s.live.waits), func(w *Wait) bool { return w.element.ID != arg[string](s, "at") })
-		require.NotEmpty(s.t, waits, "%s: nothing waits there", s.d.Pos)
-		if s.d.HasArg("newest") {
-			slices.Reverse(waits)
-		}
+		waits := s.waitsAt()
 		s.now = max(s.now, waits[0].DueAt)
 		return end(waits[0], doc)
 	case "complete":
@@ -124,6 +136,15 @@ func (s *scenario) input(doc []byte) input {
 		return request((*Runner).ResolveIncident, &api.ResolveIncident{IncidentKey: arg[uint64](s, "incident")})
 	case "set":
 		return request((*Runner).SetVariables, &api.SetVariables{ScopeKey: arg[uint64](s, "scope"), Local: s.d.HasArg("local"), Variables: doc})
+	case "assign":
+		return request((*Runner).AssignUserTask, &api.AssignUserTask{UserTaskKey: arg[uint64](s, "task"), Assignee: arg[string](s, "to"), OnlyIfUnassigned: s.d.HasArg("claim")})
+	case "amend":
+		return request((*Runner).UpdateUserTask, s.amendment())
+	case "rethrow":
+		waitID, thrown := s.waitsAt()[0].ID, Thrown{Escalation: s.d.HasArg("escalation"), Code: arg[string](s, "error"), Variables: doc}
+		return func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+			return inst, r.CatchFromChild(inst, c, waitID, thrown), nil
+		}
 	case "modify":
 		return request((*Runner).Modify, s.modification(doc))
 	case "migrate":
@@ -133,6 +154,30 @@ func (s *scenario) input(doc []byte) input {
 	}
 	require.Equal(s.t, "cancel", s.d.Cmd)
 	return cancel
+}
+
+func (s *scenario) waitsAt() []*Wait {
+	waits := slices.DeleteFunc(slices.Clone(s.live.waits), func(w *Wait) bool { return w.element.ID != arg[string](s, "at") })
+	require.NotEmpty(s.t, waits, "%s: nothing waits there", s.d.Pos)
+	if s.d.HasArg("newest") {
+		slices.Reverse(waits)
+	}
+	return waits
+}
+
+func (s *scenario) amendment() *api.UpdateUserTask {
+	u := api.UpdateUserTask{UserTaskKey: arg[uint64](s, "task")}
+	due, priority := arg[string](s, "due"), int32(arg[int](s, "priority"))
+	if s.d.HasArg("groups") {
+		u.CandidateGroups = &api.Names{Names: arg[[]string](s, "groups")}
+	}
+	if s.d.HasArg("due") {
+		u.DueDate = &due
+	}
+	if s.d.HasArg("priority") {
+		u.Priority = &priority
+	}
+	return &u
 }
 
 func (s *scenario) modification(doc []byte) *api.Modify {

@@ -47,8 +47,12 @@ var tickers = []string{"ticker-a", "ticker-b", "ticker-c"}
 
 // TestFamilies runs child instances, throws and timer starts under the faults of the
 // seeds. The rules of `millrace verify` know none of these models, so judgeFamilies does.
-func TestFamilies(t *testing.T) {
-	first, count := *firstSeed, max(1, *seedCount/5)
+func TestFamilies(t *testing.T) { runFamilies(t, drawPlan) }
+
+func TestFamiliesWithMoves(t *testing.T) { runFamilies(t, drawMovingPlan) }
+
+func runFamilies(t *testing.T, draw func(seed uint64) plan) {
+	first, count, name := *firstSeed, max(1, *seedCount/10), t.Name()
 	if *onlySeed != 0 {
 		first, count = *onlySeed, 1
 	}
@@ -56,8 +60,8 @@ func TestFamilies(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := new(families)
-			w := simulate(t, drawPlan(seed), logs(), func(w *world) { f.run(w) })
-			replay := fmt.Sprintf("%s\nreplay: go test ./internal/sim -run Families -seed %d -log -v", w.plan, seed)
+			w := simulate(t, draw(seed), logs(), f.run)
+			replay := fmt.Sprintf("%s\nreplay: go test ./internal/sim -run %s$ -seed %d -log -v", w.plan, name, seed)
 			require.Empty(t, w.failures, replay)
 			require.Empty(t, judgeFamilies(w.history.Instances, f.silentFrom), replay)
 		})
