@@ -112,11 +112,10 @@ type Page[Item any] struct {
 
 // Paging says how a search goes on.
 type Paging struct {
-	TotalItems        uint64  `json:"totalItems"`
-	HasMoreTotalItems bool    `json:"hasMoreTotalItems" doc:"totalItems is only a lower bound."`
-	StartCursor       *string `json:"startCursor" doc:"Always null."`
-	EndCursor         *string `json:"endCursor" doc:"Send it as page.after for the next page."`
-	HasMore           bool    `json:"hasMore" doc:"There may be further items, even if this page is short."`
+	TotalItems        uint64 `json:"totalItems"`
+	HasMoreTotalItems bool   `json:"hasMoreTotalItems" doc:"totalItems is only a lower bound."`
+	EndCursor         string `json:"endCursor,omitempty" doc:"Send it as page.after for the next page. An empty last page has none."`
+	HasMore           bool   `json:"hasMore" doc:"There may be further items, even if this page is short."`
 }
 
 func pageOf[Item any](resp *api.Response, convert func(*api.Item) Item) Page[Item] {
@@ -130,7 +129,7 @@ func pageOf[Item any](resp *api.Response, convert func(*api.Item) Item) Page[Ite
 	}
 	if end != nil {
 		encoded, _ := end.MarshalVT()
-		paging.EndCursor = new(base64.StdEncoding.EncodeToString(encoded))
+		paging.EndCursor = base64.StdEncoding.EncodeToString(encoded)
 	}
 	return Page[Item]{list(found.GetItems(), convert), paging, coverageOf(found.GetCoverage())}
 }
