@@ -111,6 +111,8 @@ func (r *run) fit() bool { return r.unfitness() == "" }
 // unfitness says why another replica had better lead, or is empty.
 func (r *run) unfitness() string {
 	switch now := r.host.Runtime.Now(); {
+	case r.hollow:
+		return "it has the log, and is still fetching the rest"
 	case r.host.resigned:
 		return "its node is stopping"
 	case now < r.host.disk.crawlsUntil || r.host.writing && now-r.host.disk.writeBegan > stuckSync:

@@ -34,7 +34,7 @@ type applier struct {
 	decision decision
 	scratch  [][]byte
 	// These say which flags were set when the replica was opened.
-	wasLost, wasInstalling bool
+	wasLost, wasInstalling, wasHollow bool
 
 	checkpointing  bool
 	checkpointDue  time.Duration
@@ -149,9 +149,12 @@ func (a *applier) openMachine() {
 	a.checkpointDue = a.host.Runtime.Now() + a.checkpointSpan
 	loop.Every(a, upkeepEvery, a.upkeep)
 	a.loadDecision()
+	a.wasHollow = a.flagged(flagHollow)
+	covered := a.findCovered()
 	at, decided := a.applied, a.decision
 	a.tell(func(g *group) {
 		g.durable, g.decision = at, decided
+		g.covered, g.coveredTo, g.coverNoted = covered, max(g.coveredTo, at.Index), covered != 0
 		g.then(g.square)
 	})
 }

@@ -35,13 +35,35 @@ type election struct {
 	// wellTicks those of them in which it was a follower in step with its leader.
 	fitTicks, wellTicks int
 	handOverIn          int
-	// fitPeers has the replicas that last said they were fit.
-	fitPeers []uint64
+	// traits has what each of the others last said of itself.
+	traits map[uint64]traits
+	// stalled counts a leader's ticks with entries that wait, since lastCommit was committed.
+	stalled    int
+	lastCommit uint64
+}
+
+// traits go with each of Raft's messages.
+type traits byte
+
+const (
+	fitToLead traits = 1 << iota
+	ableToSkip
+)
+
+func (r *run) ownTraits() (t traits) {
+	if r.fitTicks > 0 {
+		t |= fitToLead
+	}
+	if r.maySkip() {
+		t |= ableToSkip
+	}
+	return t
 }
 
 func (r *run) preferred() bool { return r.Replicas[0] == r.host.Self }
 
 func (r *run) beginElections() {
+	r.traits = map[uint64]traits{}
 	if r.hearLeader(); r.preferred() {
 		r.stand()
 	}
@@ -81,6 +103,7 @@ func (r *run) tick() {
 		r.noteReplicated()
 		r.raft.Tick()
 		r.tickIntake()
+		r.watchStall()
 		if r.handOverIn--; r.fitTicks == 0 && r.handOverIn <= 0 {
 			r.handOver()
 		}
@@ -107,7 +130,7 @@ func (r *run) tick() {
 func (r *run) handOver() {
 	best, most := uint64(0), r.last().Index
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if slices.Contains(r.fitPeers, id) && p.Match >= most && !r.host.Mesh.Suspect(id) {
+		if r.traits[id]&fitToLead != 0 && p.Match >= most && !r.host.Mesh.Suspect(id) {
 			best, most = id, p.Match
 		}
 	})
@@ -120,13 +143,9 @@ func (r *run) handOver() {
 
 // admitRaft notes what a message says about its sender, and reports whether Raft
 // should see it.
-func (r *run) admitRaft(m *raftpb.Message, senderFit bool) bool {
+func (r *run) admitRaft(m *raftpb.Message, sender traits) bool {
 	from := m.GetFrom()
-	if at := slices.Index(r.fitPeers, from); senderFit && at < 0 {
-		r.fitPeers = append(r.fitPeers, from)
-	} else if !senderFit && at >= 0 {
-		r.fitPeers = slices.Delete(r.fitPeers, at, at+1)
-	}
+	r.traits[from] = sender
 
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
@@ -139,9 +158,12 @@ func (r *run) admitRaft(m *raftpb.Message, senderFit bool) bool {
 			return false
 		}
 		r.hearLeader()
+		r.transfers.reportInstalled(r.group, m)
 	case raftpb.MsgSnap:
 		if m.GetSnapshot().GetMetadata().GetIndex() > r.raft.BasicStatus().GetCommit() {
-			r.transfers.answerOffer(r.group, m)
+			if !r.skip(m) {
+				r.transfers.answerOffer(r.group, m)
+			}
 			return false
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:

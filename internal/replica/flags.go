@@ -18,6 +18,9 @@ const (
 	// flagInstalling is set while a snapshot has put the store ahead of the log, which
 	// would look like a log that has lost its end.
 	flagInstalling flag = ".installing"
+	// flagHollow is set while the log has skipped ahead of the store, which would look
+	// like a store that has lost its end.
+	flagHollow flag = ".hollow"
 )
 
 func (a *applier) flagged(f flag) bool {

@@ -40,6 +40,7 @@ type group struct {
 
 	// decision is the latest that the store holds.
 	decision decision
+	hollowness
 	moving
 	heir
 	tail    tail
@@ -57,7 +58,7 @@ func (g *group) open(between func() error) {
 	g.transfers.abandon(g)
 	previous := g.applier
 	g.applier, g.run, g.squared, g.proof, g.vitals = newApplier(g), nil, false, proof{}, vitals{}
-	g.decision = decision{}
+	g.decision, g.hollowness = decision{}, hollowness{coveredTo: g.coveredTo}
 	next := g.applier
 	g.applyLoop.Post(func() {
 		previous.close()
@@ -91,6 +92,9 @@ func (g *group) then(f func()) {
 func (g *group) square() {
 	if g.apprentice() {
 		g.beginTail()
+		return
+	} else if g.applier.wasHollow {
+		g.squareHollow()
 		return
 	}
 	first, _ := g.log.FirstIndex()
@@ -143,6 +147,7 @@ func (g *group) tick() {
 	if g.run != nil {
 		g.run.tick()
 		g.transfers.tick(g, g.run.leader)
+		g.tickHollow()
 		if g.releaseLog() && g.log.Pins() {
 			g.applier.hurry.Store(true)
 		}
@@ -174,6 +179,10 @@ func (g *group) trouble() string {
 		return fmt.Sprintf("cannot prove that its disk holds all that it acknowledged, and waits to hear from nodes %v", g.proof.awaited)
 	case g.run == nil:
 		return "starting"
+	case g.stranded():
+		return fmt.Sprintf("has only the end of the log, and waits for the rest from nodes %v or for millrace recover", g.others())
+	case g.hollow:
+		return "has the log, and is fetching the rest"
 	case g.run.leader == 0:
 		return "has no leader"
 	case !g.log.Proven() || !g.run.current():

@@ -191,7 +191,9 @@ func (h *Host) Status() []Status {
 			continue
 		}
 		s := Status{Group: g.ID, Trouble: g.trouble(), Store: g.vitals.Health, Lateness: time.Duration(g.applier.lateness.Load())}
-		s.Awaited = slices.Clone(g.proof.awaited)
+		if s.Awaited = slices.Clone(g.proof.awaited); g.stranded() {
+			s.Awaited = g.others()
+		}
 		if r := g.run; r != nil {
 			s.Term, s.Leading, s.Delay, s.Applied = r.term, r.serving, r.delay(), r.applied
 		}

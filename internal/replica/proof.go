@@ -91,6 +91,9 @@ func (g *group) receiveProbe(from uint64, probe *wire.Probe) {
 	if !probe.Answer && g.squared && !g.apprentice() {
 		g.answerProbe(from, probe.Nonce)
 	}
+	if probe.Answer {
+		g.hearOfStore(from, probe.Stored)
+	}
 	if !probe.Answer || p.ends == nil || probe.Nonce != p.nonce {
 		return
 	}
@@ -118,7 +121,7 @@ func (g *group) answerProbe(to, nonce uint64) {
 		last := g.last()
 		g.host.Mesh.Send(to, mesh.Probe, mesh.Now, &wire.Probe{
 			Group: g.ID, Nonce: nonce, Answer: true, Lost: g.proof.lost && !g.log.Proven(),
-			Term: g.log.HardState().GetTerm(), LastTerm: last.Term, LastIndex: last.Index,
+			Term: g.log.HardState().GetTerm(), LastTerm: last.Term, LastIndex: last.Index, Stored: g.durable.Index,
 		})
 	})
 }
@@ -180,6 +183,12 @@ func (g *group) tickProof() {
 // nodes, whose disks must be wiped before they come back.
 func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
 	g := h.byID[id]
+	if g != nil && g.stranded() {
+		g.logger.Warn("an operator accepted the loss of all that came after this replica's store", "index", g.durable.Index)
+		a := g.applier
+		g.open(func() error { return a.setFlag(flagHollow, false) })
+		return g.others(), nil
+	}
 	if g == nil || len(g.proof.awaited) == 0 {
 		return nil, errors.New("this node has no replica of that shard that waits for others")
 	}

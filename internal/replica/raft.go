@@ -43,7 +43,7 @@ type run struct {
 
 func (g *group) start() {
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: g.host.Self, Storage: storage{g.log, g}, Applied: g.durable.Index, Logger: raftLogger{g.logger},
+		ID: g.host.Self, Storage: storage{g.log, g}, Applied: max(g.durable.Index, g.logBase()), Logger: raftLogger{g.logger},
 		HeartbeatTick: 1, ElectionTick: quorumTicks, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxEntryBytes, MaxInflightBytes: maxInflightBytes, MaxInflightMsgs: maxInflightMessages,
@@ -150,6 +150,10 @@ func (r *run) append(m *raftpb.Message) {
 }
 
 func (r *run) apply(m *raftpb.Message) {
+	if r.hollow {
+		_ = r.raft.Step(m.Responses[0]) // They come again once it is reopened.
+		return
+	}
 	work := make([]committedEntry, len(m.Entries))
 	for i, entry := range m.Entries {
 		work[i] = committedEntry{Entry: entry, replies: r.takeReplies(entry)}
@@ -178,14 +182,14 @@ func hasteOf(m *raftpb.Message) mesh.Haste {
 }
 
 // send wraps a message with its group, the sender's commit index, which Raft does
-// not show a follower that lags, how much every replica has, and whether the sender is fit to lead.
+// not show a follower that lags, how much every replica has, and the sender's traits.
 func (r *run) send(m *raftpb.Message, haste mesh.Haste) {
 	if m.GetType() == raftpb.MsgSnap {
 		r.transfers.offered(m.GetTo(), r.host.Runtime.Now())
 	}
 	r.host.Mesh.SendBytes(m.GetTo(), mesh.Raft, haste, func(frame []byte) []byte {
 		frame = binary.AppendUvarint(binary.AppendUvarint(frame, r.ID), r.committed)
-		frame = append(binary.AppendUvarint(frame, r.replicated), byte(min(r.fitTicks, 1)))
+		frame = append(binary.AppendUvarint(frame, r.replicated), byte(r.ownTraits()))
 		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
 		return frame
 	})
@@ -210,7 +214,7 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 	if from == r.leader && msg.GetType() == raftpb.MsgHeartbeat {
 		r.replicated = replicated
 	}
-	if r.admitRaft(msg, payload[0] == 1) {
+	if r.admitRaft(msg, traits(payload[0])) {
 		_ = r.raft.Step(msg)
 	}
 	h.wake()
@@ -236,7 +240,7 @@ func (s storage) members() *raftpb.ConfState {
 // Snapshot only names the last checkpoint. The follower fetches the rows itself.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	at := s.group.durable
-	if at.Index == 0 {
+	if at.Index == 0 || s.group.hollow {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: s.members()}}, nil

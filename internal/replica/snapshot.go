@@ -29,6 +29,8 @@ type transfers struct {
 	fetched *fetching
 	// installed says that a snapshot has been, and that the leader has yet to be told.
 	installed bool
+	// refetchAt spaces a hollow replica's attempts.
+	refetchAt time.Duration
 }
 
 type offer struct {
@@ -145,15 +147,23 @@ func (r *run) noteReplicated() {
 // offers its newest checkpoint until it hears where this replica now stands, and has
 // kept the log from there. Fetching again could go on for as long as it is written to.
 func (t *transfers) answerOffer(g *group, offer *raftpb.Message) {
-	from := offer.GetFrom()
-	if t.installed {
-		t.installed = false
-		g.run.send(&raftpb.Message{
-			Type: raftpb.MsgAppResp.Enum(), From: offer.To, To: offer.From, Term: offer.Term, Index: new(g.durable.Index),
-		}, mesh.Now)
-	} else if t.fetched == nil {
-		t.fetch(g, from)
+	if !t.reportInstalled(g, offer) && t.fetched == nil {
+		t.fetch(g, offer.GetFrom())
 	}
+}
+
+// reportInstalled answers the leader's first offer after a snapshot, or else it would hear
+// nothing. A replica that has skipped is awaited, and answers its first heartbeat too.
+func (t *transfers) reportInstalled(g *group, m *raftpb.Message) bool {
+	offer := m.GetType() == raftpb.MsgSnap
+	if !t.installed || !offer && !g.hollow {
+		return false
+	}
+	t.installed = false
+	g.run.send(&raftpb.Message{
+		Type: raftpb.MsgAppResp.Enum(), From: m.To, To: m.From, Term: m.Term, Index: new(max(g.durable.Index, g.logBase())),
+	}, mesh.Now)
+	return true
 }
 
 func (t *transfers) fetch(g *group, from uint64) {
@@ -260,10 +270,12 @@ func (g *group) staged(f *fetching, c *wire.Chunk, err error) {
 	case err != nil:
 		g.logger.Error("cannot stage a snapshot", "error", err)
 		g.transfers.stopFetching(g)
+	case g.hollow && c.Index < g.logBase():
+		g.transfers.stopFetching(g) // A later checkpoint will reach its log.
 	case !c.Last:
 		f.busy, f.next, f.answeredAt = false, f.next+1, g.host.Runtime.Now()
 		f.ask(g)
-	case c.Index <= g.appliedIndex() || g.run != nil && c.Index <= g.run.raft.BasicStatus().GetCommit():
+	case c.Index <= g.appliedIndex() || g.run != nil && !g.hollow && c.Index <= g.run.raft.BasicStatus().GetCommit():
 		// Another leader had the log after all.
 		g.transfers.stopFetching(g)
 	default:

@@ -88,7 +88,7 @@ func (g *group) nextSource() {
 
 func (g *group) receiveTail(from uint64, m *wire.Tail) {
 	switch t := &g.tail; {
-	case !m.Answer && g.run != nil:
+	case !m.Answer && g.run != nil && !g.hollow:
 		g.run.answerTail(from, m.After)
 	case !m.Answer || !g.squared || !t.asking || m.After != t.applied || g.transfers.fetched != nil:
 	case m.Released:

@@ -554,7 +554,9 @@ type Probe struct {
 	LastTerm  uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The replica that answers knows that it has forgotten something.
-	Lost          bool `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The index of its store's last checkpoint.
+	Stored        uint64 `protobuf:"varint,8,opt,name=stored,proto3" json:"stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +638,13 @@ func (x *Probe) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *Probe) GetStored() uint64 {
+	if x != nil {
+		return x.Stored
+	}
+	return 0
 }
 
 // Chunk asks for one piece of a snapshot, or carries it.
@@ -1438,7 +1447,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05MOVED\x10F\"X\n" +
 	"\x05Lease\x125\n" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x18\n" +
-	"\arelease\x18\x02 \x03(\x04R\arelease\"\xaf\x01\n" +
+	"\arelease\x18\x02 \x03(\x04R\arelease\"\xc7\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -1447,7 +1456,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x12\n" +
-	"\x04lost\x18\a \x01(\bR\x04lost\"\xbb\x01\n" +
+	"\x04lost\x18\a \x01(\bR\x04lost\x12\x16\n" +
+	"\x06stored\x18\b \x01(\x04R\x06stored\"\xbb\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\x06R\btransfer\x12\x16\n" +
