@@ -49,3 +49,18 @@ replica that knows it has forgotten now says so, and two such wait for an operat
 
 After a reboot with another replica down, the shard waits. The contract accepts that, and offers
 `--trust-disks` and `millrace recover`.
+
+## Later: a replica that is live but far behind
+
+The contract counts a replica as live 10 s after its restart. One that has fallen behind the log needs a snapshot, which for
+ten gigabytes takes minutes. We had listed that as an edge, until seeds 1071 and 4022 of 5,000 met it: a second replica's disk began
+to crawl while the first was fetching, and a timer was late.
+
+Faster snapshots would have passed those seeds and left the hole. Keeping the log for as long as a replica is away only turns the
+snapshot into a replay of the same length. Instead the replica now *skips*: its log goes on from the leader's checkpoint at once,
+it acknowledges entries without applying them, and its store follows. The leader allows this only after 300 ms without a commit,
+so the usual catching up is unchanged.
+
+Our first design let any replica skip. On paper it loses data: C skips while B is away, then B skips while C is away, and
+what C skipped is on one disk. So the leader that lets C skip notes that on its own disk, and lets nobody else until C is whole.
+`TestOnlyOneReplicaIsHollowAtATime` fails without that note.

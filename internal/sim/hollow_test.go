@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,9 +27,18 @@ func (w *world) hollowOut() (starts []*record.Call, restartB func()) {
 	restartB = w.stop(record.Kill, b)
 	restartC()
 	starts = w.startWaiters()
-	health, _ := c.health()
-	w.must(strings.Contains(health.Trouble, "has the log"), "the starts waited for C's snapshots: %q", health.Trouble)
+	w.must(len(hollowGroups(c)) > 0, "the starts waited for C's snapshots")
 	return starts, restartB
+}
+
+func hollowGroups(n *node) (groups []uint64) {
+	health, _ := n.health()
+	for _, r := range health.Replicas {
+		if strings.Contains(r.Trouble, "has the log") {
+			groups = append(groups, r.Group)
+		}
+	}
+	return groups
 }
 
 func TestAReplicaCountsBeforeItsSnapshotHasCome(t *testing.T) {
@@ -72,14 +82,22 @@ func TestOnlyOneReplicaIsHollowAtATime(t *testing.T) {
 		mustHold(t, slowSnapshots(seed), func(w *world) {
 			b, c := w.nodes[1], w.nodes[2]
 			starts, restartB := w.hollowOut()
-			all(w, make([]int, 10), func(int) { w.startWaiters() })
+			// Each restart begins C's snapshots anew, so A lets go of the log that B lacks.
+			for range 8 {
+				all(w, make([]int, 10), func(int) { w.startWaiters() })
+				w.stop(record.Kill, c)()
+			}
+			w.startWaiters()
+			hollow := hollowGroups(c)
+			w.must(len(hollow) > 0, "C has had all its snapshots too soon")
 			restartC := w.stop(record.Kill, c)
 			restartB()
 			w.meanwhile(0, func() { w.startWaiters() })
 			for range 100 {
 				w.sleep(100 * time.Millisecond)
-				health, _ := b.health()
-				w.must(!strings.Contains(health.Trouble, "has the log"), "B has skipped too: %q", health.Trouble)
+				for _, group := range hollowGroups(b) {
+					w.must(!slices.Contains(hollow, group), "B has skipped in group %d too", group)
+				}
 			}
 			restartC()
 			w.mustKeep(starts)

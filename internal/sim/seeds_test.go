@@ -77,7 +77,7 @@ func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 
 // These get a handful of cases in 500 seeds, or none, so a script of their own
 // makes sure of them: TestLiveShardsDeliverASignalPastADeadOne.
-var scriptedRules = []string{"live-shards-deliver", "dead-shard-refuses-nothing", "dead-shard-means-unknown"}
+var scriptedRules = []string{"live-shards-deliver", "live-shards-keep-pace", "dead-shard-refuses-nothing", "dead-shard-means-unknown"}
 
 func TestASeedGivesTheSameRunEveryTime(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/20); seed++ {
