@@ -162,6 +162,7 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 	require.NoError(h.t, h.replayed.Replay(step))
 	h.checkStep(c, step, events)
 	h.checkState()
+	h.checkTree(&h.live.root)
 	return events, nil
 }
 
@@ -225,6 +226,36 @@ func (h *harness) checkState() {
 	definition, err := DefinitionOf(h.journal)
 	require.NoError(h.t, err)
 	require.EqualValues(h.t, testDefinition, definition)
+}
+
+// checkTree looks for a token that nothing will ever move, and for counts that have drifted.
+func (h *harness) checkTree(t *token) {
+	inst, inside := h.live, t.arrivals
+	for child := t.newestChild; child != nil; child = child.older {
+		h.checkTree(child)
+		inside++
+	}
+	for _, count := range t.joined {
+		inside += count
+	}
+	check := func(ok bool, what string) {
+		if !ok {
+			h.t.Fatalf("%s (token %d) %s", t.element.ID, t.id, what)
+		}
+	}
+	check(inside == t.children, "has miscounted its children")
+	check(t.arrivals == 0 || inst.paused(), "has arrivals that nothing will run")
+	check(t.id == 0 || t.key == 0 || inst.tokenWith(t.key) == t, "is not found by its key")
+	if t.element.IsScope() || t.spawns() {
+		check(inside > 0 || t.incident != nil || t.id == 0 && (inst.paused() || inst.State != api.State_ACTIVE), "is empty and has not ended")
+	} else {
+		check(t.waits != nil || t.incident != nil, "waits for nothing")
+	}
+	for _, gateway := range t.element.Joins {
+		// Its completion will let the next token through.
+		busy := t.arrivals > 0 || slices.ContainsFunc(inst.tokens, func(u *token) bool { return u.parent == t && u.element == gateway })
+		check(busy || !(&Runner{inst: inst}).mayJoin(t, gateway), "has a join that could go on")
+	}
 }
 
 // A journalReader folds an instance's variables as docs/models.md says.

@@ -1,14 +1,17 @@
 package process
 
 import (
-	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/variables"
 )
 
@@ -16,91 +19,79 @@ type dice struct{ *rand.Rand }
 
 func (d dice) pick(choices ...string) string { return choices[d.IntN(len(choices))] }
 
-func (d dice) variable() string { return d.pick("a", "b", "c", "d") }
-
 func (d dice) document() (doc []byte) {
 	for _, name := range []string{"a", "b", "c", "d", `e"`} {
 		if d.IntN(3) == 0 {
-			value := d.pick(`1`, `"x"`, `"new"`, `"PT1S"`, `true`, `false`, `null`, `{"b":2}`, `"`+strings.Repeat("long", 300)+`"`)
+			value := d.pick(`1`, `"x"`, `"new"`, `"PT1S"`, `true`, `false`, `null`, `{"b":2}`, `[1,{}]`, `"`+strings.Repeat("long", 300)+`"`)
 			doc = variables.Append(doc, []byte(name), []byte(value))
 		}
 	}
 	return doc
 }
 
-func (d dice) mappings(kinds ...string) (properties string) {
-	for _, kind := range kinds {
-		for d.IntN(4) == 0 {
-			properties += fmt.Sprintf("; %s %s%s =%s", kind, d.variable(), d.pick("", ".b"), d.pick("1", d.variable(), "assert(a, a != null)"))
+func (d dice) elementID(model *bpmn.Process) string {
+	return model.Elements[d.IntN(len(model.Elements))].ID
+}
+
+// key is mostly one that is in use, and otherwise recent but stale or of the wrong kind.
+func (d dice) key(inst *Instance, kind int) uint64 {
+	if len(inst.tokens) > 0 && d.IntN(4) > 0 {
+		return inst.tokens[d.IntN(len(inst.tokens))].keys()[kind]
+	}
+	return max(testKey, inst.lastKey-d.Uint64N(4))
+}
+
+func (d dice) modification(inst *Instance) *api.Modify {
+	var m api.Modify
+	for range d.IntN(3) {
+		m.Activate = append(m.Activate, &api.Activation{
+			ElementId: d.elementID(inst.Model), AncestorKey: d.key(inst, 0) * bit(d.IntN(4) == 0),
+			Variables: []*api.ScopedVariables{{Variables: d.document()}},
+		})
+	}
+	if d.IntN(2) == 0 {
+		m.Terminate = append(m.Terminate, &api.Termination{ElementInstanceKey: max(1, d.key(inst, 0))}, &api.Termination{ElementId: d.elementID(inst.Model)})
+	}
+	return &m
+}
+
+// migration maps nearly every id to itself.
+func (d dice) migration(h *harness) *api.Migrate {
+	m := api.Migrate{DefinitionKey: 1 + d.Uint64N(uint64(len(h.targets)))}
+	for _, e := range h.models(m.DefinitionKey).Elements[1:] {
+		if h.live.Model.Element(e.ID) != nil && e.Scope.Loop == nil && d.IntN(2+30*int(bit(e.Trigger == nil))) > 0 {
+			m.Mappings = append(m.Mappings, &api.ElementMapping{SourceId: e.ID, TargetId: e.ID})
 		}
 	}
-	return properties
+	return &m
 }
 
-// trigger takes a name that no other event of the same task or gateway has.
-func (d dice) trigger(name string) string {
-	return d.pick("duration PT1S", "duration =c", "message "+name+" k", "message =b =a", "signal "+name, "signal =a")
-}
-
-// model returns a sketch of any shape: it may loop, fork without end and deadlock.
-func (d dice) model() string {
-	var lines []string
-	size := 2 + d.IntN(6)
-	anywhere := func() string { return fmt.Sprint("n", d.IntN(size)) }
-	add := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
-	add("start -> n0")
-	for i := range size {
-		id := fmt.Sprint("n", i)
-		kind := d.pick("serviceTask; job j", "serviceTask; job =b", "receiveTask; message x k", "scriptTask; script a =b",
-			"intermediateCatchEvent; "+d.trigger("x"), "exclusiveGateway", "parallelGateway", "eventBasedGateway")
-		if strings.HasSuffix(kind, "Gateway") {
-			add("%s: %s", id, kind)
-		} else {
-			add("%s: %s%s", id, kind, d.mappings("input", "output"))
-		}
-		for j, name := range []string{"y", "z"} {
-			switch {
-			case kind == "exclusiveGateway":
-				add("%s -> %s if =%s", id, anywhere(), d.pick("a = 1", "b != 1", "d"))
-			case kind == "eventBasedGateway":
-				add("%s%s: intermediateCatchEvent; %s%s", id, name, d.trigger(name), d.mappings("output"))
-				add("%s -> %[1]s%s -> %s", id, name, anywhere())
-			case j == 0 && i+1 < size:
-				add("%s -> n%d", id, i+1)
-			case d.IntN(5) == 0:
-				add("%s -> %s", id, anywhere())
-			}
-			if strings.Contains(kind, "Task") && d.IntN(3) == 0 {
-				add("%s%s: boundaryEvent; on %[1]s; %[3]s%s%s", id, name, d.trigger(name), d.pick("", "; non-interrupting"), d.mappings("output"))
-				add("%s%s -> %s", id, name, anywhere())
-			}
-		}
-	}
-	return strings.Join(lines, "\n")
-}
-
-func (d dice) input(inst *Instance) input {
-	// Recent keys, so that most are in use and some are stale or of the wrong kind.
-	key, doc := max(testKey, inst.lastKey-d.Uint64N(4)), d.document()
-	switch n := d.IntN(100); {
-	case n < 40 && len(inst.waits) > 0:
+func (d dice) input(h *harness) input {
+	inst, doc := h.live, d.document()
+	job := d.key(inst, 1)
+	switch n := d.IntN(200); {
+	case n < 90 && len(inst.waits) > 0:
 		return end(inst.waits[d.IntN(len(inst.waits))], doc)
-	case n < 55:
-		return request((*Runner).ResolveIncident, &api.ResolveIncident{IncidentKey: key})
-	case n < 65:
+	case n < 115:
+		return request((*Runner).ResolveIncident, &api.ResolveIncident{IncidentKey: d.key(inst, 2)})
+	case n < 130:
 		return request((*Runner).Send, &api.SendMessage{Name: d.pick("x", "y", "z"), Variables: doc})
-	case n < 70:
+	case n < 140:
 		return request((*Runner).SetVariables, &api.SetVariables{ScopeKey: testKey, Variables: doc})
-	case n < 80:
-		return request((*Runner).SetVariables, &api.SetVariables{ScopeKey: key, Variables: doc, Local: d.IntN(2) == 0})
-	case n < 88:
-		return request((*Runner).FailJob, &api.FailJob{JobKey: key, Retries: d.Int32N(3) - 1, RetryBackOff: d.Int64N(3) - 1, Variables: doc})
-	case n < 91:
-		return request((*Runner).ThrowError, &api.ThrowError{JobKey: key, ErrorCode: "E", Variables: doc})
-	case n < 95:
-		return request((*Runner).UpdateJob, &api.UpdateJob{JobKey: key, Retries: d.Int32N(3)})
-	case n < 99:
-		return request((*Runner).CompleteJob, &api.CompleteJob{JobKey: key, Variables: doc})
+	case n < 150:
+		return request((*Runner).SetVariables, &api.SetVariables{ScopeKey: d.key(inst, 0), Variables: doc, Local: d.IntN(2) == 0})
+	case n < 160:
+		return request((*Runner).FailJob, &api.FailJob{JobKey: job, Retries: d.Int32N(3) - 1, RetryBackOff: d.Int64N(3) - 1, Variables: doc})
+	case n < 172:
+		return request((*Runner).ThrowError, &api.ThrowError{JobKey: job, ErrorCode: d.pick("E", "F"), Variables: doc})
+	case n < 177:
+		return request((*Runner).UpdateJob, &api.UpdateJob{JobKey: job, Retries: d.Int32N(3)})
+	case n < 183:
+		return request((*Runner).CompleteJob, &api.CompleteJob{JobKey: job, Variables: doc})
+	case n < 191:
+		return request((*Runner).Modify, d.modification(inst))
+	case n < 199:
+		return request((*Runner).Migrate, d.migration(h))
 	}
 	return cancel
 }
@@ -108,20 +99,52 @@ func (d dice) input(inst *Instance) input {
 // wander runs random inputs on a random model. The harness does the checking.
 func wander(t testing.TB, seed uint64) *harness {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
-	h := newHarness(t, sketch(t, d.model()))
-	h.start(d.document())
+	version := func(n uint64) *bpmn.Process {
+		return sketch(t, bpmntest.Random{Shape: seed, Trim: seed + n<<32, Loops: seed%2 == 0}.Sketch())
+	}
+	h := newHarness(t, version(0))
+	h.targets = []*bpmn.Process{version(0), version(1)}
+	if d.IntN(8) == 0 {
+		h.start(d.document(), d.elementID(h.model), d.elementID(h.model))
+	}
+	if h.live == nil {
+		h.start(d.document())
+	}
 	for i := 0; i < 80 && h.live.Version < 3000; i++ {
 		h.now += d.Int64N(2000)
-		h.do(d.input(h.live))
+		h.do(d.input(h))
 	}
 	return h
 }
 
+// TestRandomModelsReachEverything keeps the generator honest about what happens inside one
+// instance. The kinds left out need a full one.
+func TestRandomModelsReachEverything(t *testing.T) {
+	unseen := map[string]bool{}
+	for _, kind := range eventKinds[:waitClosed+1] {
+		unseen[kind.name] = true
+	}
+	for seed := uint64(0); seed < randomModels && len(unseen) > len(outOfReach); seed++ {
+		h := wander(t, seed)
+		events, err := h.live.Events(h.journal, 1)
+		require.NoError(t, err)
+		for _, e := range events {
+			delete(unseen, e.Type)
+		}
+	}
+	require.ElementsMatch(t, outOfReach, slices.Collect(maps.Keys(unseen)))
+}
+
+const randomModels = 500
+
+var outOfReach = []string{"ACTIVATION_DEFERRED", "TIMER_SKIPPED"}
+
 func FuzzRandomModels(f *testing.F) {
-	for seed := range uint64(300) {
+	for seed := range uint64(randomModels) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
 		h := wander(t, seed)
 		whole := h.blank()
 		require.NoError(t, whole.Replay(h.journal))
@@ -154,7 +177,7 @@ func FuzzReplay(f *testing.F) {
 		}
 		require.NoError(t, eventsErr)
 		require.NoError(t, definitionErr)
-		require.Equal(t, inst.DefinitionKey, definition)
+		require.True(t, inst.DefinitionKey == definition || len(inst.migrations) > 0)
 		require.Len(t, events, int(inst.Version))
 		inst.Describe()
 		inst.Snapshot()

@@ -1,0 +1,197 @@
+package bpmntest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+)
+
+// Random describes a family of random models. They use the variables a to d, the job
+// type j, the messages and signals x, y and z, the correlation key k and the codes E and F.
+type Random struct {
+	// Shape decides the activities, gateways and flows, and Trim the events around
+	// them. Models of one shape can so be migrated to each other.
+	Shape, Trim uint64
+	// Loops lets flows lead back. A model may then run, and fork, without end.
+	Loops bool
+}
+
+// Sketch returns the model as text for [Sketch]. It may deadlock and have incidents.
+func (r Random) Sketch() string {
+	g := generator{Random: r, shape: dice{rand.New(rand.NewPCG(r.Shape, 0))}, trim: dice{rand.New(rand.NewPCG(r.Trim, 1))}}
+	return g.scope(g.shape, "n", "start", 0)
+}
+
+type dice struct{ *rand.Rand }
+
+func (d dice) pick(choices ...string) string { return choices[d.IntN(len(choices))] }
+
+// sometimes returns text once in n times.
+func (d dice) sometimes(n int, text string) string {
+	if d.IntN(n) == 0 {
+		return text
+	}
+	return ""
+}
+
+func (d dice) variable() string { return d.pick("a", "b", "c", "d") }
+
+func (d dice) condition() string { return d.pick("a = 1", "b != 1", "true", "false", "d") }
+
+func (d dice) mappings(kinds ...string) (properties string) {
+	for _, kind := range kinds {
+		for d.IntN(5) == 0 {
+			properties += fmt.Sprintf("; %s %s%s =%s", kind, d.variable(), d.pick("", ".b"), d.pick("1", "[1, 2]", d.variable(), "assert(a, a != null)"))
+		}
+	}
+	return properties
+}
+
+// trigger takes a name that no other event of the same element has.
+func (d dice) trigger(name string) string {
+	if d.IntN(6) == 0 {
+		return d.pick("duration =c", "message =b =a", "signal =a")
+	}
+	return d.pick("duration PT1S", "message "+name+" k", "signal "+name)
+}
+
+// interruption is what a boundary event or an event subprocess may wait for.
+func (d dice) interruption(name, code string, escalates bool) string {
+	switch n := d.IntN(8); {
+	case n < 2:
+		return "error " + code
+	case n < 4 && escalates:
+		return "escalation " + code + d.sometimes(2, "; non-interrupting")
+	case n == 4:
+		return "cycle R2/PT1S; non-interrupting"
+	}
+	return d.trigger(name) + d.sometimes(2, "; non-interrupting")
+}
+
+func (d dice) loop() string {
+	return d.sometimes(4, "; each "+d.variable()+" ="+d.pick("[1, 2]", "[1, 2, 3]", "[]", "a")+d.sometimes(2, "; sequential")+
+		d.sometimes(2, "; collect "+d.variable()+" ="+d.pick("b", "c.b", "loopCounter + 1"))+
+		d.sometimes(3, "; until ="+d.pick("numberOfCompletedInstances = 2", d.condition())))
+}
+
+type generator struct {
+	Random
+	shape, trim dice
+}
+
+const maxDepth = 2
+
+// A scope is the process or a subprocess. Its elements have its prefix and a number for their ids.
+type scope struct {
+	*generator
+	dice
+	prefix      string
+	size, depth int
+	text        strings.Builder
+}
+
+func (g *generator) scope(d dice, prefix, start string, depth int) string {
+	s := scope{generator: g, dice: d, prefix: prefix, size: 1 + d.IntN(6>>depth) + maxDepth - depth, depth: depth}
+	s.add("%s -> %s0", start, prefix)
+	for i := range s.size {
+		s.element(i)
+	}
+	for i, name := range []string{"v", "w"} {
+		if id := prefix + name; depth < maxDepth && g.trim.IntN(4) == 0 {
+			s.add("%s: eventSubProcess%s", id, g.trim.mappings("input", "output"))
+			// A boundary event of the scope may be waiting for y or z.
+			trigger := g.trim.interruption([]string{"x", "new"}[i], []string{"E", ""}[i], true)
+			s.nest(fmt.Sprintf("%s-on: startEvent; %s%s\n", id, trigger, g.trim.mappings("output")) + g.scope(g.trim, id, id+"-on", depth+1))
+		}
+	}
+	return s.text.String()
+}
+
+func (s *scope) add(format string, args ...any) { fmt.Fprintf(&s.text, format+"\n", args...) }
+
+func (s *scope) nest(inner string) {
+	for line := range strings.Lines(inner) {
+		s.text.WriteString("  " + line)
+	}
+}
+
+// after returns where a flow from element i may lead.
+func (s *scope) after(d dice, i int) string {
+	to := i + 1 + d.IntN(s.size-i)
+	if s.Loops && d.IntN(3) == 0 {
+		to = d.IntN(s.size)
+	}
+	return s.id(to)
+}
+
+func (s *scope) id(i int) string {
+	if i == s.size {
+		return s.prefix + "-end"
+	}
+	return fmt.Sprint(s.prefix, i)
+}
+
+func (s *scope) element(i int) {
+	id := s.id(i)
+	switch n := s.IntN(20); {
+	case n < 9:
+		s.activity(i, s.pick("serviceTask; job j", "serviceTask; job j", "serviceTask; job =b", "receiveTask; message x k", "scriptTask; script a =b", "task"))
+	case n < 12 && s.depth < maxDepth:
+		s.activity(i, "subProcess")
+	case n < 13:
+		s.add("%s: intermediateCatchEvent; %s%s", id, s.trigger("x"), s.mappings("input", "output"))
+	case n < 15:
+		s.add("%s: intermediateThrowEvent; %s", id, s.pick("escalation E", "escalation F", "compensate"))
+	case n < 16:
+		s.add("%s: parallelGateway", id)
+	default:
+		s.gateway(i)
+		return
+	}
+	s.add("%s -> %s", id, s.id(i+1))
+	switch s.IntN(10) {
+	case 0, 1:
+		s.add("%s -> %s", id, s.after(s.dice, i))
+	case 2:
+		s.add("%sq: endEvent; %s", id, s.pick("terminate", "error E", "error F", "escalation E", "compensate"))
+		s.add("%s -> %[1]sq", id)
+	case 3:
+		s.add("%st: intermediateThrowEvent; link %[1]s\n%[1]sc: intermediateCatchEvent; link %[1]s", id)
+		s.add("%s -> %[1]st\n%[1]sc -> %s", id, s.after(s.dice, i))
+	}
+}
+
+func (s *scope) activity(i int, kind string) {
+	id, undo := s.id(i), ""
+	if s.IntN(3) == 0 {
+		s.add("%su: %s; handler%s", id, s.pick("task", "serviceTask; job j"), s.loop())
+		undo = "; undo " + id + "u"
+	}
+	s.add("%s: %s%s%s%s", id, kind, s.mappings("input", "output"), s.loop(), undo)
+	if kind == "subProcess" {
+		s.nest(s.generator.scope(s.dice, id+"-", id+"-start", s.depth+1))
+	}
+	for j, name := range []string{"y", "z"} {
+		if s.trim.IntN(3) == 0 {
+			trigger := s.trim.interruption(name, []string{"E", ""}[j], kind == "subProcess")
+			s.add("%s%s: boundaryEvent; on %[1]s; %[3]s%s", id, name, trigger, s.trim.mappings("output"))
+			s.add("%s%s -> %s", id, name, s.after(s.trim, i))
+		}
+	}
+}
+
+func (s *scope) gateway(i int) {
+	id, kind := s.id(i), s.pick("exclusiveGateway", "inclusiveGateway", "inclusiveGateway", "eventBasedGateway")
+	s.add("%s: %s", id, kind)
+	for _, name := range []string{"y", "z"} {
+		if kind == "eventBasedGateway" {
+			s.add("%s%s: intermediateCatchEvent; %s%s", id, name, s.trigger(name), s.mappings("output"))
+			s.add("%s -> %[1]s%s -> %s", id, name, s.after(s.dice, i))
+		} else {
+			s.add("%s -> %s if =%s", id, s.after(s.dice, i), s.condition())
+		}
+	}
+	if kind != "eventBasedGateway" && s.IntN(4) > 0 {
+		s.add("%s -> %s by default", id, s.id(i+1))
+	}
+}
