@@ -120,7 +120,7 @@ func exported(w *Wait) Wait {
 }
 
 func (h *harness) WaitOpened(_ *Instance, w *Wait) {
-	require.NotContains(h.t, h.open, w.ID)
+	require.Zero(h.t, h.open[w.ID].ID)
 	h.open[w.ID] = exported(w)
 }
 
@@ -143,6 +143,7 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 	c := Cause{Time: h.now, RequestID: fmt.Sprint("r", h.steps), Receipt: Receipt{testKey + 1, uint64(h.steps)}}
 	var before []byte
 	var restored *Instance
+	wasPaused := h.live != nil && h.live.paused()
 	if h.live != nil {
 		before = h.live.Snapshot()
 		restored = h.restore(before)
@@ -155,15 +156,28 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 		require.True(h.t, h.live == nil || bytes.Equal(before, h.live.Snapshot()), "a refusal changed the instance")
 		return nil, refusal
 	}
-	h.live, step = inst, bytes.Clone(step)
-	h.journal = append(h.journal, step...)
-	events, err := inst.Events(step, h.replayed.Version+1)
-	require.NoError(h.t, err)
-	require.NoError(h.t, h.replayed.Replay(step))
+	h.live = inst
+	events := h.follow(step)
 	h.checkStep(c, step, events)
+	if !wasPaused {
+		h.checkChains(events)
+	}
 	h.checkState()
 	h.checkTree(&h.live.root)
 	return events, nil
+}
+
+// follow does with a step what the shard and a reader would.
+func (h *harness) follow(step []byte) []*api.Event {
+	step = bytes.Clone(step)
+	h.journal = append(h.journal, step...)
+	events, err := h.live.Events(step, h.replayed.Version+1)
+	require.NoError(h.t, err)
+	require.NoError(h.t, h.replayed.Replay(step))
+	for _, e := range events {
+		h.reader.read(e)
+	}
+	return events
 }
 
 func (h *harness) must(in input) []*api.Event {
@@ -188,7 +202,6 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 	require.Equal(h.t, map[string]Receipt{c.RequestID: c.Receipt}, receipts)
 	shown := 0
 	for _, e := range events {
-		h.reader.read(e)
 		if e.RequestId == c.RequestID {
 			shown++
 		}
@@ -201,6 +214,20 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 	last := events[len(events)-1]
 	require.Equal(h.t, h.live.Version, last.Version)
 	require.Equal(h.t, h.live.State != api.State_ACTIVE, last.Type == "INSTANCE_"+h.live.State.String())
+}
+
+// checkChains holds the model to its word on which messages and signals lead to no signal wait.
+func (h *harness) checkChains(events []*api.Event) {
+	i := slices.IndexFunc(events, func(e *api.Event) bool { return e.Type == "MESSAGE_RECEIVED" || e.Type == "SIGNAL_RECEIVED" })
+	if i < 0 || events[i].ElementId == "" || events[0].Version == 1 {
+		return
+	}
+	catch := h.live.Model.Element(events[i].ElementId)
+	if catch.Loop != nil {
+		catch = catch.Loop.Activity
+	}
+	opens := slices.ContainsFunc(events, func(e *api.Event) bool { return strings.HasPrefix(e.Type, "SIGNAL_WAIT_") })
+	require.True(h.t, catch.LeadsToSignal || !opens, "%s has led to a signal", catch.ID)
 }
 
 func counts(inst *Instance) []any {

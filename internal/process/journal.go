@@ -15,6 +15,9 @@ type Cause struct {
 	Time      int64
 	RequestID string
 	Receipt   Receipt
+	// Brief leaves all that follows the step's own element to a later step. It is for a
+	// caller that has used up its batch, and cannot put the step off.
+	Brief bool
 }
 
 // A Receipt lets a shard recognize a repeated request.

@@ -44,6 +44,23 @@ func (h *harness) fill() {
 
 func (h *harness) resume() []*api.Event { return h.must(end(h.live.pause, nil)) }
 
+// hurry resumes until the instance waits. It checks the state only at the end, since
+// that takes as long as the instance is large.
+func (h *harness) hurry(afterEach func()) {
+	for h.live.paused() {
+		h.quickly(end(h.live.pause, nil))
+		afterEach()
+	}
+	h.checkState()
+	h.checkTree(&h.live.root)
+}
+
+func (h *harness) quickly(in input) []*api.Event {
+	_, step, refusal := in(h.runner, h.live, Cause{Time: h.now})
+	require.Nil(h.t, refusal)
+	return h.follow(step)
+}
+
 func (h *harness) refuses(in input, code api.Code) {
 	h.t.Helper()
 	_, refusal := h.do(in)
@@ -126,10 +143,7 @@ func TestVariablesCannotGrowTooDeep(t *testing.T) {
 
 func TestMultiplyingTokensEndInIncidents(t *testing.T) {
 	h, _ := started(t, "split: task\nstart -> split"+strings.Repeat(" -> split", 50), "")
-	for h.live.paused() {
-		h.resume()
-		require.LessOrEqual(t, h.live.root.children, maxLoad)
-	}
+	h.hurry(func() { require.LessOrEqual(t, h.live.root.children, maxLoad) })
 	require.Equal(t, tooManyTokens, h.lastIncident().Name)
 	h.must(cancel)
 }

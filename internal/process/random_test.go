@@ -100,7 +100,7 @@ func (d dice) input(h *harness) input {
 func wander(t testing.TB, seed uint64) *harness {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	version := func(n uint64) *bpmn.Process {
-		return sketch(t, bpmntest.Random{Shape: seed, Trim: seed + n<<32, Loops: seed%2 == 0}.Sketch())
+		return sketch(t, bpmntest.Random{Shape: seed, Trim: seed + n<<32, Loops: seed%2 == 0, Calls: "q"}.Sketch())
 	}
 	h := newHarness(t, version(0))
 	h.targets = []*bpmn.Process{version(0), version(1)}

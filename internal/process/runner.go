@@ -79,6 +79,7 @@ type Runner struct {
 	closings closings
 	// mailDue is set while a message in the inbox may have a wait to take it.
 	mailDue bool
+	brief   bool
 
 	scope  expressionScope
 	staged []event
@@ -95,7 +96,7 @@ func (r *Runner) Work() int { return r.earlierWork + r.work }
 func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.earlierWork += r.work
 	r.inst, r.now, r.work, r.mailDue = inst, c.Time, 0, inst.paused()
-	r.step = beginStep(r.step, inst.Key, c)
+	r.step, r.brief = beginStep(r.step, inst.Key, c), c.Brief
 	r.closings.before, inst.closings = inst.Version, &r.closings
 }
 
@@ -130,7 +131,7 @@ func (r *Runner) run() {
 	r.earlierWork, r.work = r.earlierWork+forgiven, r.work-forgiven
 	for len(inst.arrivals) > 0 || r.mailDue {
 		switch {
-		case r.work >= stepWork:
+		case r.work >= stepWork || r.brief:
 			r.pause()
 			return
 		case len(inst.arrivals) > 0:

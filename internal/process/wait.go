@@ -84,7 +84,11 @@ func (inst *Instance) Waits() iter.Seq[*Wait] {
 			if !yield(w) {
 				return
 			}
-			i, _ = inst.waitIndex(w.ID + 1)
+			if i < len(inst.waits) && inst.waits[i] == w {
+				i++
+			} else {
+				i, _ = inst.waitIndex(w.ID + 1)
+			}
 		}
 	}
 }

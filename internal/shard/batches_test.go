@@ -66,6 +66,14 @@ func TestCostlyDeliveriesOfASignalAreSpreadOverBatches(t *testing.T) {
 	require.Len(t, instances, int(c.signalStatus(signal).Delivered))
 }
 
+func TestASignalForEveryItemOfAMultiInstanceStartsEndlessLoopsInABoundedCommit(t *testing.T) {
+	c := newDayLongCluster(t)
+	key := wideInstance(c, "subProcess", "  wait: intermediateCatchEvent; signal s1\n  spin: task\n  inner-start -> wait -> spin -> spin\n", 200)
+	c.limitWork()
+	c.must("g", "", broadcast("s1", nil))
+	require.False(t, c.home(key).instance(key).Awaits(process.SignalWait))
+}
+
 // Both chains are of mail that a shard sends itself, and go on by way of its outbox.
 func TestAnInstanceDrainsADeepBufferInBoundedCommits(t *testing.T) {
 	for name, test := range map[string]struct {

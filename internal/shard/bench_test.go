@@ -2,6 +2,8 @@ package shard
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 )
 
@@ -121,4 +123,53 @@ func BenchmarkMessageStart(b *testing.B) {
 			f.publish(0)
 		}
 	})
+}
+
+// wideInstance starts a multi-instance, and returns its key.
+func wideInstance(c *cluster, activity, inside string, items int) uint64 {
+	c.deploy("p", "each: "+activity+"; each n =items; collect results =n\n"+inside+"start -> each -> each")
+	key := c.must("r", "k1", start("p", "", []byte(`{"items":[0`+strings.Repeat(",0", items-1)+`]}`)))
+	c.settle()
+	return key
+}
+
+// Each item's cost includes its beginning, since the activity loops back to itself.
+func BenchmarkItemOfAMultiInstance(b *testing.B) {
+	for _, items := range []int{100, 1000, 10_000} {
+		b.Run(fmt.Sprint("items=", items), func(b *testing.B) {
+			c := newDayLongCluster(b)
+			wideInstance(c, "serviceTask; job work", "", items)
+			var jobs []uint64
+			for b.Loop() {
+				if len(jobs) == 0 {
+					c.settle()
+					c.shards[0].Jobs("work", JobPlace{}, func(place JobPlace, _ uint64) bool {
+						jobs = append(jobs, place.Key)
+						return true
+					})
+					rand.Shuffle(len(jobs), func(i, j int) { jobs[i], jobs[j] = jobs[j], jobs[i] })
+				}
+				c.must("done", "", complete(jobs[0], nil))
+				jobs = jobs[1:]
+			}
+		})
+	}
+}
+
+// These cannot be spread over commits.
+func BenchmarkAllOfAMultiInstanceAtOnce(b *testing.B) {
+	for _, name := range []string{"cancel", "signal"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				c := newDayLongCluster(b)
+				req := cancel(wideInstance(c, "subProcess", "  wait: intermediateCatchEvent; signal s1\n  inner-start -> wait\n", 10_000))
+				if name == "signal" {
+					req = broadcast("s1", nil)
+				}
+				b.StartTimer()
+				c.must("all", "", req)
+			}
+		})
+	}
 }

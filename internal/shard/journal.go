@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/api"
@@ -175,10 +176,13 @@ func (s *Shard) spill(i *instance) {
 	s.rows.Insert(annex(i.Key, annexChunk).number(i.Version), append(numberValue(i.head.chunked+1), i.tail()...))
 	s.fileReceipts(i)
 	i.head.chunked = i.Version
+	before := i.head.span
 	i.head.span += uint64(len(i.tail()))
 	// Size is only an estimate, and may differ between an instance that ran here
 	// and one that was loaded. The last snapshot's size is the same everywhere.
-	if i.head.span > minSnapshotSpan && i.head.span > uint64(len(s.rows.Get(annex(i.Key, annexSnapshot)))) {
+	// Finding that out reads it, and so waits for the span to double.
+	if i.head.span >= minSnapshotSpan && bits.Len64(i.head.span) > bits.Len64(before) &&
+		i.head.span > uint64(len(s.rows.Get(annex(i.Key, annexSnapshot)))) {
 		s.rows.Put(annex(i.Key, annexSnapshot), i.Snapshot())
 		i.head.snapshot, i.head.span, i.head.definition = i.Version, 0, i.DefinitionKey
 	}

@@ -30,7 +30,8 @@ func numbered(n int) []byte { return fmt.Appendf(nil, `{"n":%d}`, n) }
 // mustFold checks that the whole journal, without any snapshot, gives the instance that the shard has.
 func (r *replica) mustFold(key uint64) {
 	stored := r.instance(key)
-	folded := process.New(key, stored.Model)
+	folded := process.New(key, stored.ModelAt(1))
+	folded.Models = stored.Models
 	r.chunks(key, 1, func(first uint64, steps []byte) bool {
 		require.Equal(r.t, folded.Version+1, first)
 		require.NoError(r.t, folded.Replay(steps))
@@ -38,6 +39,35 @@ func (r *replica) mustFold(key uint64) {
 	})
 	require.NoError(r.t, folded.Replay(stored.tail()))
 	require.Equal(r.t, stored.Snapshot(), folded.Snapshot())
+}
+
+// The fold begins at the start, then at a snapshot before a migration, then at one after it.
+func TestAJournalIsReadAndFoldedAcrossMigrations(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", endlessJobs)
+	c.deploy("q", "first: task\ntoil: serviceTask; job toil\nstart -> first -> toil -> toil")
+	key := c.must("r", "k1", start("p", "", nil))
+	r, jobs := c.home(key), map[string]int{}
+	from, to := "work", "toil"
+	for n, count := range []int{3, 600, 3, 600, 3} {
+		c.completeJobs(key, count)
+		jobs[from] += count
+		c.must(fmt.Sprint("m", n), "", &api.Request{Op: &api.Request_Migrate{Migrate: &api.Migrate{
+			InstanceKey: key, DefinitionKey: uint64(2 - n%2), Mappings: []*api.ElementMapping{{SourceId: from, TargetId: to}},
+		}}})
+		from, to = to, from
+		r.restart()
+		r.mustFold(key)
+		require.Equal(t, from, c.describe(key).Waits[0].ElementId)
+	}
+	for _, e := range c.journal(key, 1) {
+		if e.Type == "JOB_COMPLETED" {
+			jobs[e.ElementId]--
+		}
+	}
+	require.Equal(t, map[string]int{"work": 0, "toil": 0}, jobs)
+	require.Equal(t, key, c.must("r", "k1", start("p", "", nil)), "a repeated start finds it under its first process")
+	c.mustLeaveNothing()
 }
 
 func TestLongJournal(t *testing.T) {

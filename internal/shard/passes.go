@@ -155,7 +155,7 @@ func (s *Shard) runPass(p *pass, limit, since int) {
 		}
 		return true
 	})
-	for _, key := range owed {
+	for _, key := range slices.Compact(owed) {
 		if s.spent(since) {
 			p.Cursor, finished = in(tableSubscription).text(p.Name).key(key), false
 			break
@@ -205,51 +205,59 @@ func (s *Shard) reportReach(signal *record.Signal, instances uint64) {
 // were logged. Everything that moves an instance calls it first, so nothing
 // overtakes a signal however far off its pass still is.
 func (s *Shard) deliverOwed(i *instance) {
-	if len(s.passes.queue) == 0 {
+	if len(s.passes.queue) == 0 || !i.Awaits(process.SignalWait) {
 		return
 	}
+	// A multi-instance can have thousands of waits for one signal.
+	since := s.runner.Work()
 	if i.held {
-		s.openHeldWaits(i)
+		s.openHeldWaits(i, since)
 	}
-	for counted := (*pass)(nil); ; {
-		p, w := s.firstOwed(i)
-		if p == nil {
-			return
-		}
-		if p != counted {
-			p.Reached++
-			p.changed, counted = true, p
-		}
-		s.rows.Put(subscriptionKey(i.Key, w), numberValue(p.Serial))
-		cause := process.Cause{Time: s.meta.Now, RequestID: p.Signal.RequestId}
-		s.record(i, s.runner.Signal(i.Instance, cause, w.ID, p.Signal.Key, p.Variables))
-		if p.Chained && i.held {
-			s.rows.Put(openings(p).key(i.Key), []byte{})
-			s.reviews = append(s.reviews, i.Key)
+	for p := s.firstOwed(i); p != nil; p = s.firstOwed(i) {
+		p.Reached++
+		p.changed = true
+		for w := range i.Waits() {
+			if w.Kind == process.SignalWait && w.Name == p.Name && p.owes(s.seenBy(i, w)) {
+				s.deliverSignal(p, i, w, since)
+			}
 		}
 	}
 }
 
-func (s *Shard) firstOwed(i *instance) (first *pass, wait *process.Wait) {
+func (s *Shard) deliverSignal(p *pass, i *instance, w *process.Wait, since int) {
+	s.rows.Put(subscriptionKey(i.Key, w), numberValue(p.Serial))
+	cause := process.Cause{Time: s.meta.Now, RequestID: p.Signal.RequestId, Brief: s.spent(since)}
+	s.record(i, s.runner.Signal(i.Instance, cause, w.ID, p.Signal.Key, p.Variables))
+	if p.Chained && i.held {
+		s.rows.Put(openings(p).key(i.Key), []byte{})
+		s.reviews = append(s.reviews, i.Key)
+	}
+}
+
+func (s *Shard) seenBy(i *instance, w *process.Wait) uint64 {
+	return number(s.rows.Get(subscriptionKey(i.Key, w)))
+}
+
+func (s *Shard) firstOwed(i *instance) (first *pass) {
 	for w := range i.Waits() {
 		if w.Kind != process.SignalWait || len(s.passes.byName[w.Name]) == 0 {
 			continue
 		}
-		seen := number(s.rows.Get(subscriptionKey(i.Key, w)))
+		seen := s.seenBy(i, w)
 		for _, p := range s.passes.byName[w.Name] {
 			if p.Signal != nil && p.owes(seen) && (first == nil || p.Serial < first.Serial) {
-				first, wait = p, w
+				first = p
 			}
 		}
 	}
-	return first, wait
+	return first
 }
 
-func (s *Shard) openHeldWaits(i *instance) {
+func (s *Shard) openHeldWaits(i *instance, since int) {
 	for w := range i.Waits() {
 		if w.Pending && s.interest(w.Name).Listening {
 			s.rows.Put(subscriptionKey(i.Key, w), numberValue(s.meta.Serial))
-			s.record(i, s.runner.OpenSignalWait(i.Instance, process.Cause{Time: s.meta.Now}, w.ID))
+			s.record(i, s.runner.OpenSignalWait(i.Instance, process.Cause{Time: s.meta.Now, Brief: s.spent(since)}, w.ID))
 		}
 	}
 }

@@ -36,8 +36,8 @@ func (s *Shard) awaitMessage(inst *process.Instance, w *process.Wait) {
 
 func hasOtherMessageWait(inst *process.Instance, w *process.Wait) bool {
 	for other := range inst.Waits() {
-		if other.Kind == process.MessageWait && other.OpenedAt < w.OpenedAt {
-			return true
+		if other.Kind == process.MessageWait {
+			return other.OpenedAt < w.OpenedAt // None is older than the first.
 		}
 	}
 	return false

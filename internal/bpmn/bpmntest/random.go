@@ -14,6 +14,8 @@ type Random struct {
 	Shape, Trim uint64
 	// Loops lets flows lead back. A model may then run, and fork, without end.
 	Loops bool
+	// Calls is the process that call activities start. Without one there are none.
+	Calls string
 }
 
 // Sketch returns the model as text for [Sketch]. It may deadlock and have incidents.
@@ -134,8 +136,11 @@ func (s *scope) id(i int) string {
 func (s *scope) element(i int) {
 	id := s.id(i)
 	switch n := s.IntN(20); {
+	case n == 0 && s.Calls != "":
+		s.activity(i, "callActivity; call "+s.Calls)
 	case n < 9:
-		s.activity(i, s.pick("serviceTask; job j", "serviceTask; job j", "serviceTask; job =b", "receiveTask; message x k", "scriptTask; script a =b", "task"))
+		s.activity(i, s.pick("serviceTask; job j", "serviceTask; job j", "serviceTask; job =b", "receiveTask; message x k", "scriptTask; script a =b",
+			"task", "userTask; with userTask"))
 	case n < 12 && s.depth < maxDepth:
 		s.activity(i, "subProcess")
 	case n < 13:
@@ -173,7 +178,7 @@ func (s *scope) activity(i int, kind string) {
 	}
 	for j, name := range []string{"y", "z"} {
 		if s.trim.IntN(3) == 0 {
-			trigger := s.trim.interruption(name, []string{"E", ""}[j], kind == "subProcess")
+			trigger := s.trim.interruption(name, []string{"E", ""}[j], kind == "subProcess" || strings.HasPrefix(kind, "call"))
 			s.add("%s%s: boundaryEvent; on %[1]s; %[3]s%s", id, name, trigger, s.trim.mappings("output"))
 			s.add("%s%s -> %s", id, name, s.after(s.trim, i))
 		}
