@@ -38,7 +38,7 @@ func (c *carriage) carry(journal []byte) (*Instance, []byte) {
 	inst := New(carriedKey, c.model)
 	step, _ := r.Start(inst, testDefinition, Cause{Time: epoch, RequestID: requestID}, &api.Start{BusinessId: "KP0000012345", Variables: c.start})
 	journal = append(journal, step...)
-	step, _ = r.CompleteJob(inst, Cause{epoch + 10, requestID, Receipt{job.JobKey, 1 << 60}}, &job)
+	step, _ = r.CompleteJob(inst, Cause{Time: epoch + 10, RequestID: requestID, Receipt: Receipt{job.JobKey, 1 << 60}}, &job)
 	journal = append(journal, step...)
 	w := inst.waits[1]
 	journal = append(journal, r.Correlate(inst, Cause{Time: epoch + 1000, RequestID: requestID}, w.ID, Message{0x54321 << 45, w.Name, w.CorrelationKey, c.clearing})...)
