@@ -55,7 +55,10 @@ func (g *graph) fill(scope *Element, n *node) {
 		switch tag := child.Name.Local; {
 		case tag == "sequenceFlow":
 			g.flows = append(g.flows, child)
-		case !isDrawing(tag) && child != loopOf(n):
+		case child == loopOf(n):
+		case strings.HasSuffix(tag, "LoopCharacteristics"):
+			g.refuseUnsupported(child)
+		case !isDrawing(tag):
 			g.place(g.element(child), child, scope)
 		}
 	}

@@ -99,7 +99,7 @@ func (r *Runner) completeWith(t *token, result destination) {
 func (r *Runner) complete(t *token) {
 	// A process or event subprocess is opened this late so that it sees its trigger's variables.
 	if t.element.Kind == bpmn.StartEvent && t.parent.element.Kind != bpmn.SubProcess {
-		if f := r.open(t.parent); f != nil {
+		if f := r.open(t); f != nil {
 			r.raise(t, f)
 			return
 		}

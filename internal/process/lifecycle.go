@@ -15,11 +15,7 @@ func (r *Runner) Start(inst *Instance, definitionKey uint64, c Cause, req *api.S
 			"process %q has no none start event: it starts by a message, a signal or a timer", model.ID)
 	}
 	r.begin(inst, &c)
-	to, fits := r.route(model.NoneStart, &inst.root, req.Variables, 0)
-	if !fits {
-		return nil, tooLarge()
-	}
-	r.emit(&event{kind: instanceStarted, element: model.NoneStart, number: definitionKey, text: req.BusinessId, variables: req.Variables, destination: to})
+	r.emit(&event{kind: instanceStarted, element: model.NoneStart, number: definitionKey, text: req.BusinessId, variables: req.Variables})
 	r.complete(inst.newestToken())
 	return r.finish(), nil
 }

@@ -159,7 +159,7 @@ func (p *plan) checkToken(t *token) *Refusal {
 // alike reports whether one element can take over what another is doing.
 func alike(a, b *bpmn.Element) bool {
 	switch {
-	case a.Kind != b.Kind || (a.Trigger == nil) != (b.Trigger == nil) || (a.UserTask == nil) != (b.UserTask == nil):
+	case a.Kind != b.Kind || a.Type != b.Type || (a.Trigger == nil) != (b.Trigger == nil):
 		return false
 	case a.Loop != nil:
 		return a.Loop.Sequential == b.Loop.Sequential && alike(a.Loop.Activity, b.Loop.Activity)

@@ -22,14 +22,16 @@ func (r *Runner) scopeKey(element *bpmn.Element) uint64 {
 	return r.host.NextKey(r.inst.Key, r.inst.lastKey)
 }
 
-// open maps a scope's inputs and begins to wait for its events, or does neither.
-func (r *Runner) open(scope *token) *failure {
+// open maps the inputs of a start event's scope and begins to wait for its events, or does neither.
+func (r *Runner) open(start *token) *failure {
+	scope := start.parent
 	if len(scope.element.Inputs)+len(scope.element.Catches) == 0 {
 		return nil
 	}
 	if f := r.prepare(scope); f != nil {
 		return f
 	}
+	r.scope.token = start // With output mappings, a message's variables are there.
 	return r.awaitEvents(scope)
 }
 

@@ -145,6 +145,8 @@ func (p *troupe) drive(key uint64, family []version) {
 				Activate:    []*api.Activation{{ElementId: oneOf(p.rand, family[0].model.Elements...).ID}}[:p.rand.IntN(2)],
 				Terminate:   []*api.Termination{{ElementId: wait.ElementId}},
 			}}})
+		case p.chance(0.05):
+			p.send(key, oneOf(p.rand, "x", "y", "z"))
 		default:
 			p.answer(key, wait)
 		}
@@ -172,7 +174,7 @@ func (p *troupe) answer(key uint64, wait *api.Wait) {
 	case wait.Kind == "USER_TASK":
 		p.tell(key, &api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: &api.CompleteUserTask{UserTaskKey: wait.ElementInstanceKey, Variables: doc}}})
 	case wait.Kind == "MESSAGE" && p.chance(0.5):
-		p.tell(key, &api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: key, Name: wait.Name, Variables: doc}}})
+		p.send(key, wait.Name)
 	case wait.Kind == "MESSAGE":
 		p.tell(0, &api.Request{Op: &api.Request_Publish{Publish: &api.Publish{Name: wait.Name, CorrelationKey: wait.CorrelationKey, TimeToLive: 500, Variables: doc}}})
 	case wait.Kind == "SIGNAL" && p.chance(0.3):
@@ -183,6 +185,10 @@ func (p *troupe) answer(key uint64, wait *api.Wait) {
 	case wait.Kind == "CHILD" && wait.Key != 0:
 		p.drive(wait.Key, nil)
 	}
+}
+
+func (p *troupe) send(key uint64, name string) {
+	p.tell(key, &api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: key, Name: name, Variables: p.document()}}})
 }
 
 func (p *troupe) broadcast(name string, doc []byte) {
