@@ -63,6 +63,9 @@ func (t *token) within(scope *token) bool {
 func (t *token) keeps() int { return t.variables.size() + len(t.held) + len(t.task) + t.loop.size() }
 
 func (inst *Instance) tokenIndex(id uint64) (int, bool) {
+	if last := len(inst.tokens) - 1; last >= 0 && inst.tokens[last].id == id {
+		return last, true // Most events are about the newest.
+	}
 	return slices.BinarySearchFunc(inst.tokens, id, func(t *token, id uint64) int { return cmp.Compare(t.id, id) })
 }
 
@@ -177,7 +180,11 @@ func (inst *Instance) removeToken(t *token) bool {
 // without closes the gap from the nearer end. The items of a large multi-instance
 // end about in the order in which they began, and so move next to nothing.
 func without[T any](list []*T, i int) []*T {
-	if len(list) <= fewTokens || i > len(list)/2 {
+	switch {
+	case i == len(list)-1:
+		list[i] = nil
+		return list[:i]
+	case len(list) <= fewTokens || i > len(list)/2:
 		return slices.Delete(list, i, i+1)
 	}
 	copy(list[1:], list[:i])

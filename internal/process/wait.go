@@ -123,6 +123,9 @@ func (w *Wait) nearsSignal() int {
 }
 
 func (inst *Instance) waitIndex(id uint64) (int, bool) {
+	if last := len(inst.waits) - 1; last >= 0 && inst.waits[last].ID == id {
+		return last, true
+	}
 	return slices.BinarySearchFunc(inst.waits, id, func(w *Wait, id uint64) int { return cmp.Compare(w.ID, id) })
 }
 
