@@ -13,6 +13,7 @@ One file for each decision: the problem, what was tried, and what failed.
 | [raft-log](raft-log.md) | One log for all of a node's groups |
 | [mail](mail.md), [late-mail](late-mail.md) | Between shards, without channels |
 | [signal-detour](signal-detour.md) | A signal whose own shard is down, and waits that a message opens |
+| [scopes](scopes.md) | Subprocesses, 10,000 items in one instance, and a journal with two models |
 | [calls](calls.md) | Child instances and timer starts across shards |
 | [shard-time](shard-time.md) | Time that one wrong clock cannot move |
 | [lost-disks](lost-disks.md) | A replica that has forgotten |

@@ -119,11 +119,6 @@ func (inst *Instance) applyMigration(e *event) bool {
 	if !p.move(&inst.root) || slices.ContainsFunc(inst.tokens, func(t *token) bool { return !p.move(t) }) {
 		return false
 	}
-	for _, t := range inst.tokens {
-		if t.element.UserTask == nil {
-			inst.setTask(t, "") // A user task's job may now be a service task's.
-		}
-	}
 	inst.migrations = append(inst.migrations, migration{inst.Version, inst.DefinitionKey})
 	inst.Model, inst.DefinitionKey = p.to, e.key
 	return true
