@@ -125,9 +125,9 @@ func (c *cluster) killAll() {
 	}
 }
 
-// groups returns the replicas of each shard, and of the catalog as shard 0.
+// groups returns the replicas of each shard, and of the catalog.
 func groups(picture rest.Cluster) map[uint64][]uint64 {
-	all := map[uint64][]uint64{0: picture.CatalogReplicas}
+	all := map[uint64][]uint64{picture.CatalogGroup: picture.CatalogReplicas}
 	for _, shard := range picture.Shards {
 		all[shard.ID] = shard.Replicas
 	}
@@ -144,7 +144,8 @@ func (c *cluster) digests() map[uint64]rest.Digest {
 		await(c.t, fmt.Sprintf("the replicas of shard %d have applied the same index", group), func() bool {
 			seen = nil
 			for _, id := range replicas {
-				seen = append(seen, read[rest.Digest](door{c.t, picture.Nodes[id-1].Address}, "/api/v1/shards/%d/digest", group))
+				n := picture.Nodes[slices.IndexFunc(picture.Nodes, func(n rest.Node) bool { return n.ID == id })]
+				seen = append(seen, read[rest.Digest](door{c.t, n.Address}, "/api/v1/shards/%d/digest", group))
 			}
 			return !slices.ContainsFunc(seen, func(d rest.Digest) bool { return d.Applied != seen[0].Applied })
 		})

@@ -25,6 +25,8 @@ const joinListLength = 3
 // Config describes a cluster. Only Nodes is required.
 type Config struct {
 	Nodes int
+	// Spares are further nodes, which wait for Grow.
+	Spares int
 	// Binary is the millrace executable; by default, the running one.
 	Binary string
 	// Dir holds each node's data folder and log. If it is empty, a temporary
@@ -47,7 +49,7 @@ type Config struct {
 	Prepare func(*Node) error
 }
 
-// A Cluster is a fixed set of nodes, each of which may be running or not.
+// A Cluster is a set of nodes, each of which may be running or not.
 type Cluster struct {
 	Nodes []*Node
 	Dir   string
@@ -55,6 +57,7 @@ type Cluster struct {
 	Login login.Login
 	Admin login.Flags
 
+	spares    []*Node
 	authority *certs.Authority
 	// scratch lists the folders that Close removes.
 	scratch     []string
@@ -64,8 +67,8 @@ type Cluster struct {
 // Start launches every node and returns without waiting for them; see
 // WaitReady. The nodes die with this process even if Close is never called.
 func Start(cfg Config) (*Cluster, error) {
-	if cfg.Nodes < 1 || cfg.Nodes > maxNodes {
-		return nil, fmt.Errorf("a local cluster has 1 to %d nodes, not %d", maxNodes, cfg.Nodes)
+	if cfg.Nodes < 1 || cfg.Nodes+cfg.Spares > maxNodes {
+		return nil, fmt.Errorf("a local cluster has 1 to %d nodes, not %d", maxNodes, cfg.Nodes+cfg.Spares)
 	}
 	c := &Cluster{}
 	if err := c.layOut(cfg); err != nil {
@@ -96,9 +99,9 @@ func (c *Cluster) layOut(cfg Config) (err error) {
 	}
 	var addresses []Addresses
 	if cfg.WellKnownPorts {
-		addresses, err = wellKnownAddresses(cfg.Nodes)
+		addresses, err = wellKnownAddresses(cfg.Nodes + cfg.Spares)
 	} else {
-		addresses, c.reservation, err = reserveAddresses(cfg.Nodes)
+		addresses, c.reservation, err = reserveAddresses(cfg.Nodes + cfg.Spares)
 	}
 	if err != nil {
 		return err
@@ -119,7 +122,23 @@ func (c *Cluster) layOut(cfg Config) (err error) {
 	for _, n := range c.Nodes {
 		n.membership = []string{"--join", strings.Join(join, ","), "--expect", strconv.Itoa(cfg.Nodes)}
 	}
+	c.Nodes, c.spares = c.Nodes[:cfg.Nodes:cfg.Nodes], c.Nodes[cfg.Nodes:]
 	return nil
+}
+
+// ErrNoSpares means that Config.Spares has been used up.
+var ErrNoSpares = errors.New("the cluster has too few spare nodes")
+
+// Grow starts some spare nodes, which join the cluster, and adds them to Nodes.
+func (c *Cluster) Grow(count int) (added []*Node, err error) {
+	if count > len(c.spares) {
+		return nil, ErrNoSpares
+	}
+	added, c.spares = c.spares[:count], c.spares[count:]
+	for _, n := range added {
+		c.Nodes, err = append(c.Nodes, n), errors.Join(err, n.Start())
+	}
+	return added, err
 }
 
 // makeFolders settles c.Dir and returns the folder for marks, which has to be

@@ -106,20 +106,26 @@ func (w *world) survey(via *node) record.Exchange {
 	if cluster == nil {
 		return e
 	}
-	layout := &record.Layout{Catalog: ints(cluster.CatalogReplicas)}
+	layout := &record.Layout{Catalog: ints(cluster.CatalogReplicas), CatalogGroup: int(cluster.CatalogGroup), Shards: shardsOf(cluster.Shards...)}
 	for _, n := range cluster.Nodes {
 		layout.Nodes = append(layout.Nodes, record.Node{ID: int(n.Id), Address: n.Address, Machine: n.Machine})
 	}
-	for _, s := range cluster.Shards {
-		layout.Shards = append(layout.Shards, record.Shard{
-			ID: int(s.Id), Leader: int(s.Leader), Replicas: ints(s.Replicas), FirstKey: record.Key(s.FirstKey), LastKey: record.Key(s.LastKey),
-		})
+	for _, move := range cluster.Moves {
+		layout.Moves = append(layout.Moves, record.Move{From: shardsOf(move.From)[0], To: shardsOf(move.To...), Catalog: move.Catalog})
 	}
-	if len(w.history.Layouts) == 0 || !reflect.DeepEqual(w.layout().Shards, layout.Shards) || len(w.layout().Nodes) != len(layout.Nodes) ||
-		!slices.Equal(w.layout().Catalog, layout.Catalog) {
+	if len(w.history.Layouts) == 0 || !reflect.DeepEqual(w.layout().Groups(), layout.Groups()) || len(w.layout().Nodes) != len(layout.Nodes) {
 		layout.At, w.history.Layouts = e.Done, append(w.history.Layouts, layout)
 	}
 	return e
+}
+
+func shardsOf(described ...*api.Shard) (shards []record.Shard) {
+	for _, s := range described {
+		shards = append(shards, record.Shard{
+			ID: int(s.Id), Leader: int(s.Leader), Replicas: ints(s.Replicas), FirstKey: record.Key(s.FirstKey), LastKey: record.Key(s.LastKey),
+		})
+	}
+	return shards
 }
 
 func (w *world) layout() *record.Layout { return w.history.Layouts[len(w.history.Layouts)-1] }

@@ -38,7 +38,9 @@ func writesOutliveDisks(h *history, t *tally) {
 			continue
 		}
 		key := max(r.Target, r.ack.Key)
-		if i := slices.IndexFunc(faults, func(f *record.Fault) bool { return r.acked < record.At(f.Until) && h.live.holds(f.Nodes, key) }); i >= 0 {
+		if i := slices.IndexFunc(faults, func(f *record.Fault) bool {
+			return r.acked < record.At(f.Until) && h.live.holds(f.Nodes, key, record.At(f.From), record.At(f.Until))
+		}); i >= 0 {
 			t.expect(r.survives(), r.acked, "%s is in no journal after %s", r, faults[i])
 		}
 	}

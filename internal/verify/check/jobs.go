@@ -73,7 +73,7 @@ func (h *history) mayHaveChangedLeader(key record.Key, from, until record.Time) 
 	holdsKey := func(s record.Shard) bool { return s.FirstKey <= key && key <= s.LastKey }
 	since := from.Add(-deadline)
 	harmed := slices.ContainsFunc(h.faultsBetween(since, until), func(f *record.Fault) bool {
-		return h.live.holds(f.Nodes, key) || h.live.holds(f.Peers, key)
+		return h.live.holds(slices.Concat(f.Nodes, f.Peers), key, since, until)
 	})
 	if !harmed {
 		return h.leaderMoved(from.Add(-reportingLag), until.Add(reportingLag), holdsKey)
@@ -99,7 +99,9 @@ func (h *history) leaderMoved(from, until record.Time, match func(record.Shard) 
 			continue
 		}
 		for _, s := range where(layout.Shards, match) {
-			if !slices.ContainsFunc(h.Layouts[i].Shards, func(old record.Shard) bool { return old.ID == s.ID && old.Leader == s.Leader }) {
+			if !slices.ContainsFunc(h.Layouts[i].Shards, func(old record.Shard) bool {
+				return old.FirstKey <= s.FirstKey && s.FirstKey <= old.LastKey && old.Leader == s.Leader
+			}) {
 				return true
 			}
 		}

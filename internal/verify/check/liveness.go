@@ -32,8 +32,8 @@ type liveness struct {
 	// slowed marks nodes with slow links. The contract promises no deadline then.
 	slowed map[string]track
 	// groups has each set of replicas that was ever listed, the catalog's too.
-	groups []*group
-	ranges []keyRange
+	groups  []*group
+	tenures []*tenure
 	// served marks when a node could reach a live majority of every group.
 	served map[string]track
 }
@@ -45,12 +45,8 @@ type group struct {
 	live map[string]track
 	// up marks a live majority, and down a majority that was not even running.
 	up, down track
-}
-
-// A keyRange is a shard as some layout had it.
-type keyRange struct {
-	first, last record.Key
-	group       *group
+	// inCharge marks when it may have held a shard or the catalog.
+	inCharge track
 }
 
 func newLiveness(r *record.Record) *liveness {
@@ -65,16 +61,7 @@ func newLiveness(r *record.Record) *liveness {
 	for _, f := range r.Faults {
 		l.apply(f)
 	}
-	for _, layout := range r.Layouts {
-		for _, s := range layout.Shards {
-			if kr := (keyRange{s.FirstKey, s.LastKey, l.group(layout, s.Replicas, r.Faults)}); !slices.Contains(l.ranges, kr) {
-				l.ranges = append(l.ranges, kr)
-			}
-		}
-		if len(layout.Catalog) > 0 {
-			l.group(layout, layout.Catalog, r.Faults)
-		}
-	}
+	l.findTenures(r)
 	for _, n := range l.nodes {
 		l.served[n] = l.newTrack()
 		for i := range l.ticks {
@@ -158,7 +145,7 @@ func (l *liveness) group(layout *record.Layout, replicas []int, faults []*record
 	if i := slices.IndexFunc(l.groups, func(g *group) bool { return slices.Equal(g.members, members) }); i >= 0 {
 		return l.groups[i]
 	}
-	g := &group{members: members, live: map[string]track{}, up: l.newTrack(), down: l.newTrack()}
+	g := &group{members: members, live: map[string]track{}, up: l.newTrack(), down: l.newTrack(), inCharge: l.newTrack()}
 	for _, n := range members {
 		g.live[n] = l.replicaLife(n, members, faults)
 	}
@@ -223,7 +210,7 @@ func (l *liveness) serves(n string, i int) bool {
 		return false
 	}
 	for _, g := range l.groups {
-		if own := g.live[n]; !g.up[i] || own != nil && !own[i] || l.cutOff(n, g, i) {
+		if own := g.live[n]; g.inCharge[i] && (!g.up[i] || own != nil && !own[i] || l.cutOff(n, g, i)) {
 			return false
 		}
 	}
@@ -234,16 +221,6 @@ func (l *liveness) throughout(t track, from, until record.Time) bool {
 	return t != nil && !slices.Contains(l.during(t, from, until), false)
 }
 
-// groupsOf returns the groups that ever held key.
-func (l *liveness) groupsOf(key record.Key) (groups []*group) {
-	for _, r := range l.ranges {
-		if r.first <= key && key <= r.last {
-			groups = append(groups, r.group)
-		}
-	}
-	return groups
-}
-
 // allUp reports whether all the groups had a live majority from one time to another.
 func (l *liveness) allUp(groups []*group, from, until record.Time) bool {
 	return len(groups) > 0 && !slices.ContainsFunc(groups, func(g *group) bool { return !l.throughout(g.up, from, until) })
@@ -252,12 +229,12 @@ func (l *liveness) allUp(groups []*group, from, until record.Time) bool {
 // reaches reports whether, from one time to another, node n was live in every
 // respect and linked with whoever could lead key's shard, which had a live majority.
 func (l *liveness) reaches(n string, key record.Key, from, until record.Time) bool {
-	groups := l.groupsOf(key)
+	groups := l.groupsOf(key, from, until)
 	if l.stopped[n] == nil || !l.allUp(groups, from, until) {
 		return false
 	}
 	for i := l.tickOf(from); i <= l.tickOf(until); i++ {
-		recovering := slices.ContainsFunc(l.groups, func(g *group) bool { return g.live[n] != nil && !g.live[n][i] })
+		recovering := slices.ContainsFunc(l.groups, func(g *group) bool { return g.inCharge[i] && g.live[n] != nil && !g.live[n][i] })
 		if recovering || !l.fit(n, i) || slices.ContainsFunc(groups, func(g *group) bool { return l.cutOff(n, g, i) }) {
 			return false
 		}
@@ -273,7 +250,7 @@ func (l *liveness) anySlowed(from, until record.Time) bool {
 // keptMajority reports whether leader and the same fellows made a majority of
 // key's shard, all unharmed and linked with it, from one time to another.
 func (l *liveness) keptMajority(leader string, key record.Key, from, until record.Time) bool {
-	groups := l.groupsOf(key)
+	groups := l.groupsOf(key, from, until)
 	if len(groups) != 1 || !l.throughout(groups[0].live[leader], from, until) {
 		return false
 	}
@@ -294,13 +271,14 @@ func (l *liveness) keptMajority(leader string, key record.Key, from, until recor
 // strike and to end, within its entry in the log.
 func (l *liveness) shardDown(key record.Key, from, until record.Time) bool {
 	const margin = time.Second
-	groups := l.groupsOf(key)
+	groups := l.groupsOf(key, from.Add(-margin), until.Add(margin))
 	return len(groups) == 1 && l.throughout(groups[0].down, from.Add(-margin), until.Add(margin))
 }
 
-// holds reports whether any of the nodes ever held a replica of key's shard.
-func (l *liveness) holds(nodes []string, key record.Key) bool {
-	return slices.ContainsFunc(l.groupsOf(key), func(g *group) bool {
+// holds reports whether any of the nodes may have held a replica of key's shard at some
+// moment from one time to another.
+func (l *liveness) holds(nodes []string, key record.Key, from, until record.Time) bool {
+	return slices.ContainsFunc(l.groupsOf(key, from, until), func(g *group) bool {
 		return slices.ContainsFunc(nodes, func(n string) bool { return g.live[n] != nil })
 	})
 }
@@ -312,7 +290,7 @@ type replicasOf struct {
 }
 
 func (r replicasOf) String() (text string) {
-	for _, g := range r.live.groupsOf(r.key) {
+	for _, g := range r.live.groupsOf(r.key, r.live.began, record.Never) {
 		text += fmt.Sprint(g.members)
 	}
 	return text

@@ -132,7 +132,9 @@ func longestWait(h *history) (longest record.Exchange) {
 	return longest
 }
 
-// faultsBetween returns the faults in force at some moment from one time to another.
+// faultsBetween returns the harmful faults in force at some moment from one time to another.
 func (h *history) faultsBetween(from, until record.Time) []*record.Fault {
-	return where(h.Faults, func(f *record.Fault) bool { return record.At(f.From) <= until && record.At(f.Until) >= from })
+	return where(h.Faults, func(f *record.Fault) bool {
+		return !f.Kind.Reshapes() && record.At(f.From) <= until && record.At(f.Until) >= from
+	})
 }

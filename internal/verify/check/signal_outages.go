@@ -76,7 +76,7 @@ func (h *history) deliveriesFromSending(t *tally, allLive bool) {
 			return
 		}
 		c, limit := signal.calls[i], signal.calls[i].Sent.Add(deadline)
-		if h.live.allUp(h.live.groups, c.Sent, limit) != allLive {
+		if h.live.everyUp(c.Sent, limit) != allLive {
 			return
 		}
 		if received := w.triggerBy(signal); received != nil {
@@ -113,7 +113,7 @@ func liveShardsKeepPace(h *history, t *tally) {
 		unsettled := slices.ContainsFunc(h.faultsBetween(signal.sent, limit), func(f *record.Fault) bool {
 			return !f.Kind.OfClients() && (record.At(f.From) > signal.sent || f.Kind.OfLinks())
 		})
-		if first != received && !unsettled && h.live.allUp(h.live.groupsOf(w.opened.in.Key), signal.sent, limit) {
+		if first != received && !unsettled && h.live.keyUp(w.opened.in.Key, signal.sent, limit) {
 			t.expect(h.committed(received) <= limit, signal.sent, "%s reached %s, but a live shard had to wait for a dead one until %s", signal, first, received)
 		}
 	})

@@ -135,7 +135,7 @@ func signalsReachNoLaterWait(h *history, t *tally) {
 func signalsArePrompt(h *history, t *tally) {
 	h.audiences(func(a audience) {
 		limit := a.signal.acked.Add(deadline)
-		if a.owed != nil && a.received != nil && h.live.allUp(h.live.groups, a.signal.acked, limit) {
+		if a.owed != nil && a.received != nil && h.live.everyUp(a.signal.acked, limit) {
 			t.expect(h.committed(a.received) <= limit, a.signal.acked, "%s was delivered more than %s later, as %s", a.signal, deadline, a.received)
 		}
 	})

@@ -59,7 +59,7 @@ func shardTimeIsNotDragged(h *history, t *tally) {
 // underWrongClock reports whether a replica's clock was wrong recently enough for its lead to show in s.
 func (h *history) underWrongClock(s *step) bool {
 	return slices.ContainsFunc(h.faultsBetween(s.by.Add(-drift), s.by), func(f *record.Fault) bool {
-		return f.Kind == record.Clock && h.live.holds(f.Nodes, s.in.Key)
+		return f.Kind == record.Clock && h.live.holds(f.Nodes, s.in.Key, s.by.Add(-drift), s.by)
 	})
 }
 
@@ -76,7 +76,7 @@ func (h *history) lateness(timer timer) (late time.Duration, due record.Time, ob
 		open = h.committed(timer.closed)
 	}
 	late = open.Sub(due)
-	return late, due, h.live.allUp(h.live.groupsOf(timer.opened.in.Key), due, due.Add(deadline))
+	return late, due, h.live.keyUp(timer.opened.in.Key, due, due.Add(deadline))
 }
 
 // scheduledBy is the latest time at which a timer can have come to exist.

@@ -3,6 +3,7 @@ package faults
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
@@ -26,6 +27,11 @@ type plan struct {
 	inject func(*strike) error
 }
 
+// ambushes reports whether a plan needs shards to move.
+func (p plan) ambushes() bool {
+	return strings.Contains(p.name, "giver") || strings.Contains(p.name, "taker")
+}
+
 // openingPlans are dealt first, so that even a short run has a failover and a bad disk.
 const openingPlans = 2
 
@@ -46,6 +52,15 @@ var plans = []plan{
 	{record.Corrupt, "one", processes, (*strike).damageDisk},
 	{record.Wipe, "amnesia", processes, (*strike).amnesia},
 	{record.Rollback, "amnesia", processes, (*strike).amnesia},
+
+	{record.Join, "one", processes, reshape((*strike).join)},
+	{record.Drain, "one", processes, reshape((*strike).drain)},
+	{record.Replace, "one", processes, (*strike).outlastGrace},
+	{record.Kill, "the giver of a shard", processes, ambush((*strike).join, givingLine)},
+	{record.Kill, "the taker of a shard", processes, ambush((*strike).drain, takingLine)},
+	{record.Kill, "a giver and a taker", processes, ambush((*strike).drain, givingLine, takingLine)},
+	{record.Wipe, "the giver of a shard", processes, ambush((*strike).drain, givingLine)},
+	{record.Wipe, "the taker of a shard", processes, ambush((*strike).join, takingLine)},
 
 	{record.Partition, "a leader", links, isolate((*strike).leader)},
 	{record.Partition, "a minority", links, isolate((*strike).minority)},
@@ -76,7 +91,9 @@ type deck struct {
 
 func newDeck(kinds []record.Kind, random *rand.Rand) *deck {
 	d := &deck{random: random}
-	d.plans = slices.DeleteFunc(slices.Clone(plans), func(p plan) bool { return !slices.Contains(kinds, p.kind) })
+	d.plans = slices.DeleteFunc(slices.Clone(plans), func(p plan) bool {
+		return !slices.Contains(kinds, p.kind) || p.ambushes() && !slices.Contains(kinds, record.Drain)
+	})
 	d.refill(min(openingPlans, len(d.plans)))
 	return d
 }

@@ -36,6 +36,7 @@ type Injector struct {
 // Start launches the cluster; see localcluster.Start.
 func Start(cfg localcluster.Config, log *record.Writer) (_ *Injector, err error) {
 	in := &Injector{network: newNetwork(), log: log, down: map[*localcluster.Node]bool{}}
+	cfg.Spares, cfg.Flags = spareNodes, append(cfg.Flags, "--replace-after", replaceAfter.String())
 	cfg.Prepare = func(n *localcluster.Node) (err error) {
 		n.Flags = append(n.Flags, "--test-clock-file", clockFile(n), "--zone", fmt.Sprint("zone-", n.Index%zones+1))
 		n.Advertise, err = in.network.front(n.Index, n.Host, n.Peer)
@@ -93,6 +94,8 @@ type Observer interface {
 	Layout() *record.Layout
 	// AwaitReady reports whether all nodes became ready.
 	AwaitReady(context.Context) bool
+	// Welcome adds a node that has joined to those.
+	Welcome(address string)
 }
 
 // Run injects rounds of faults of the given kinds until ctx ends or a node fails
@@ -108,13 +111,17 @@ func (in *Injector) Run(ctx context.Context, seed uint64, kinds []record.Kind, o
 			return nil
 		}
 		var group errgroup.Group
-		for i, p := range round {
-			s := &strike{in, ctx, rand.New(rand.NewPCG(random.Uint64(), 0)), p, observer.Layout(), progress}
+		var strikes []*strike
+		for _, p := range round {
+			s := &strike{in, ctx, rand.New(rand.NewPCG(random.Uint64(), 0)), p, observer.Layout(), slices.Clone(in.Cluster.Nodes), observer, progress}
+			strikes = append(strikes, s)
+		}
+		for i, s := range strikes {
 			group.Go(func() error {
 				if i > 0 {
 					s.hold(0, 3*time.Second)
 				}
-				return p.inject(s)
+				return s.plan.inject(s)
 			})
 		}
 		if err := group.Wait(); err != nil {

@@ -19,10 +19,13 @@ type nodes = []*localcluster.Node
 // always heals what it broke.
 type strike struct {
 	*Injector
-	ctx      context.Context
-	random   *rand.Rand
-	plan     plan
-	layout   *record.Layout
+	ctx    context.Context
+	random *rand.Rand
+	plan   plan
+	layout *record.Layout
+	// nodes are those that the cluster had when the round began.
+	nodes    nodes
+	observer Observer
 	progress func(*record.Fault)
 }
 
@@ -65,20 +68,20 @@ func (s *strike) replicas() nodes {
 
 // all returns every node, shuffled.
 func (s *strike) all() nodes {
-	all := slices.Clone(s.Cluster.Nodes)
+	all := slices.Clone(s.nodes)
 	s.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	return all
 }
 
 func (s *strike) one() nodes      { return s.all()[:1] }
-func (s *strike) minority() nodes { return s.all()[:(len(s.Cluster.Nodes)-1)/2] }
+func (s *strike) minority() nodes { return s.all()[:(len(s.nodes)-1)/2] }
 func (s *strike) leader() nodes   { return s.replicas()[:1] }
 
 // majority leaves out either the leader or a follower.
 func (s *strike) majority() nodes { return s.replicas()[s.random.IntN(2):][:2] }
 
 func (s *strike) others(than nodes) nodes {
-	return slices.DeleteFunc(slices.Clone(s.Cluster.Nodes), func(n *localcluster.Node) bool { return slices.Contains(than, n) })
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *localcluster.Node) bool { return slices.Contains(than, n) })
 }
 
 // kill ends the victims all at once, and returns what restarts them.
@@ -149,10 +152,14 @@ func (s *strike) backUp(n *localcluster.Node) (err error) {
 	return err
 }
 
-// ruin kills n and damages its disk. Half of the time the machine reboots too,
+// ruin kills n and damages its disk as the plan says. Half of the time the machine reboots too,
 // which erases the only other trace of what the disk held.
 func (s *strike) ruin(n *localcluster.Node) (restart func() error, err error) {
-	f, restart := s.kill(s.plan.kind, nodes{n})
+	kind, reboots := s.plan.kind, s.coin()
+	if kind == record.Kill && reboots {
+		kind = record.Reboot
+	}
+	f, restart := s.kill(kind, nodes{n})
 	switch s.plan.kind {
 	case record.Wipe:
 		f.Effect, err = "erased the data folder", os.RemoveAll(n.DataDir)
@@ -163,7 +170,7 @@ func (s *strike) ruin(n *localcluster.Node) (restart func() error, err error) {
 	case record.Corrupt:
 		f.Effect, err = corrupt(n.DataDir, s.random)
 	}
-	if s.coin() {
+	if reboots {
 		f.Note += ", with a reboot"
 		err = errors.Join(err, os.RemoveAll(n.MarkDir))
 	}

@@ -53,7 +53,7 @@ func (k Kind) OfLinks() bool { return k == Partition || k == OneWay || k == Flap
 // OfClients reports whether k is done by the clients, leaving the nodes alone.
 func (k Kind) OfClients() bool { return k == LostReplies || k == LateReplies || k == Flood }
 
-// Reshapes reports whether k has shards split and move. It lasts until they are at rest, and excuses nothing.
+// Reshapes reports whether k has shards split and move. That harms no node, and excuses nothing.
 func (k Kind) Reshapes() bool { return k == Join || k == Drain || k == Replace }
 
 // A Fault was in force at most from From until Until.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -216,16 +217,56 @@ type Lease struct {
 
 // A Layout is the cluster as one of its nodes described it.
 type Layout struct {
-	At      Time
-	Nodes   []Node
-	Shards  []Shard
-	Catalog []int `json:"catalogReplicas"`
+	At           Time
+	Nodes        []Node
+	Shards       []Shard
+	Catalog      []int  `json:"catalogReplicas"`
+	CatalogGroup int    `json:",omitempty"`
+	Moves        []Move `json:",omitempty"`
+	// Settled says that no shard moves, or is about to.
+	Settled bool `json:",omitempty"`
+}
+
+// A Move is to replace a shard, or the catalog's group, by others.
+type Move struct {
+	From    Shard
+	To      []Shard
+	Catalog bool `json:",omitempty"`
+}
+
+// Groups returns all that a layout names of shards and of the catalog's groups. The latter have no keys.
+func (l *Layout) Groups() []Shard {
+	all := slices.Clone(l.Shards)
+	if len(l.Catalog) > 0 {
+		all = append(all, Shard{ID: l.CatalogGroup, Replicas: l.Catalog, FirstKey: 1})
+	}
+	for _, move := range l.Moves {
+		for _, s := range append(slices.Clip(move.To), move.From) {
+			if move.Catalog {
+				s.FirstKey, s.LastKey = 1, 0
+			}
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// ID returns the id of the node at an address, or zero.
+func (l *Layout) ID(address string) int {
+	for _, n := range l.Nodes {
+		if n.Address == address {
+			return n.ID
+		}
+	}
+	return 0
 }
 
 // Node is a member of a Layout.
 type Node struct {
 	ID                     int
 	Address, Machine, Zone string
+	// Gone says that the cluster has given the node up.
+	Gone bool `json:",omitempty"`
 }
 
 // Shard is a shard of a Layout.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,26 +67,47 @@ func (w *Workload) noteLayout(layout *record.Layout) {
 // Layout returns the latest layout seen.
 func (w *Workload) Layout() *record.Layout { return w.layout.Load() }
 
-func (w *Workload) shardOf(key record.Key) int {
-	for _, s := range w.Layout().Shards {
-		if s.FirstKey <= key && key <= s.LastKey {
-			return s.ID
-		}
-	}
-	return 0
+// mayHold reports whether a shard may be key's: it is, or it has ended or only just begun.
+func (w *Workload) mayHold(shard int, key record.Key) bool {
+	return !slices.ContainsFunc(w.Layout().Shards, func(s record.Shard) bool { return s.ID == shard && (key < s.FirstKey || s.LastKey < key) })
 }
 
 // AwaitReady waits for every node's /readyz and records how that went. It must
 // be called with no fault in force, because running out of time is a violation.
 func (w *Workload) AwaitReady(ctx context.Context) bool {
-	return len(w.readyNodes(ctx)) == len(w.nodes)
+	all := slices.Concat(w.nodes, w.joined)
+	return len(w.readyNodes(ctx, all)) == len(all)
 }
 
-func (w *Workload) readyNodes(ctx context.Context) (nodes []node) {
+// Welcome has AwaitReady wait for a node that has joined, too. The two must not be called at once.
+func (w *Workload) Welcome(address string) {
+	w.joined = append(w.joined, node{dial: address, name: address})
+}
+
+// awaitRest waits for the shards to stop moving, so that each can be asked for its instances.
+// A node that is ready and has been given up is about to take its share again.
+func (w *Workload) awaitRest(ctx context.Context, ready []node) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	restless := func(n node) bool {
+		layout, self, err := w.describe(ctx, n)
+		if err != nil {
+			return true
+		}
+		before := w.Layout()
+		w.noteLayout(layout)
+		return !layout.Settled || slices.ContainsFunc(layout.Nodes, func(n record.Node) bool { return n.ID == self && n.Gone }) ||
+			!slices.EqualFunc(before.Shards, layout.Shards, func(a, b record.Shard) bool { return a.ID == b.ID })
+	}
+	for slices.ContainsFunc(ready, restless) && sleep(ctx, layoutInterval) {
+	}
+}
+
+func (w *Workload) readyNodes(ctx context.Context, all []node) (nodes []node) {
 	since := record.Now()
-	ready := make([]bool, len(w.nodes))
+	ready := make([]bool, len(all))
 	var group sync.WaitGroup
-	for i, n := range w.nodes {
+	for i, n := range all {
 		group.Go(func() {
 			reply := w.exchange(ctx, n, get("/readyz"), nil)
 			for !reply.OK() && reply.Done.Sub(since) < recoveryLimit && sleep(ctx, 100*time.Millisecond) {
@@ -97,7 +119,7 @@ func (w *Workload) readyNodes(ctx context.Context) (nodes []node) {
 		})
 	}
 	group.Wait()
-	for i, n := range w.nodes {
+	for i, n := range all {
 		if ready[i] {
 			nodes = append(nodes, n)
 		}

@@ -102,7 +102,7 @@ func (a *actor) search(key record.Key) {
 	for _, item := range answer.Items {
 		a.note(item.read(reply, record.FromSearch, key))
 	}
-	if len(answer.Items) == 0 && !slices.Contains(answer.MissingShards, a.shardOf(key)) {
+	if len(answer.Items) == 0 && !slices.ContainsFunc(answer.MissingShards, func(shard int) bool { return a.mayHold(shard, key) }) {
 		a.note(summary{}.read(reply, record.FromSearch, key))
 	}
 }

@@ -29,8 +29,10 @@ const (
 // A Workload is used once: New, Prepare, Run, Finish.
 type Workload struct {
 	nodes []node
-	log   *record.Writer
-	http  *http.Client
+	// joined are the nodes that came later. Only the audit sends them requests.
+	joined []node
+	log    *record.Writer
+	http   *http.Client
 	// prefix begins every name, which keeps runs on one cluster apart.
 	prefix string
 	// director forks every other actor.
@@ -151,7 +153,7 @@ func (a *actor) tell(ctx context.Context, rate float64, repertoire []func(*actor
 func (w *Workload) Finish() error {
 	a := w.director.fork()
 	w.draining.Store(true)
-	ready := w.readyNodes(a.ctx)
+	ready := w.readyNodes(a.ctx, slices.Concat(w.nodes, w.joined))
 	// A cluster that never comes to rest is audited all the same, to show why.
 	stuck := time.AfterFunc(drainLimit, w.giveUp)
 	defer stuck.Stop()
@@ -165,6 +167,7 @@ func (w *Workload) Finish() error {
 	}
 	// A sick node must not make data look lost that the others can read.
 	a.ctx, w.nodes = w.ctx, ready
+	w.awaitRest(a.ctx, ready)
 	err := a.audit()
 	return cmp.Or(context.Cause(w.ctx), err)
 }

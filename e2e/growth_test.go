@@ -1,0 +1,98 @@
+package e2e
+
+import (
+	"fmt"
+	"math"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/localcluster"
+)
+
+// shares returns what each node leads, in shares of the mean over so many nodes.
+func shares(picture rest.Cluster, nodes int) map[uint64]float64 {
+	led := map[uint64]float64{}
+	for _, s := range picture.Shards {
+		if s.Leader != nil {
+			led[*s.Leader] += float64(s.LastKey-s.FirstKey) / math.MaxInt64 * float64(nodes)
+		}
+	}
+	return led
+}
+
+// awaitBalance returns once the shards are at rest, led by so many nodes, none with more than 1.5 times the mean.
+func (c *cluster) awaitBalance(via, nodes int) (picture rest.Cluster) {
+	c.t.Helper()
+	await(c.t, fmt.Sprint("the keys are balanced over ", nodes, " nodes"), func() bool {
+		picture = c.door(via).cluster()
+		led := shares(picture, nodes)
+		for _, share := range led {
+			if share > 1.5 {
+				return false
+			}
+		}
+		return picture.Settled && len(led) == nodes
+	})
+	return picture
+}
+
+func holds(picture rest.Cluster, node uint64) bool {
+	for _, replicas := range groups(picture) {
+		if slices.Contains(replicas, node) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestThreeNodesGrowToNineUnderLoad(t *testing.T) {
+	c := launch(t, localcluster.Config{Nodes: 3, Spares: 6})
+	c.door(0).must(deployment(orderModel))
+	l := c.load()
+	l.advance(500)
+	began := time.Now()
+	_, err := c.Grow(6)
+	require.NoError(t, err)
+	picture := c.awaitBalance(0, 9)
+	t.Logf("%d shards after %s: %v", len(picture.Shards), time.Since(began), shares(picture, 9))
+	require.Less(t, time.Since(began), time.Minute, "the README promises a minute")
+	l.advance(500)
+	l.audit()
+}
+
+func TestADrainedNodeCanBeStoppedAndADeadOneIsReplaced(t *testing.T) {
+	c := found(t, 5, "--replace-after", "3s")
+	l := c.load()
+	l.advance(300)
+	drained, dead := c.door(4).cluster().Self, c.door(3).cluster().Self
+	output, err := exec.CommandContext(patiently(t), binary, "drain", fmt.Sprint(drained), "--address", c.Nodes[0].HTTP).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.False(t, holds(c.door(0).cluster(), drained))
+	require.NoError(t, c.Nodes[4].Stop())
+
+	c.Nodes[3].Kill()
+	await(t, "the dead node's replicas are replaced, and the drained one has left", func() bool {
+		picture := c.door(0).cluster()
+		return !holds(picture, dead) && len(picture.Nodes) == 4
+	})
+	c.awaitBalance(0, 3)
+	c.Nodes = c.Nodes[:3]
+	l.advance(300)
+	l.audit()
+}
+
+func TestANodeThatIsAskedToStopPassesOnItsLeads(t *testing.T) {
+	c := found(t, 3)
+	leads := shares(c.awaitBalance(0, 3), 3)
+	require.NotZero(t, leads[c.door(0).cluster().Self])
+	require.NoError(t, c.Nodes[0].Stop())
+	log := string(c.log(c.Nodes[0]))
+	require.Contains(t, log, `because="its node is stopping"`)
+	require.Equal(t, strings.Count(log, "msg=leading"), strings.Count(log, `msg="no longer leading"`))
+}
