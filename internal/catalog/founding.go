@@ -54,9 +54,9 @@ type Greeter struct {
 	// On a blank node: who has said hello, and who answered at each address.
 	met, answered map[string]sighting
 	// host is a member that has been heard from.
-	host     string
-	founding bool
-	nextLog  time.Duration
+	host             string
+	founding, warned bool
+	nextLog          time.Duration
 }
 
 type sighting struct {
@@ -72,7 +72,18 @@ func NewGreeter(config GreeterConfig) *Greeter {
 	}
 	g.nextLog = g.Runtime.Now() + 3*time.Second
 	g.Loop.Post(g.sayHello)
+	g.Copy.Watch(g.warnIfAlone)
+	g.warnIfAlone()
 	return g
+}
+
+// warnIfAlone is for a cluster that began as one node and has grown. With a blank disk, that
+// node could not tell that it is not to found a cluster.
+func (g *Greeter) warnIfAlone() {
+	if !g.warned && g.Expect == 1 && len(g.Join) == 1 && g.Join[0] == g.Self.PeerAddress && len(g.Copy.Map().Members) > 1 {
+		g.warned = true
+		g.Logger.Warn("this node's --join names no other node: add some before its next start, or it would found a new cluster if it lost its disk")
+	}
 }
 
 func (g *Greeter) member() bool { return g.Copy.Map().MemberAt(g.Self.PeerAddress) != nil }

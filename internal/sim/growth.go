@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
+	stored "github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -69,6 +70,10 @@ func (w *world) join(count int) (added []*node) {
 			for range count {
 				added = append(added, w.addNode(w.nodes[0].join, w.size))
 			}
+			// A node that names only itself would found a new cluster if it were wiped.
+			if w.size == 1 {
+				w.nodes[0].join = addresses(w.nodes[:2])
+			}
 		})
 	}
 	return added
@@ -124,12 +129,18 @@ func (w *world) ambushHandOver() {
 		strikers.spawn(func() {
 			if kind := oneOf(w.rand, record.Kill, record.Kill, record.Reboot, record.Wipe, record.Rollback); !kind.BadDisk() {
 				w.crash(kind, n)
-			} else if len(h.givers) >= 3 {
+			} else if w.fullyReplicated() {
 				w.returnWith(kind, n, n.oldBackup)
 			}
 		})
 	}
 	w.eventually(time.Hour, strikers.idle)
+}
+
+// fullyReplicated reports whether one disk is a minority of every group.
+func (w *world) fullyReplicated() bool {
+	m := w.catalog()
+	return m.Version() > 0 && !slices.ContainsFunc(m.Groups(), func(p *stored.Placement) bool { return len(p.Replicas) < 3 })
 }
 
 // keepBackups gives each node an older disk to return with.
