@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -128,15 +129,27 @@ func (l *load) audit() {
 	})
 	keys := slices.Sorted(maps.Keys(all))
 	require.Equal(l.t, keys, l.door(0).census())
-	for i, key := range keys {
-		l.door(i).awaitState(key, "COMPLETED")
-		var shown []string
-		for _, e := range requireFolds(l.door(i), key) {
-			if e.RequestID != "" {
-				shown = append(shown, e.RequestID)
-			}
-		}
-		require.ElementsMatch(l.t, all[key], shown, "instance %d", key)
+	var auditors sync.WaitGroup
+	for part := range slices.Chunk(keys, 1+len(keys)/customers) {
+		auditors.Go(func() {
+			l.t.Run("audit", func(t *testing.T) {
+				for i, key := range part {
+					requireWrites(door{t, l.door(i).address}, key, all[key])
+				}
+			})
+		})
 	}
+	auditors.Wait()
 	l.digests()
+}
+
+func requireWrites(d door, key rest.Key, requestIDs []string) {
+	d.awaitState(key, "COMPLETED")
+	var shown []string
+	for _, e := range requireFolds(d, key) {
+		if e.RequestID != "" {
+			shown = append(shown, e.RequestID)
+		}
+	}
+	require.ElementsMatch(d.t, requestIDs, shown, "instance %d", key)
 }

@@ -54,10 +54,13 @@ type replica struct {
 	fs    vfs.FS
 	store *store.Store
 	index uint64
+	// dir grows by a letter with each split, and heirs counts those that have taken one.
+	dir   string
+	heirs int
 }
 
 func newReplica(t testing.TB, slots keys.Range, cacheBytes int) *replica {
-	r := &replica{t: t, fs: vfs.NewMem()}
+	r := &replica{t: t, fs: vfs.NewMem(), dir: "shard"}
 	r.open(Config{Slots: slots, Salt: testSalt, CacheBytes: cacheBytes})
 	t.Cleanup(func() { require.NoError(t, r.store.Close()) })
 	return r
@@ -65,8 +68,9 @@ func newReplica(t testing.TB, slots keys.Range, cacheBytes int) *replica {
 
 func (r *replica) open(config Config) {
 	var err error
-	r.store, err = store.Open("shard", store.Options{FS: r.fs, Strict: true})
+	r.store, err = store.Open(r.dir, store.Options{FS: r.fs, Strict: true})
 	require.NoError(r.t, err)
+	r.store.Confine(uint64(len(r.dir)-len("shard")), config.Keeps)
 	r.Shard, err = Open(r.store, config)
 	require.NoError(r.t, err)
 }
@@ -248,7 +252,7 @@ func (r *replica) confirmation(m *record.Mail, result Result) *record.Command {
 // detour is a broadcast as a node sends it to a shard, past the shard of its name.
 func detour(cmd *record.Command, to *replica) *record.Command {
 	op := cmd.Request.GetBroadcast()
-	return &record.Command{Mail: &record.Mail{Slot: to.Slots.First, Variables: op.Variables, Signal: &record.Signal{
+	return &record.Command{Mail: &record.Mail{Slot: to.Slots.First, LastSlot: to.Slots.Last, Variables: op.Variables, Signal: &record.Signal{
 		Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint,
 	}}}
 }

@@ -124,6 +124,9 @@ func (s *storm) request() *api.Request {
 }
 
 func (s *storm) enqueue(r *replica, cmd *record.Command) {
+	if r = s.reroute(r, cmd); r == nil {
+		return
+	}
 	if s.queues[r] = append(s.queues[r], cmd); s.IntN(2) == 0 {
 		s.flush(r)
 	}

@@ -33,6 +33,7 @@ func (w *world) link(from, to *node) *link {
 
 func (w *world) transmit(from, to *node, frame []byte) {
 	w.observe(frame)
+	from.spent.carry(frame)
 	if to == nil {
 		return
 	}
@@ -59,6 +60,7 @@ func (w *world) transmit(from, to *node, frame []byte) {
 func (w *world) deliver(to *node, frame []byte, delay time.Duration) {
 	w.after(delay, func() {
 		if to.process != nil {
+			to.spent.carry(frame)
 			to.process.engine.Receive(frame, func() {})
 		}
 	})

@@ -34,6 +34,8 @@ type node struct {
 	outages int
 	trap    *trap
 
+	spent spending
+
 	skew, clockError time.Duration
 	// crawl is how long a sync takes on a slow disk.
 	crawl, crawlsUntil time.Duration
@@ -42,6 +44,11 @@ type node struct {
 	// lack something that it once held. rotten says that a file has been damaged.
 	ailing, unsound, rotten bool
 }
+
+// spending counts the frames that a node has sent and received, and the functions that its loops have run.
+type spending struct{ frames, bytes, functions int }
+
+func (s *spending) carry(frame []byte) { s.frames, s.bytes = s.frames+1, s.bytes+len(frame) }
 
 func (n *node) String() string { return n.address }
 

@@ -194,6 +194,7 @@ func (l *serial) runNext() {
 			l.failf("%s panicked: %v\n%s", l.node, cause, debug.Stack())
 		}
 	}()
+	l.node.spent.functions++
 	f := l.queue[0]
 	l.queue = slices.Delete(l.queue, 0, 1)
 	f()

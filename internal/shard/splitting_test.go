@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/store"
+)
+
+// heir returns a replica that goes on from r's rows with some of its slots.
+func (r *replica) heir(slots keys.Range) *replica {
+	heir := &replica{t: r.t, fs: r.fs, dir: r.dir + string(rune('a'+r.heirs)), index: r.index}
+	r.heirs++
+	fork, err := r.store.Fork(store.Position{Index: r.index, Term: 1}, ".fork", heir.dir, store.Options{FS: r.fs})
+	require.NoError(r.t, err)
+	require.NoError(r.t, fork.Install())
+	heir.open(Config{Slots: slots, Salt: r.Salt, CacheBytes: r.CacheBytes})
+	r.t.Cleanup(func() { require.NoError(r.t, heir.store.Close()) })
+	return heir
+}
+
+// split parts a shard at any moment: its mail, its passes and its holds are all under way.
+func (s *storm) split() {
+	at := s.IntN(len(s.shards))
+	parent := s.shards[at]
+	if parent.width() < 2 {
+		return
+	}
+	s.flush(parent)
+	cut := parent.Slots.First + s.Uint32N(parent.width()-1)
+	heirs := []*replica{parent.heir(keys.Range{First: parent.Slots.First, Last: cut}), parent.heir(keys.Range{First: cut + 1, Last: parent.Slots.Last})}
+	s.shards = slices.Replace(s.shards, at, at+1, heirs...)
+	for hold := range s.holds {
+		if hold.shard == parent {
+			delete(s.holds, hold)
+			for _, heir := range heirs {
+				if heir.Holds(hold.key) {
+					s.holds[holdOn{heir, hold.key}] = true
+				}
+			}
+		}
+	}
+	for _, heir := range heirs {
+		for _, m := range heir.outbox() {
+			s.dispatch(parcel{heir, s.owner(m.Slot), &record.Command{Mail: m}})
+		}
+	}
+}
+
+// reroute follows a command's slot. A confirmation is lost with the shard that it was for.
+func (s *storm) reroute(r *replica, cmd *record.Command) *replica {
+	switch {
+	case slices.Contains(s.shards, r):
+		return r
+	case cmd.Mail != nil:
+		return s.owner(cmd.Mail.Slot)
+	case cmd.Request != nil:
+		return s.owner(cmd.Slot)
+	default:
+		return nil
+	}
+}
+
+// divide has a leader take a signal's mail to cross a border, rightly or not.
+func (s *storm) divide() {
+	r := pick(s, s.shards...)
+	for _, m := range r.outbox() {
+		if m.LastSlot > m.Slot {
+			border := ProbableBorder(m.Slot + 1 + s.Uint32N(m.LastSlot-m.Slot))
+			s.enqueue(r, &record.Command{Confirmations: []*record.Confirmation{{OutboxKey: OutboxKey(m), Serial: m.Serial, Receipt: border}}})
+			return
+		}
+	}
+}
+
+func FuzzStormWithSplits(f *testing.F) {
+	for seed := range uint64(12) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
+		s := newStorm(t, seed, 24*time.Hour, 2*time.Minute)
+		for range 2 {
+			for range 1200 {
+				switch s.act(); s.IntN(200) {
+				case 0:
+					s.split()
+				case 1, 2, 3:
+					s.divide()
+				case 4, 5, 6:
+					pick(s, s.shards...).store.Purge(s.IntN(300))
+				}
+			}
+			s.calm()
+			s.mustHaveKeptPromises()
+		}
+		s.mustEndCleanly()
+	})
+}
+
+func TestAfterASplitASignalGoesOnlyToThePartWithSubscribers(t *testing.T) {
+	c := newCluster(t)
+	c.configure(time.Hour, time.Hour)
+	c.deploy("listener", "news: intermediateCatchEvent; signal s2\nstart -> news")
+	slot := keys.Slot(c.must("listen", "k1", start("listener", "", nil)))
+	c.settle()
+	parent := c.shards[0]
+	c.shards = slices.Replace(c.shards, 0, 1, parent.heir(keys.Range{Last: slot - 1}), parent.heir(keys.Range{First: slot, Last: parent.Slots.Last}))
+	c.settle()
+	c.now += minute
+	c.settle()
+
+	signal := c.must("signal", "", broadcast("s2", nil))
+	c.settle()
+	status := c.signalStatus(signal)
+	require.True(t, status.Complete && status.Shards == 1 && status.Delivered == 1, "%v", status)
+}
