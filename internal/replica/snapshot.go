@@ -172,6 +172,11 @@ func (t *transfers) fetch(g *group, from uint64) {
 	t.fetched.ask(g)
 }
 
+func (f *fetching) askNext(g *group) {
+	f.busy, f.next, f.answeredAt = false, f.next+1, g.host.Runtime.Now()
+	f.ask(g)
+}
+
 func (f *fetching) ask(g *group) {
 	f.askedAt = g.host.Runtime.Now()
 	g.host.Mesh.Send(f.from, mesh.Chunk, mesh.Now, &wire.Chunk{Group: g.ID, Transfer: f.id, Number: f.next})
@@ -272,9 +277,14 @@ func (g *group) staged(f *fetching, c *wire.Chunk, err error) {
 		g.transfers.stopFetching(g)
 	case g.hollow && c.Index < g.logBase():
 		g.transfers.stopFetching(g) // A later checkpoint will reach its log.
+	case !c.Last && g.apprentice():
+		g.host.Loop.After(time.Duration(len(c.Data))*time.Second/moveBytesPerSecond, func() {
+			if g.transfers.fetched == f {
+				f.askNext(g)
+			}
+		})
 	case !c.Last:
-		f.busy, f.next, f.answeredAt = false, f.next+1, g.host.Runtime.Now()
-		f.ask(g)
+		f.askNext(g)
 	case c.Index <= g.appliedIndex() || g.run != nil && !g.hollow && c.Index <= g.run.raft.BasicStatus().GetCommit():
 		// Another leader had the log after all.
 		g.transfers.stopFetching(g)

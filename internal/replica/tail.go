@@ -18,6 +18,8 @@ import (
 // has applied the seal can bring it to the end, with no leader and no majority.
 const (
 	tailBytes = 1 << 20
+	// moveBytesPerSecond paces an apprentice's snapshot, which takes its sender's core from requests.
+	moveBytesPerSecond = 32 << 20
 	// pollEvery spaces the questions of an apprentice that has caught up, and adds to the
 	// pause at the seal.
 	pollEvery = 10 * time.Millisecond
@@ -58,7 +60,7 @@ func (g *group) advancing() bool {
 
 func (g *group) beginTail() {
 	if g.tail.source == 0 {
-		g.tail.source = g.Replicas[0]
+		g.tail.source = g.Replicas[g.host.Self%uint64(len(g.Replicas))] // So that each replica sends one snapshot.
 	}
 	g.squared, g.tail = true, tail{source: g.tail.source, applied: g.durable.Index, currentAt: -time.Hour}
 	g.askTail()
