@@ -47,3 +47,7 @@ was idle for 322 s still got its job. No test waits that long.
 A kill at a random moment rarely falls between a commit and its reply, so such a test would pass without request ids.
 The test's balancer therefore swallows the replies, waits until another node shows that the write has taken effect, and
 only then kills the node. On a build that ignores request ids (`-tags forgetful`), all six clients fail it.
+
+That test makes few calls. Once, by hand, 300 pyzeebe callers started instances for 40 s while each of three nodes was
+killed in turn, and repeated every failed call on the next node. 185,879 starts were acknowledged, and the shards
+listed exactly those. All 17,257 failures were broken or refused connections; no live node answered with an error.
