@@ -15,14 +15,14 @@ import (
 	"github.com/millrace-io/millrace/internal/localcluster"
 )
 
-// roll stops and starts each node in turn, as an operator would, with between done to it while it is down.
-func (l *load) roll(between func(*localcluster.Node)) {
+// roll stops and starts nodes in turn, as an operator would, and calls between while each is down.
+func (l *load) roll(nodes []*localcluster.Node, between func()) {
 	l.t.Helper()
 	defer l.neverInDoubt()()
-	for _, n := range l.Nodes {
+	for _, n := range nodes {
 		l.advance(100)
 		require.NoError(l.t, n.Stop())
-		between(n)
+		between()
 		l.advance(100)
 		l.revive(n)
 	}
@@ -67,6 +67,6 @@ func TestAStoppingNodeAnswersItsWaitingWorkers(t *testing.T) {
 
 func TestARollingRestartLeavesNobodyInDoubt(t *testing.T) {
 	l := found(t, 3).load()
-	l.roll(func(*localcluster.Node) {})
+	l.roll(l.Nodes, func() {})
 	l.audit()
 }

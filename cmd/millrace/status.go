@@ -68,6 +68,9 @@ func describeMember(c rest.Cluster, n rest.Node) string {
 	case n.Gone:
 		state += ", given up"
 	}
+	if n.Behaviour > c.Behaviour {
+		state += fmt.Sprintf(", knows behaviour %d and runs %d", n.Behaviour, c.Behaviour)
+	}
 	if n.Detail != "" {
 		state += ": " + n.Detail
 	}

@@ -206,7 +206,7 @@ func (x UserTask_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UserTask_State.Descriptor instead.
 func (UserTask_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55, 0}
 }
 
 type MessageStatus_State int32
@@ -255,7 +255,7 @@ func (x MessageStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageStatus_State.Descriptor instead.
 func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67, 0}
 }
 
 type RequestBatch struct {
@@ -385,6 +385,8 @@ type Request struct {
 	//	*Request_GetSignal
 	//	*Request_ListInstances
 	//	*Request_GetCluster
+	//	*Request_BeginBackup
+	//	*Request_GetBackup
 	//	*Request_Drain
 	//	*Request_EvaluateDecision
 	//	*Request_GetResource
@@ -723,6 +725,24 @@ func (x *Request) GetGetCluster() *GetCluster {
 	return nil
 }
 
+func (x *Request) GetBeginBackup() *BeginBackup {
+	if x != nil {
+		if x, ok := x.Op.(*Request_BeginBackup); ok {
+			return x.BeginBackup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetBackup() *GetBackup {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetBackup); ok {
+			return x.GetBackup
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetDrain() *Drain {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Drain); ok {
@@ -878,6 +898,14 @@ type Request_GetCluster struct {
 	GetCluster *GetCluster `protobuf:"bytes,22,opt,name=get_cluster,json=getCluster,proto3,oneof"`
 }
 
+type Request_BeginBackup struct {
+	BeginBackup *BeginBackup `protobuf:"bytes,80,opt,name=begin_backup,json=beginBackup,proto3,oneof"`
+}
+
+type Request_GetBackup struct {
+	GetBackup *GetBackup `protobuf:"bytes,81,opt,name=get_backup,json=getBackup,proto3,oneof"`
+}
+
 type Request_Drain struct {
 	Drain *Drain `protobuf:"bytes,70,opt,name=drain,proto3,oneof"`
 }
@@ -952,6 +980,10 @@ func (*Request_ListInstances) isRequest_Op() {}
 
 func (*Request_GetCluster) isRequest_Op() {}
 
+func (*Request_BeginBackup) isRequest_Op() {}
+
+func (*Request_GetBackup) isRequest_Op() {}
+
 func (*Request_Drain) isRequest_Op() {}
 
 func (*Request_EvaluateDecision) isRequest_Op() {}
@@ -982,6 +1014,7 @@ type Response struct {
 	//	*Response_Signal
 	//	*Response_Keys
 	//	*Response_Cluster
+	//	*Response_Backup
 	//	*Response_Evaluation
 	//	*Response_Resource
 	Result        isResponse_Result `protobuf_oneof:"result"`
@@ -1180,6 +1213,15 @@ func (x *Response) GetCluster() *Cluster {
 	return nil
 }
 
+func (x *Response) GetBackup() *Backup {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Backup); ok {
+			return x.Backup
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetEvaluation() *Evaluation {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Evaluation); ok {
@@ -1259,6 +1301,10 @@ type Response_Cluster struct {
 	Cluster *Cluster `protobuf:"bytes,14,opt,name=cluster,proto3,oneof"`
 }
 
+type Response_Backup struct {
+	Backup *Backup `protobuf:"bytes,80,opt,name=backup,proto3,oneof"`
+}
+
 type Response_Evaluation struct {
 	Evaluation *Evaluation `protobuf:"bytes,40,opt,name=evaluation,proto3,oneof"`
 }
@@ -1294,6 +1340,8 @@ func (*Response_Signal) isResponse_Result() {}
 func (*Response_Keys) isResponse_Result() {}
 
 func (*Response_Cluster) isResponse_Result() {}
+
+func (*Response_Backup) isResponse_Result() {}
 
 func (*Response_Evaluation) isResponse_Result() {}
 
@@ -3240,6 +3288,164 @@ func (*GetCluster) Descriptor() ([]byte, []int) {
 	return file_millrace_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
+type BeginBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginBackup) Reset() {
+	*x = BeginBackup{}
+	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginBackup) ProtoMessage() {}
+
+func (x *BeginBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginBackup.ProtoReflect.Descriptor instead.
+func (*BeginBackup) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{38}
+}
+
+type GetBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBackup) Reset() {
+	*x = GetBackup{}
+	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBackup) ProtoMessage() {}
+
+func (x *GetBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBackup.ProtoReflect.Descriptor instead.
+func (*GetBackup) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *GetBackup) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type Backup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Its folder.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// It is complete when these are equal.
+	Shards        uint32 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	ShardsDone    uint32 `protobuf:"varint,4,opt,name=shards_done,json=shardsDone,proto3" json:"shards_done,omitempty"`
+	Failure       string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backup) Reset() {
+	*x = Backup{}
+	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backup) ProtoMessage() {}
+
+func (x *Backup) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backup.ProtoReflect.Descriptor instead.
+func (*Backup) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Backup) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Backup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Backup) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *Backup) GetShardsDone() uint32 {
+	if x != nil {
+		return x.ShardsDone
+	}
+	return 0
+}
+
+func (x *Backup) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 type Definition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3252,7 +3458,7 @@ type Definition struct {
 
 func (x *Definition) Reset() {
 	*x = Definition{}
-	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	mi := &file_millrace_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3470,7 @@ func (x *Definition) String() string {
 func (*Definition) ProtoMessage() {}
 
 func (x *Definition) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	mi := &file_millrace_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3483,7 @@ func (x *Definition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Definition.ProtoReflect.Descriptor instead.
 func (*Definition) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Definition) GetKey() uint64 {
@@ -3323,7 +3529,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3541,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3554,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Deployment) GetKey() uint64 {
@@ -3407,7 +3613,7 @@ type Requirements struct {
 
 func (x *Requirements) Reset() {
 	*x = Requirements{}
-	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3625,7 @@ func (x *Requirements) String() string {
 func (*Requirements) ProtoMessage() {}
 
 func (x *Requirements) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3638,7 @@ func (x *Requirements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requirements.ProtoReflect.Descriptor instead.
 func (*Requirements) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Requirements) GetKey() uint64 {
@@ -3486,7 +3692,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[41]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3704,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[41]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3717,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Decision) GetKey() uint64 {
@@ -3577,7 +3783,7 @@ type Form struct {
 
 func (x *Form) Reset() {
 	*x = Form{}
-	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3589,7 +3795,7 @@ func (x *Form) String() string {
 func (*Form) ProtoMessage() {}
 
 func (x *Form) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3602,7 +3808,7 @@ func (x *Form) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Form.ProtoReflect.Descriptor instead.
 func (*Form) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Form) GetKey() uint64 {
@@ -3650,7 +3856,7 @@ type GetResource struct {
 
 func (x *GetResource) Reset() {
 	*x = GetResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3868,7 @@ func (x *GetResource) String() string {
 func (*GetResource) ProtoMessage() {}
 
 func (x *GetResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3881,7 @@ func (x *GetResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResource.ProtoReflect.Descriptor instead.
 func (*GetResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetResource) GetResourceKey() uint64 {
@@ -3698,7 +3904,7 @@ type StoredResource struct {
 
 func (x *StoredResource) Reset() {
 	*x = StoredResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3916,7 @@ func (x *StoredResource) String() string {
 func (*StoredResource) ProtoMessage() {}
 
 func (x *StoredResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3929,7 @@ func (x *StoredResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredResource.ProtoReflect.Descriptor instead.
 func (*StoredResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StoredResource) GetContent() []byte {
@@ -3767,7 +3973,7 @@ type EvaluateDecision struct {
 
 func (x *EvaluateDecision) Reset() {
 	*x = EvaluateDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +3985,7 @@ func (x *EvaluateDecision) String() string {
 func (*EvaluateDecision) ProtoMessage() {}
 
 func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +3998,7 @@ func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluateDecision.ProtoReflect.Descriptor instead.
 func (*EvaluateDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EvaluateDecision) GetDecisionId() string {
@@ -3832,7 +4038,7 @@ type Evaluation struct {
 
 func (x *Evaluation) Reset() {
 	*x = Evaluation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +4050,7 @@ func (x *Evaluation) String() string {
 func (*Evaluation) ProtoMessage() {}
 
 func (x *Evaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +4063,7 @@ func (x *Evaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evaluation.ProtoReflect.Descriptor instead.
 func (*Evaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Evaluation) GetDecision() *Decision {
@@ -3909,7 +4115,7 @@ type EvaluatedDecision struct {
 
 func (x *EvaluatedDecision) Reset() {
 	*x = EvaluatedDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +4127,7 @@ func (x *EvaluatedDecision) String() string {
 func (*EvaluatedDecision) ProtoMessage() {}
 
 func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +4140,7 @@ func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedDecision.ProtoReflect.Descriptor instead.
 func (*EvaluatedDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EvaluatedDecision) GetDecision() *Decision {
@@ -3984,7 +4190,7 @@ type EvaluatedValue struct {
 
 func (x *EvaluatedValue) Reset() {
 	*x = EvaluatedValue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3996,7 +4202,7 @@ func (x *EvaluatedValue) String() string {
 func (*EvaluatedValue) ProtoMessage() {}
 
 func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4009,7 +4215,7 @@ func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedValue.ProtoReflect.Descriptor instead.
 func (*EvaluatedValue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EvaluatedValue) GetId() string {
@@ -4045,7 +4251,7 @@ type MatchedRule struct {
 
 func (x *MatchedRule) Reset() {
 	*x = MatchedRule{}
-	mi := &file_millrace_v1_api_proto_msgTypes[49]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4263,7 @@ func (x *MatchedRule) String() string {
 func (*MatchedRule) ProtoMessage() {}
 
 func (x *MatchedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[49]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4276,7 @@ func (x *MatchedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
 func (*MatchedRule) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *MatchedRule) GetId() string {
@@ -4103,7 +4309,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4321,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4334,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -4159,7 +4365,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_millrace_v1_api_proto_msgTypes[51]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4171,7 +4377,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[51]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4184,7 +4390,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -4302,7 +4508,7 @@ type UserTask struct {
 
 func (x *UserTask) Reset() {
 	*x = UserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[52]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4314,7 +4520,7 @@ func (x *UserTask) String() string {
 func (*UserTask) ProtoMessage() {}
 
 func (x *UserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[52]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,7 +4533,7 @@ func (x *UserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserTask.ProtoReflect.Descriptor instead.
 func (*UserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UserTask) GetKey() uint64 {
@@ -4475,7 +4681,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_millrace_v1_api_proto_msgTypes[53]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4487,7 +4693,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[53]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4500,7 +4706,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *View) GetInstanceKey() uint64 {
@@ -4588,7 +4794,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4600,7 +4806,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4613,7 +4819,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Found) GetItems() []*Item {
@@ -4667,7 +4873,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4679,7 +4885,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4692,7 +4898,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Item) GetPlace() *Place {
@@ -4750,7 +4956,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4762,7 +4968,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4775,7 +4981,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Counts) GetDefinitions() []*DefinitionCount {
@@ -4814,7 +5020,7 @@ type DefinitionCount struct {
 
 func (x *DefinitionCount) Reset() {
 	*x = DefinitionCount{}
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4826,7 +5032,7 @@ func (x *DefinitionCount) String() string {
 func (*DefinitionCount) ProtoMessage() {}
 
 func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4839,7 +5045,7 @@ func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefinitionCount.ProtoReflect.Descriptor instead.
 func (*DefinitionCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DefinitionCount) GetDefinition() *Definition {
@@ -4899,7 +5105,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4911,7 +5117,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4924,7 +5130,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Feed) GetSteps() []*FeedStep {
@@ -4975,7 +5181,7 @@ type FeedStep struct {
 
 func (x *FeedStep) Reset() {
 	*x = FeedStep{}
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4987,7 +5193,7 @@ func (x *FeedStep) String() string {
 func (*FeedStep) ProtoMessage() {}
 
 func (x *FeedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5000,7 +5206,7 @@ func (x *FeedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStep.ProtoReflect.Descriptor instead.
 func (*FeedStep) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *FeedStep) GetInstanceKey() uint64 {
@@ -5042,7 +5248,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5054,7 +5260,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5067,7 +5273,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Instance) GetSummary() *View {
@@ -5113,7 +5319,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5125,7 +5331,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5138,7 +5344,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Wait) GetKind() string {
@@ -5222,7 +5428,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5234,7 +5440,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5247,7 +5453,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Journal) GetEvents() []*Event {
@@ -5290,7 +5496,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5302,7 +5508,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5315,7 +5521,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -5434,7 +5640,7 @@ type MessageStatus struct {
 
 func (x *MessageStatus) Reset() {
 	*x = MessageStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5652,7 @@ func (x *MessageStatus) String() string {
 func (*MessageStatus) ProtoMessage() {}
 
 func (x *MessageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5665,7 @@ func (x *MessageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageStatus.ProtoReflect.Descriptor instead.
 func (*MessageStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *MessageStatus) GetKey() uint64 {
@@ -5528,7 +5734,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5540,7 +5746,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5553,7 +5759,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Delivery) GetProcessId() string {
@@ -5586,7 +5792,7 @@ type SignalStatus struct {
 
 func (x *SignalStatus) Reset() {
 	*x = SignalStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5598,7 +5804,7 @@ func (x *SignalStatus) String() string {
 func (*SignalStatus) ProtoMessage() {}
 
 func (x *SignalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5611,7 +5817,7 @@ func (x *SignalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalStatus.ProtoReflect.Descriptor instead.
 func (*SignalStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SignalStatus) GetKey() uint64 {
@@ -5672,7 +5878,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5684,7 +5890,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5697,7 +5903,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Keys) GetKeys() []uint64 {
@@ -5719,7 +5925,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5731,7 +5937,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5744,7 +5950,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Drain) GetNode() uint64 {
@@ -5770,7 +5976,9 @@ type Cluster struct {
 	Shards []*Shard `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The nodes that hold membership and deployments.
 	CatalogReplicas []uint64 `protobuf:"varint,5,rep,packed,name=catalog_replicas,json=catalogReplicas,proto3" json:"catalog_replicas,omitempty"`
-	Moves           []*Move  `protobuf:"bytes,6,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The behaviour that all nodes know, and that the shards switch to.
+	Behaviour uint32  `protobuf:"varint,80,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
+	Moves     []*Move `protobuf:"bytes,6,rep,name=moves,proto3" json:"moves,omitempty"`
 	// No move is under way, and none is called for.
 	Settled bool `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`
 	// The id of the catalog's group, which changes when it moves.
@@ -5781,7 +5989,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5793,7 +6001,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5806,7 +6014,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Cluster) GetId() string {
@@ -5844,6 +6052,13 @@ func (x *Cluster) GetCatalogReplicas() []uint64 {
 	return nil
 }
 
+func (x *Cluster) GetBehaviour() uint32 {
+	if x != nil {
+		return x.Behaviour
+	}
+	return 0
+}
+
 func (x *Cluster) GetMoves() []*Move {
 	if x != nil {
 		return x.Moves
@@ -5878,7 +6093,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5890,7 +6105,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5903,7 +6118,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Move) GetFrom() *Shard {
@@ -5940,6 +6155,8 @@ type Node struct {
 	Detail  string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
 	Machine string `protobuf:"bytes,7,opt,name=machine,proto3" json:"machine,omitempty"`
 	Zone    string `protobuf:"bytes,8,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The latest behaviour that it can and may run.
+	Behaviour uint32 `protobuf:"varint,80,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
 	// It is to hold no replicas: an operator has said so, or it has long been silent.
 	Draining      bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
 	Gone          bool `protobuf:"varint,10,opt,name=gone,proto3" json:"gone,omitempty"`
@@ -5949,7 +6166,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5961,7 +6178,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5974,7 +6191,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Node) GetId() uint64 {
@@ -6033,6 +6250,13 @@ func (x *Node) GetZone() string {
 	return ""
 }
 
+func (x *Node) GetBehaviour() uint32 {
+	if x != nil {
+		return x.Behaviour
+	}
+	return 0
+}
+
 func (x *Node) GetDraining() bool {
 	if x != nil {
 		return x.Draining
@@ -6061,7 +6285,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6073,7 +6297,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6086,7 +6310,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -6132,7 +6356,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"D\n" +
 	"\rResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\xa6\x10\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\x9e\x11\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -6174,11 +6398,14 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"get_signal\x18\x14 \x01(\v2\x16.millrace.v1.GetSignalH\x00R\tgetSignal\x12C\n" +
 	"\x0elist_instances\x18\x15 \x01(\v2\x1a.millrace.v1.ListInstancesH\x00R\rlistInstances\x12:\n" +
 	"\vget_cluster\x18\x16 \x01(\v2\x17.millrace.v1.GetClusterH\x00R\n" +
-	"getCluster\x12*\n" +
+	"getCluster\x12=\n" +
+	"\fbegin_backup\x18P \x01(\v2\x18.millrace.v1.BeginBackupH\x00R\vbeginBackup\x127\n" +
+	"\n" +
+	"get_backup\x18Q \x01(\v2\x16.millrace.v1.GetBackupH\x00R\tgetBackup\x12*\n" +
 	"\x05drain\x18F \x01(\v2\x12.millrace.v1.DrainH\x00R\x05drain\x12L\n" +
 	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecision\x12=\n" +
 	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResourceB\x04\n" +
-	"\x02op\"\x9e\a\n" +
+	"\x02op\"\xcd\a\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
@@ -6202,7 +6429,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\amessage\x18\v \x01(\v2\x1a.millrace.v1.MessageStatusH\x00R\amessage\x123\n" +
 	"\x06signal\x18\f \x01(\v2\x19.millrace.v1.SignalStatusH\x00R\x06signal\x12'\n" +
 	"\x04keys\x18\r \x01(\v2\x11.millrace.v1.KeysH\x00R\x04keys\x120\n" +
-	"\acluster\x18\x0e \x01(\v2\x14.millrace.v1.ClusterH\x00R\acluster\x129\n" +
+	"\acluster\x18\x0e \x01(\v2\x14.millrace.v1.ClusterH\x00R\acluster\x12-\n" +
+	"\x06backup\x18P \x01(\v2\x13.millrace.v1.BackupH\x00R\x06backup\x129\n" +
 	"\n" +
 	"evaluation\x18( \x01(\v2\x17.millrace.v1.EvaluationH\x00R\n" +
 	"evaluation\x129\n" +
@@ -6346,7 +6574,17 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"\f\n" +
 	"\n" +
-	"GetCluster\"|\n" +
+	"GetCluster\"\r\n" +
+	"\vBeginBackup\"\x1b\n" +
+	"\tGetBackup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\x7f\n" +
+	"\x06Backup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\x12\x1f\n" +
+	"\vshards_done\x18\x04 \x01(\rR\n" +
+	"shardsDone\x12\x18\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\"|\n" +
 	"\n" +
 	"Definition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x1d\n" +
@@ -6595,20 +6833,21 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\x04R\x04keys\"3\n" +
 	"\x05Drain\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x95\x02\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\xb3\x02\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\x04R\x04self\x12'\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x11.millrace.v1.NodeR\x05nodes\x12*\n" +
 	"\x06shards\x18\x04 \x03(\v2\x12.millrace.v1.ShardR\x06shards\x12)\n" +
-	"\x10catalog_replicas\x18\x05 \x03(\x04R\x0fcatalogReplicas\x12'\n" +
+	"\x10catalog_replicas\x18\x05 \x03(\x04R\x0fcatalogReplicas\x12\x1c\n" +
+	"\tbehaviour\x18P \x01(\rR\tbehaviour\x12'\n" +
 	"\x05moves\x18\x06 \x03(\v2\x11.millrace.v1.MoveR\x05moves\x12\x18\n" +
 	"\asettled\x18\a \x01(\bR\asettled\x12#\n" +
 	"\rcatalog_group\x18\b \x01(\x04R\fcatalogGroup\"l\n" +
 	"\x04Move\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.millrace.v1.ShardR\x04from\x12\"\n" +
 	"\x02to\x18\x02 \x03(\v2\x12.millrace.v1.ShardR\x02to\x12\x18\n" +
-	"\acatalog\x18\x03 \x01(\bR\acatalog\"\x82\x02\n" +
+	"\acatalog\x18\x03 \x01(\bR\acatalog\"\xa0\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -6617,7 +6856,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x18\n" +
 	"\amachine\x18\a \x01(\tR\amachine\x12\x12\n" +
-	"\x04zone\x18\b \x01(\tR\x04zone\x12\x1a\n" +
+	"\x04zone\x18\b \x01(\tR\x04zone\x12\x1c\n" +
+	"\tbehaviour\x18P \x01(\rR\tbehaviour\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\n" +
 	" \x01(\bR\x04gone\"\x83\x01\n" +
@@ -6662,7 +6902,7 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(State)(0),                // 1: millrace.v1.State
@@ -6706,52 +6946,55 @@ var file_millrace_v1_api_proto_goTypes = []any{
 	(*GetSignal)(nil),         // 39: millrace.v1.GetSignal
 	(*ListInstances)(nil),     // 40: millrace.v1.ListInstances
 	(*GetCluster)(nil),        // 41: millrace.v1.GetCluster
-	(*Definition)(nil),        // 42: millrace.v1.Definition
-	(*Deployment)(nil),        // 43: millrace.v1.Deployment
-	(*Requirements)(nil),      // 44: millrace.v1.Requirements
-	(*Decision)(nil),          // 45: millrace.v1.Decision
-	(*Form)(nil),              // 46: millrace.v1.Form
-	(*GetResource)(nil),       // 47: millrace.v1.GetResource
-	(*StoredResource)(nil),    // 48: millrace.v1.StoredResource
-	(*EvaluateDecision)(nil),  // 49: millrace.v1.EvaluateDecision
-	(*Evaluation)(nil),        // 50: millrace.v1.Evaluation
-	(*EvaluatedDecision)(nil), // 51: millrace.v1.EvaluatedDecision
-	(*EvaluatedValue)(nil),    // 52: millrace.v1.EvaluatedValue
-	(*MatchedRule)(nil),       // 53: millrace.v1.MatchedRule
-	(*Jobs)(nil),              // 54: millrace.v1.Jobs
-	(*Job)(nil),               // 55: millrace.v1.Job
-	(*UserTask)(nil),          // 56: millrace.v1.UserTask
-	(*View)(nil),              // 57: millrace.v1.View
-	(*Found)(nil),             // 58: millrace.v1.Found
-	(*Item)(nil),              // 59: millrace.v1.Item
-	(*Counts)(nil),            // 60: millrace.v1.Counts
-	(*DefinitionCount)(nil),   // 61: millrace.v1.DefinitionCount
-	(*Feed)(nil),              // 62: millrace.v1.Feed
-	(*FeedStep)(nil),          // 63: millrace.v1.FeedStep
-	(*Instance)(nil),          // 64: millrace.v1.Instance
-	(*Wait)(nil),              // 65: millrace.v1.Wait
-	(*Journal)(nil),           // 66: millrace.v1.Journal
-	(*Event)(nil),             // 67: millrace.v1.Event
-	(*MessageStatus)(nil),     // 68: millrace.v1.MessageStatus
-	(*Delivery)(nil),          // 69: millrace.v1.Delivery
-	(*SignalStatus)(nil),      // 70: millrace.v1.SignalStatus
-	(*Keys)(nil),              // 71: millrace.v1.Keys
-	(*Drain)(nil),             // 72: millrace.v1.Drain
-	(*Cluster)(nil),           // 73: millrace.v1.Cluster
-	(*Move)(nil),              // 74: millrace.v1.Move
-	(*Node)(nil),              // 75: millrace.v1.Node
-	(*Shard)(nil),             // 76: millrace.v1.Shard
-	(*Search)(nil),            // 77: millrace.v1.Search
-	(*Count)(nil),             // 78: millrace.v1.Count
-	(*GetDefinition)(nil),     // 79: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 80: millrace.v1.ReadFeed
-	(*Place)(nil),             // 81: millrace.v1.Place
-	(*Coverage)(nil),          // 82: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 83: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 84: millrace.v1.Variable
-	(*HourCount)(nil),         // 85: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 86: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 87: millrace.v1.FeedCursor
+	(*BeginBackup)(nil),       // 42: millrace.v1.BeginBackup
+	(*GetBackup)(nil),         // 43: millrace.v1.GetBackup
+	(*Backup)(nil),            // 44: millrace.v1.Backup
+	(*Definition)(nil),        // 45: millrace.v1.Definition
+	(*Deployment)(nil),        // 46: millrace.v1.Deployment
+	(*Requirements)(nil),      // 47: millrace.v1.Requirements
+	(*Decision)(nil),          // 48: millrace.v1.Decision
+	(*Form)(nil),              // 49: millrace.v1.Form
+	(*GetResource)(nil),       // 50: millrace.v1.GetResource
+	(*StoredResource)(nil),    // 51: millrace.v1.StoredResource
+	(*EvaluateDecision)(nil),  // 52: millrace.v1.EvaluateDecision
+	(*Evaluation)(nil),        // 53: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil), // 54: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),    // 55: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),       // 56: millrace.v1.MatchedRule
+	(*Jobs)(nil),              // 57: millrace.v1.Jobs
+	(*Job)(nil),               // 58: millrace.v1.Job
+	(*UserTask)(nil),          // 59: millrace.v1.UserTask
+	(*View)(nil),              // 60: millrace.v1.View
+	(*Found)(nil),             // 61: millrace.v1.Found
+	(*Item)(nil),              // 62: millrace.v1.Item
+	(*Counts)(nil),            // 63: millrace.v1.Counts
+	(*DefinitionCount)(nil),   // 64: millrace.v1.DefinitionCount
+	(*Feed)(nil),              // 65: millrace.v1.Feed
+	(*FeedStep)(nil),          // 66: millrace.v1.FeedStep
+	(*Instance)(nil),          // 67: millrace.v1.Instance
+	(*Wait)(nil),              // 68: millrace.v1.Wait
+	(*Journal)(nil),           // 69: millrace.v1.Journal
+	(*Event)(nil),             // 70: millrace.v1.Event
+	(*MessageStatus)(nil),     // 71: millrace.v1.MessageStatus
+	(*Delivery)(nil),          // 72: millrace.v1.Delivery
+	(*SignalStatus)(nil),      // 73: millrace.v1.SignalStatus
+	(*Keys)(nil),              // 74: millrace.v1.Keys
+	(*Drain)(nil),             // 75: millrace.v1.Drain
+	(*Cluster)(nil),           // 76: millrace.v1.Cluster
+	(*Move)(nil),              // 77: millrace.v1.Move
+	(*Node)(nil),              // 78: millrace.v1.Node
+	(*Shard)(nil),             // 79: millrace.v1.Shard
+	(*Search)(nil),            // 80: millrace.v1.Search
+	(*Count)(nil),             // 81: millrace.v1.Count
+	(*GetDefinition)(nil),     // 82: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 83: millrace.v1.ReadFeed
+	(*Place)(nil),             // 84: millrace.v1.Place
+	(*Coverage)(nil),          // 85: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 86: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 87: millrace.v1.Variable
+	(*HourCount)(nil),         // 88: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 89: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 90: millrace.v1.FeedCursor
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	6,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -6761,10 +7004,10 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	15,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
 	14,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
 	35,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	77,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	78,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	79,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	80,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	80,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	81,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	82,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	83,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
 	11,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
 	12,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
 	13,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
@@ -6787,90 +7030,93 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	39,  // 30: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
 	40,  // 31: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
 	41,  // 32: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
-	72,  // 33: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
-	49,  // 34: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
-	47,  // 35: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	0,   // 36: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	42,  // 37: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	56,  // 38: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	54,  // 39: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	57,  // 40: millrace.v1.Response.view:type_name -> millrace.v1.View
-	58,  // 41: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	60,  // 42: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	62,  // 43: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	43,  // 44: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	64,  // 45: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	66,  // 46: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	68,  // 47: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	70,  // 48: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	71,  // 49: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	73,  // 50: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	50,  // 51: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	48,  // 52: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	9,   // 53: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	22,  // 54: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	24,  // 55: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	23,  // 56: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	26,  // 57: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	30,  // 58: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	30,  // 59: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	34,  // 60: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	9,   // 61: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	42,  // 62: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	44,  // 63: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	45,  // 64: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	46,  // 65: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	46,  // 66: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	44,  // 67: millrace.v1.StoredResource.requirements:type_name -> millrace.v1.Requirements
-	45,  // 68: millrace.v1.StoredResource.decision:type_name -> millrace.v1.Decision
-	45,  // 69: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	51,  // 70: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	45,  // 71: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	52,  // 72: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	53,  // 73: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	52,  // 74: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	55,  // 75: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	42,  // 76: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	2,   // 77: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	42,  // 78: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	1,   // 79: millrace.v1.View.state:type_name -> millrace.v1.State
-	42,  // 80: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	59,  // 81: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	81,  // 82: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	82,  // 83: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	81,  // 84: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	57,  // 85: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	83,  // 86: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	84,  // 87: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	56,  // 88: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	61,  // 89: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	85,  // 90: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	82,  // 91: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	42,  // 92: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	86,  // 93: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	63,  // 94: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	87,  // 95: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	87,  // 96: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	42,  // 97: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	67,  // 98: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	57,  // 99: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	65,  // 100: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	67,  // 101: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	56,  // 102: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	3,   // 103: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	69,  // 104: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	75,  // 105: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	76,  // 106: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	74,  // 107: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	76,  // 108: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	76,  // 109: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	4,   // 110: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	5,   // 111: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	111, // [111:112] is the sub-list for method output_type
-	110, // [110:111] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	42,  // 33: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
+	43,  // 34: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
+	75,  // 35: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
+	52,  // 36: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
+	50,  // 37: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
+	0,   // 38: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	45,  // 39: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	59,  // 40: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	57,  // 41: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	60,  // 42: millrace.v1.Response.view:type_name -> millrace.v1.View
+	61,  // 43: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	63,  // 44: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	65,  // 45: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	46,  // 46: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	67,  // 47: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	69,  // 48: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	71,  // 49: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	73,  // 50: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	74,  // 51: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	76,  // 52: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	44,  // 53: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
+	53,  // 54: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	51,  // 55: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	9,   // 56: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	22,  // 57: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	24,  // 58: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	23,  // 59: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	26,  // 60: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	30,  // 61: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	30,  // 62: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	34,  // 63: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	9,   // 64: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	45,  // 65: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	47,  // 66: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	48,  // 67: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	49,  // 68: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	49,  // 69: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	47,  // 70: millrace.v1.StoredResource.requirements:type_name -> millrace.v1.Requirements
+	48,  // 71: millrace.v1.StoredResource.decision:type_name -> millrace.v1.Decision
+	48,  // 72: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	54,  // 73: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	48,  // 74: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	55,  // 75: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	56,  // 76: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	55,  // 77: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	58,  // 78: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	45,  // 79: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	2,   // 80: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	45,  // 81: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	1,   // 82: millrace.v1.View.state:type_name -> millrace.v1.State
+	45,  // 83: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	62,  // 84: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	84,  // 85: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	85,  // 86: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	84,  // 87: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	60,  // 88: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	86,  // 89: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	87,  // 90: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	59,  // 91: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	64,  // 92: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	88,  // 93: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	85,  // 94: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	45,  // 95: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	89,  // 96: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	66,  // 97: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	90,  // 98: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	90,  // 99: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	45,  // 100: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	70,  // 101: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	60,  // 102: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	68,  // 103: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	70,  // 104: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	59,  // 105: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	3,   // 106: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	72,  // 107: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	78,  // 108: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	79,  // 109: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	77,  // 110: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	79,  // 111: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	79,  // 112: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	4,   // 113: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	5,   // 114: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	114, // [114:115] is the sub-list for method output_type
+	113, // [113:114] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -6911,6 +7157,8 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_GetSignal)(nil),
 		(*Request_ListInstances)(nil),
 		(*Request_GetCluster)(nil),
+		(*Request_BeginBackup)(nil),
+		(*Request_GetBackup)(nil),
 		(*Request_Drain)(nil),
 		(*Request_EvaluateDecision)(nil),
 		(*Request_GetResource)(nil),
@@ -6930,6 +7178,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Signal)(nil),
 		(*Response_Keys)(nil),
 		(*Response_Cluster)(nil),
+		(*Response_Backup)(nil),
 		(*Response_Evaluation)(nil),
 		(*Response_Resource)(nil),
 	}
@@ -6941,7 +7190,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   73,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

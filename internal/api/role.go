@@ -27,7 +27,7 @@ func (r *Request) Role() Role {
 	switch r.Op.(type) {
 	case *Request_GetView, *Request_GetInstance, *Request_GetJournal, *Request_ListInstances:
 		return RoleRead
-	case *Request_GetMessage, *Request_GetSignal, *Request_GetCluster, *Request_EvaluateDecision, *Request_GetResource, *Request_GetUserTask:
+	case *Request_GetMessage, *Request_GetSignal, *Request_GetCluster, *Request_GetBackup, *Request_EvaluateDecision, *Request_GetResource, *Request_GetUserTask:
 		return RoleRead
 	case *Request_Search, *Request_Count, *Request_GetDefinition, *Request_ReadFeed:
 		return RoleRead
@@ -39,7 +39,7 @@ func (r *Request) Role() Role {
 		return RoleWrite
 	case *Request_Modify, *Request_Migrate, *Request_CompleteUserTask, *Request_AssignUserTask, *Request_UpdateUserTask:
 		return RoleWrite
-	case *Request_Deploy, *Request_DeleteResource, *Request_Drain:
+	case *Request_Deploy, *Request_BeginBackup, *Request_DeleteResource, *Request_Drain:
 		return RoleAdmin
 	}
 	return 0

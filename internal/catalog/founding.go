@@ -39,6 +39,8 @@ type GreeterConfig struct {
 	// Join and Expect are the node's flags of those names.
 	Join   []string
 	Expect int
+	// Found returns the first change of a cluster.
+	Found func(cluster uint64, founders []*record.Member) *record.Change
 	// Admit asks the catalog to take a node in. It is only called on a member.
 	Admit func(*record.Member)
 }
@@ -86,7 +88,7 @@ func (g *Greeter) warnIfAlone() {
 	}
 }
 
-func (g *Greeter) member() bool { return g.Copy.Map().MemberAt(g.Self.PeerAddress) != nil }
+func (g *Greeter) member() bool { return g.Copy.Map().Admitted(g.Self.PeerAddress) != nil }
 
 func (g *Greeter) send(to string, kind wire.Greeting_Kind, dialed string, news *wire.News) {
 	body, _ := (&wire.Greeting{Kind: kind, From: g.Self, Dialed: dialed, News: news}).MarshalVT()
@@ -191,6 +193,6 @@ func (g *Greeter) maybeFound() {
 	if founders := g.fresh(); onList && len(founders) >= g.Expect {
 		g.founding = true
 		g.Logger.Info("founding a cluster", "nodes", len(founders))
-		g.Copy.Add(0, []*record.Change{Found(g.Rand.Uint64()|1, founders)})
+		g.Copy.Add(0, []*record.Change{g.Found(g.Rand.Uint64()|1, founders)})
 	}
 }

@@ -43,7 +43,7 @@ func (l *lobby) boot(expect int, join []string, addresses ...string) {
 		l.nodes[address] = NewGreeter(GreeterConfig{
 			Runtime: l, Loop: l, Network: l, Rand: rand.New(rand.NewPCG(l.boots, 0)), Logger: quiet,
 			Copy: openCopy(l.t, vfs.NewMem(), &l.Manual), Self: &record.Member{PeerAddress: address}, Join: join, Expect: expect,
-			Admit: func(m *record.Member) { l.admitted[m.PeerAddress] = true },
+			Found: Found, Admit: func(m *record.Member) { l.admitted[m.PeerAddress] = true },
 		})
 	}
 	l.Advance(2 * blankFor)

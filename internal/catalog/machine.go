@@ -29,10 +29,10 @@ type Machine struct {
 	arranger *arranger
 }
 
-// OpenMachine returns the catalog in a seat's store. The founding change is not
-// logged: every replica is created from it. changed hears of each new version.
-func OpenMachine(seat replica.Seat, founding *record.Change, changed func(*Map)) *Machine {
-	changes := []*record.Change{founding}
+// OpenMachine returns the catalog in a seat's store. The founding changes are not
+// logged: every replica is created from them. changed hears of each new version.
+func OpenMachine(seat replica.Seat, founding []*record.Change, changed func(*Map)) *Machine {
+	changes := slices.Clone(founding)
 	seat.Store().Scan([]byte{tableChange}, []byte{tableChange, 0xFF}, func(_, value []byte) bool {
 		change := new(record.Change)
 		decode(value, change)
@@ -59,7 +59,7 @@ func (m *Machine) Apply(_ replica.Stamp, commands [][]byte, replies []replica.Re
 		case err != nil:
 			response = api.Failure(api.Code_INVALID_ARGUMENT, "unreadable command: %v", err)
 		case cmd.Join != nil:
-			response = m.list(m.current.Listing(cmd.Join))
+			response = m.join(cmd.Join)
 		case cmd.Gone != 0:
 			response = m.amend(cmd.Gone, func(member *record.Member) { member.Gone = true })
 		case cmd.Drain != nil:
@@ -101,16 +101,19 @@ func (m *Machine) commit(change *record.Change) {
 	m.changed(m.current)
 }
 
-// changeResources deploys or deletes, once for each request id.
+// changeResources deploys, deletes or begins a backup, once for each request id.
 func (m *Machine) changeResources(cmd *record.CatalogCommand) *api.Response {
 	answerKey := append([]byte{tableAnswer}, cmd.RequestId...)
 	answer := new(record.DeployAnswer)
 	if row := m.rows.Get(answerKey); row != nil {
 		if decode(row, answer); answer.Fingerprint != cmd.Fingerprint {
-			return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment or deletion: give this one a new id", cmd.RequestId)
+			return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment, deletion or backup: give this one a new id", cmd.RequestId)
 		}
 	} else {
-		if cmd.Delete == 0 {
+		if cmd.Backup {
+			m.commit(&record.Change{Backup: true})
+			answer.Deployment = &api.Deployment{Key: m.current.Version()}
+		} else if cmd.Delete == 0 {
 			answer.Deployment = m.addVersions(cmd.Deploy)
 		} else if answer.Deployment = m.delete(cmd.Delete); answer.Deployment == nil {
 			return api.Failure(api.Code_NOT_FOUND, "there is no process definition, DMN file or form with key %d: it was never deployed, or is already deleted", cmd.Delete)

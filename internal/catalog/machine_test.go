@@ -35,7 +35,11 @@ func newCatalog(t *testing.T) *catalog {
 	return c
 }
 
-func (c *catalog) reopen() { c.machine = OpenMachine(c, founding(), func(m *Map) { c.Map = m }) }
+func (c *catalog) Behaviour() uint32 { return c.Map.Behaviour }
+
+func (c *catalog) reopen() {
+	c.machine = OpenMachine(c, []*record.Change{founding()}, func(m *Map) { c.Map = m })
+}
 
 func (c *catalog) apply(cmd *record.CatalogCommand) (response *api.Response) {
 	command, _ := cmd.MarshalVT()

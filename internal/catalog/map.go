@@ -19,8 +19,12 @@ import (
 type Map struct {
 	// Changes is the history that led here. Its length is the version.
 	Changes []*record.Change
-	// Cluster is the cluster's id, and the salt of its slots.
+	// Cluster is the cluster's id. That is also the salt of its slots, unless it was restored.
 	Cluster uint64
+	Salt    keys.Salt
+	// Behaviour is the latest that all nodes know, and LastBackup the id of the latest begun.
+	Behaviour  uint32
+	LastBackup uint64
 	// Members are in order of id, from 1, and Shards in order of slot.
 	Members []*record.Member
 	Shards  []*record.Placement
@@ -58,8 +62,10 @@ func (m *Map) With(changes ...*record.Change) *Map {
 	if slices.ContainsFunc(changes, movesGroups) {
 		next.unshare()
 	}
-	for _, c := range changes {
-		next.apply(c)
+	for i, c := range changes {
+		if next.apply(c); c.Backup {
+			next.LastBackup = m.Version() + uint64(i) + 1
+		}
 	}
 	next.formRing()
 	next.indexStarts()
@@ -71,6 +77,7 @@ func (m *Map) apply(c *record.Change) {
 		m.found(c)
 	}
 	m.applyMoves(c)
+	m.Behaviour = max(m.Behaviour, c.Behaviour)
 	for _, member := range c.Members {
 		if m.Member(member.Id) != nil {
 			m.Members[member.Id-1] = member

@@ -35,9 +35,30 @@ func (m *Map) Listing(self *record.Member) *record.Member {
 	return listing
 }
 
+// sharedBehaviour passes over the nodes that are gone. One that returns with an older build stops by itself.
+func sharedBehaviour(members []*record.Member) (shared uint32) {
+	first := true
+	for _, member := range members {
+		if !member.Gone && (first || member.Behaviour < shared) {
+			shared, first = member.Behaviour, false
+		}
+	}
+	return shared
+}
+
+func (m *Machine) join(node *record.Member) *api.Response {
+	if node.Behaviour < m.current.Behaviour {
+		return api.Failure(api.Code_INVALID_STATE, "the node does not know behaviour %d: run a newer build", m.current.Behaviour)
+	}
+	return m.list(m.current.Listing(node))
+}
+
 func (m *Machine) list(member *record.Member) *api.Response {
 	if !proto.Equal(member, m.current.Member(member.Id)) {
 		m.commit(&record.Change{Members: []*record.Member{member}})
+		if shared := sharedBehaviour(m.current.Members); shared > m.current.Behaviour {
+			m.commit(&record.Change{Behaviour: shared})
+		}
 		if m.arranger != nil {
 			m.arranger.stir()
 		}

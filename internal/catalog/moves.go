@@ -101,6 +101,7 @@ func NodesOf(groups ...*record.Placement) (nodes []uint64) {
 
 func (m *Map) found(c *record.Change) {
 	m.Cluster, m.Shards, m.Catalog = c.Cluster, slices.Clone(c.Shards), c.Catalog
+	m.Salt = keys.Salt(cmp.Or(c.Restored.GetSalt(), c.Cluster))
 	m.whereabouts = whereabouts{LastGroup: uint64(len(c.Shards)), groups: map[uint64]*record.Placement{}, origins: map[uint64]*record.Move{}}
 	for _, p := range m.Groups() {
 		m.groups[p.Id] = p

@@ -11,7 +11,7 @@ import (
 // slots that has ever had one. Only a latest version has any.
 func (m *Map) Schedules(slots keys.Range) (schedules []*record.Schedule) {
 	for _, id := range m.timed {
-		if !slots.Contains(keys.SlotOf(m.Cluster, id)) {
+		if !slots.Contains(keys.SlotOf(m.Salt, id)) {
 			continue
 		}
 		schedule := &record.Schedule{ProcessId: id, CatalogVersion: m.Version()}

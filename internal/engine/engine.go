@@ -46,6 +46,9 @@ type Config struct {
 	MarkFS     vfs.FS
 	MarkDir    string
 	TrustDisks bool
+	// Backups go to BackupDir. Restore, if set, is the one that the cluster begins from.
+	BackupFS           vfs.FS
+	BackupDir, Restore string
 
 	// Self describes the node, without an id.
 	Self   *record.Member
@@ -88,6 +91,7 @@ type Engine struct {
 	copy    *catalog.Copy
 	greeter *catalog.Greeter
 	cache   *store.Cache
+	origin  *origin
 	// aside takes work that would hold up the control loop.
 	aside loop.Loop
 
@@ -122,6 +126,9 @@ func Start(config Config) (*Engine, error) {
 	}
 	e.requests.init(e.rand)
 	var err error
+	if e.origin, err = e.openOrigin(); err != nil {
+		return nil, err
+	}
 	if e.copy, err = catalog.OpenCopy(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger); err != nil {
 		return nil, err
 	}
@@ -129,7 +136,7 @@ func Start(config Config) (*Engine, error) {
 	e.loop.Post(func() {
 		e.greeter = catalog.NewGreeter(catalog.GreeterConfig{
 			Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Rand: e.rand, Logger: e.Logger, Copy: e.copy,
-			Self: e.Self, Join: e.Join, Expect: e.Expect, Admit: e.admit,
+			Self: e.Self, Join: e.Join, Expect: e.Expect, Found: e.found, Admit: e.admit,
 		})
 		e.copy.Watch(e.joinIfMember)
 		e.joinIfMember()
@@ -162,7 +169,11 @@ func (e *Engine) Close() error {
 
 func (e *Engine) joinIfMember() {
 	m := e.copy.Map()
-	listed := m.MemberAt(e.Self.PeerAddress)
+	if err := e.checkCatalog(m); err != nil {
+		e.Fatal(err)
+		return
+	}
+	listed := m.Admitted(e.Self.PeerAddress)
 	if listed == nil || e.self != 0 {
 		return
 	}

@@ -54,6 +54,8 @@ func fingerprint(req *api.Request) uint64 {
 		f = f.number(17).encoding(op.UpdateUserTask)
 	case *api.Request_DeleteResource:
 		f = f.number(18).number(op.DeleteResource.ResourceKey)
+	case *api.Request_BeginBackup:
+		f = f.number(80)
 	case *api.Request_Deploy:
 		f = f.number(12)
 		for _, r := range op.Deploy.Resources {

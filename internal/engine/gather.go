@@ -75,7 +75,7 @@ func (e *Engine) search(req *api.Request, done func(*api.Response)) {
 		return
 	}
 	all := &api.Found{Exact: true, Coverage: new(api.Coverage)}
-	e.gather(req, slotsOf(search.NewFilter(op.Conditions), e.copy.Map().Cluster), &gathering{
+	e.gather(req, slotsOf(search.NewFilter(op.Conditions), e.copy.Map().Salt), &gathering{
 		coverage: all.Coverage,
 		absorb: func(response *api.Response) *api.Coverage {
 			search.MergeFound(op, all, response.GetFound())
@@ -91,7 +91,7 @@ func (e *Engine) search(req *api.Request, done func(*api.Response)) {
 func found(f *api.Found) *api.Response { return &api.Response{Result: &api.Response_Found{Found: f}} }
 
 // slotsOf returns the slots in which a filter can find anything.
-func slotsOf(f search.Filter, salt uint64) keys.Range {
+func slotsOf(f search.Filter, salt keys.Salt) keys.Range {
 	var slot uint32
 	if c, ok := f.Listed(search.KeyFields...); ok && len(c.Operands) == 1 && keys.Valid(uint64(c.Operands[0].Number)) {
 		slot = keys.Slot(uint64(c.Operands[0].Number))

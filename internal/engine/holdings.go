@@ -34,10 +34,11 @@ func (e *Engine) arrange() {
 	}
 	// A node that has just joined will soon have as many as any other.
 	e.estates, shards = estates, max(shards, len(m.Catalog.Replicas))
-	wanted := replica.Arrangement{LastGroup: m.LastGroup, CheckpointBytes: e.Sizes.CheckpointBytes / shards}
+	wanted := replica.Arrangement{LastGroup: m.LastGroup, Behaviour: m.Behaviour, CheckpointBytes: e.Sizes.CheckpointBytes / shards}
 	for _, p := range e.held {
 		wanted.Groups = append(wanted.Groups, e.describeGroup(m, p, e.Sizes.InstanceCache/shards))
 	}
+	e.mesh.HearOfBackup(m.LastBackup)
 	e.host.Arrange(wanted)
 	e.router.ForgetEnded()
 }
@@ -45,13 +46,13 @@ func (e *Engine) arrange() {
 func (e *Engine) holds(p *record.Placement) bool { return slices.Contains(p.Replicas, e.self) }
 
 func (e *Engine) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes int) replica.GroupConfig {
-	g, origin := replica.GroupConfig{ID: p.Id, Replicas: p.Replicas}, m.Origin(p.Id)
+	g, origin := replica.GroupConfig{ID: p.Id, Replicas: p.Replicas, Origin: e.originOf(m, p)}, m.Origin(p.Id)
 	if move := m.MoveOf(p.Id); move != nil {
 		g.Move = replica.Move{ID: catalog.MoveID(move), Nodes: catalog.NodesOf(move.To...)}
 	}
 	config := steward.Config{
 		ID: p.Id, Node: (*stewardsNode)(e), Runtime: e.Runtime, Meter: &e.Meter, Leaves: e.estates[p.Id],
-		Shard: shard.Config{Slots: catalog.Slots(p), Salt: m.Cluster, CacheBytes: cacheBytes},
+		Shard: shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), CacheBytes: cacheBytes},
 	}
 	if origin != nil {
 		g.Origin = replica.Origin{Move: catalog.MoveID(origin), Pending: m.Move(catalog.MoveID(origin)) != nil}
@@ -61,6 +62,7 @@ func (e *Engine) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes i
 		g.Open = e.openCatalog
 		return g
 	}
+	g.CreatePart = e.createPart(catalog.Slots(p))
 	// Replicas must act alike, so they go by the settings that their leader logs.
 	g.Preamble = marshal(&record.Command{Settings: &record.Settings{DedupWindow: e.DedupWindow.Milliseconds(), Retention: e.Retention.Milliseconds()}})
 	g.Open = func(seat replica.Seat) (replica.Machine, error) { return steward.Open(seat, config) }
@@ -68,7 +70,7 @@ func (e *Engine) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes i
 }
 
 func (e *Engine) openCatalog(seat replica.Seat) (replica.Machine, error) {
-	return catalog.OpenMachine(seat, e.copy.Map().Changes[0], func(latest *catalog.Map) {
+	return catalog.OpenMachine(seat, e.copy.Map().Founding(), func(latest *catalog.Map) {
 		e.loop.Post(func() { e.copy.Add(0, latest.Changes) })
 	}), nil
 }

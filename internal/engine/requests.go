@@ -66,6 +66,8 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 		e.evaluateDecision(op.EvaluateDecision, done)
 	case *api.Request_GetResource:
 		e.getResource(op.GetResource, done)
+	case *api.Request_GetBackup:
+		e.loop.Post(func() { e.inquire(op.GetBackup.Id, done) })
 	case *api.Request_GetCluster:
 		e.loop.Post(func() { e.survey(done) })
 	case *api.Request_ListInstances:
@@ -112,6 +114,9 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 	case *api.Request_Deploy:
 		e.deploy(cmd, op.Deploy, deadline, done)
 		return
+	case *api.Request_BeginBackup:
+		e.beginBackup(cmd, deadline, done)
+		return
 	case *api.Request_DeleteResource:
 		e.changeResources(cmd, &record.CatalogCommand{Delete: op.DeleteResource.ResourceKey}, deadline, func(response *api.Response) {
 			response.Key = op.DeleteResource.ResourceKey
@@ -123,7 +128,7 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 			e.park(req, deadline, done)
 			return
 		}
-		kind, cmd.Slot = wire.Call_START, keys.SlotOf(m.Cluster, cmp.Or(op.Start.BusinessId, req.RequestId))
+		kind, cmd.Slot = wire.Call_START, keys.SlotOf(m.Salt, cmp.Or(op.Start.BusinessId, req.RequestId))
 	case *api.Request_Migrate:
 		if !bind(cmd, m, wanted(req), fresh) {
 			e.park(req, deadline, done)
@@ -135,7 +140,7 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 			e.park(req, deadline, done)
 			return
 		}
-		cmd.Slot, cmd.Definitions = keys.SlotOf(m.Cluster, cmp.Or(op.Publish.CorrelationKey, req.RequestId)), m.StartedBy(op.Publish.Name)
+		cmd.Slot, cmd.Definitions = keys.SlotOf(m.Salt, cmp.Or(op.Publish.CorrelationKey, req.RequestId)), m.StartedBy(op.Publish.Name)
 		if op.Publish.CorrelationKey == "" && len(cmd.Definitions) > 0 {
 			kind = wire.Call_START // No live instance can be waiting for it.
 		}
@@ -144,7 +149,7 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 			e.park(req, deadline, done)
 			return
 		}
-		cmd.Slot, cmd.Definitions = keys.SlotOf(m.Cluster, op.Broadcast.Name), m.StartedBySignal(op.Broadcast.Name)
+		cmd.Slot, cmd.Definitions = keys.SlotOf(m.Salt, op.Broadcast.Name), m.StartedBySignal(op.Broadcast.Name)
 		e.broadcast(cmd, op.Broadcast, deadline, done)
 		return
 	default:

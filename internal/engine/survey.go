@@ -97,7 +97,7 @@ func (e *Engine) endSurvey() {
 }
 
 func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
-	cluster := &api.Cluster{Id: clusterName(m), Self: e.self, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: e.settledIn(m)}
+	cluster := &api.Cluster{Id: clusterName(m), Self: e.self, Behaviour: m.Behaviour, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: e.settledIn(m)}
 	leaders, terms := map[uint64]uint64{}, map[uint64]uint64{}
 	holders := catalog.NodesOf(m.Groups()...)
 	for _, member := range m.Members {
@@ -112,7 +112,7 @@ func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
 		}
 		cluster.Nodes = append(cluster.Nodes, &api.Node{
 			Id: member.Id, Address: member.HttpAddress, GrpcAddress: member.GrpcAddress, PeerAddress: member.PeerAddress,
-			Machine: member.Machine, Zone: member.Zone, State: state, Detail: report.GetTrouble(), Draining: member.Draining, Gone: member.Gone,
+			Behaviour: member.Behaviour, Machine: member.Machine, Zone: member.Zone, State: state, Detail: report.GetTrouble(), Draining: member.Draining, Gone: member.Gone,
 		})
 		for _, lead := range report.GetLeads() {
 			if lead.Term > terms[lead.Group] {

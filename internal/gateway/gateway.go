@@ -168,7 +168,9 @@ func (c *check) op() {
 		c.position("key to list after", op.ListInstances.After)
 	case *api.Request_Drain:
 		c.key("node id", op.Drain.Node)
-	case *api.Request_GetCluster:
+	case *api.Request_GetBackup:
+		c.key("backup id", op.GetBackup.Id)
+	case *api.Request_GetCluster, *api.Request_BeginBackup:
 	default:
 		c.invalid("the request has no operation that this node knows: set one, or upgrade the node")
 	}

@@ -38,11 +38,13 @@ func (r Range) Keys() (first, last uint64) {
 	return max(1, New(r.First, 0)), New(r.Last+1, 0) - 1
 }
 
-// SlotOf places a name chosen by a client. The cluster's salt keeps any set of
-// names from being bad everywhere.
-func SlotOf(salt uint64, name string) uint32 {
+// A Salt keeps any set of names from being bad in every cluster.
+type Salt uint64
+
+// SlotOf places a name chosen by a client.
+func SlotOf(salt Salt, name string) uint32 {
 	var d xxhash.Digest
-	d.ResetWithSeed(salt)
+	d.ResetWithSeed(uint64(salt))
 	_, _ = d.WriteString(name)
 	return uint32(d.Sum64() >> (64 - slotBits))
 }

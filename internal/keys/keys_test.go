@@ -47,7 +47,7 @@ func TestSequentialNamesSpreadEvenly(t *testing.T) {
 	for _, salt := range []uint64{1, 1 << 63} {
 		counts := make([]int, shards)
 		for i := range shards * each {
-			counts[SlotOf(salt, fmt.Sprint("order-", i))*shards/Slots]++
+			counts[SlotOf(Salt(salt), fmt.Sprint("order-", i))*shards/Slots]++
 		}
 		require.InEpsilon(t, each, slices.Min(counts), 0.1)
 		require.InEpsilon(t, each, slices.Max(counts), 0.1)

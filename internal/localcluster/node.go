@@ -37,9 +37,9 @@ type Node struct {
 	Advertise string
 	// Removing DataDir wipes the node; removing MarkDir imitates a reboot.
 	DataDir, MarkDir, LogFile string
+	Binary                    string
 	Flags, Env                []string
 
-	binary     string
 	login      login.Login
 	cpus       []int
 	membership []string
@@ -70,7 +70,7 @@ func newNode(cfg Config, index int, addresses Addresses, dir, marks string) *Nod
 	n := &Node{
 		Index: index, Name: name, Addresses: addresses, Advertise: addresses.Peer,
 		DataDir: filepath.Join(dir, name), MarkDir: filepath.Join(marks, name), LogFile: logFile(dir, index),
-		Flags: slices.Clone(cfg.Flags), Env: slices.Clone(cfg.Env), binary: cfg.Binary,
+		Flags: slices.Clone(cfg.Flags), Env: slices.Clone(cfg.Env), Binary: cfg.Binary,
 	}
 	if len(cfg.CPUs) > 0 {
 		n.cpus = []int{cfg.CPUs[index%len(cfg.CPUs)]}
@@ -94,7 +94,7 @@ func (n *Node) Start() error {
 	}
 	defer log.Close()
 
-	cmd := exec.Command(n.binary, slices.Concat([]string{
+	cmd := exec.Command(n.Binary, slices.Concat([]string{
 		"node", "--data", n.DataDir, "--mark-dir", n.MarkDir, "--machine", n.Name,
 		"--listen", n.HTTP, "--grpc-listen", n.GRPC, "--peer-listen", n.Peer, "--advertise", n.Advertise,
 	}, n.membership, n.Flags)...)

@@ -43,10 +43,12 @@ type header struct {
 	// a gap, and gaps counts those that the sender has noticed.
 	previous time.Duration
 	gaps     uint64
+	// backup is the latest that the sender has heard of.
+	backup uint64
 }
 
 const (
-	headerSize = 1 + 11*8
+	headerSize = 1 + 12*8
 	prefixSize = 1 + 4
 )
 
@@ -54,7 +56,7 @@ func (h *header) put(frame []byte) {
 	frame[0] = Version
 	for i, field := range [...]uint64{
 		h.cluster, h.from, h.to, h.boot, uint64(h.sent), uint64(h.wall), h.echoBoot, uint64(h.echo), uint64(h.held),
-		uint64(h.previous), h.gaps,
+		uint64(h.previous), h.gaps, h.backup,
 	} {
 		binary.LittleEndian.PutUint64(frame[1+8*i:], field)
 	}
@@ -69,7 +71,7 @@ func parseHeader(frame []byte) (h header, ok bool) {
 		cluster: field(0), from: field(1), to: field(2), boot: field(3),
 		sent: time.Duration(field(4)), wall: time.Duration(field(5)),
 		echoBoot: field(6), echo: time.Duration(field(7)), held: time.Duration(field(8)),
-		previous: time.Duration(field(9)), gaps: field(10),
+		previous: time.Duration(field(9)), gaps: field(10), backup: field(11),
 	}, true
 }
 

@@ -70,6 +70,7 @@ type Mesh struct {
 	drafts      [][]byte
 	flushUrgent func()
 	nextWarning time.Duration
+	backup      uint64
 }
 
 // New returns a mesh that ticks on config.Loop.
@@ -204,7 +205,7 @@ func (m *Mesh) flush(p *peer) {
 		cluster: m.Cluster, from: m.Self, to: p.id, boot: m.Boot,
 		sent: now, wall: time.Duration(m.Runtime.Wall().UnixNano()),
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
-		previous: p.lastFlush, gaps: p.gaps,
+		previous: p.lastFlush, gaps: p.gaps, backup: m.backup,
 	}
 	p.frame, p.lastFlush, p.owedEcho = nil, now, false
 	h.put(frame)
@@ -213,18 +214,19 @@ func (m *Mesh) flush(p *peer) {
 
 // Receive hands the messages of a frame to their handlers.
 func (m *Mesh) Receive(frame []byte) {
+	if len(frame) > 0 && frame[0] != Version {
+		m.warn("refusing a node whose frames this build cannot read; run the same release or the next on both", "its version", frame[0], "ours", Version)
+	}
 	h, ok := parseHeader(frame)
 	if !ok {
 		return
 	}
 	now := m.Runtime.Now()
 	if h.cluster != m.Cluster || h.to != m.Self || h.from == m.Self {
-		if now >= m.nextWarning {
-			m.nextWarning = now + time.Minute
-			m.Logger.Warn("refusing a node of another cluster", "its cluster", h.cluster, "its id", h.from)
-		}
+		m.warn("refusing a node of another cluster", "its cluster", h.cluster, "its id", h.from)
 		return
 	}
+	m.HearOfBackup(h.backup)
 	p := m.peer(h.from)
 	if p == nil || !m.hear(p, &h, now) {
 		return
@@ -240,6 +242,19 @@ func (m *Mesh) Receive(frame []byte) {
 		}
 	}
 }
+
+func (m *Mesh) warn(message string, about ...any) {
+	if now := m.Runtime.Now(); now >= m.nextWarning {
+		m.nextWarning = now + time.Minute
+		m.Logger.Warn(message, about...)
+	}
+}
+
+// HearOfBackup has every later frame carry the news of a backup; replica/cut.go says why.
+func (m *Mesh) HearOfBackup(id uint64) { m.backup = max(m.backup, id) }
+
+// LatestBackup is no earlier than what the sender of any frame so far had heard of.
+func (m *Mesh) LatestBackup() uint64 { return m.backup }
 
 func (m *Mesh) tick() {
 	now := m.Runtime.Now()

@@ -35,6 +35,9 @@ type Config struct {
 	DedupWindow, Retention         time.Duration
 	ReplaceAfter                   time.Duration
 	TrustDisks                     bool
+	BackupDir, Restore             string
+	// MaxBehaviour keeps the cluster from switching to a later one.
+	MaxBehaviour uint32
 	Security
 	Tracing tracing.Config
 	// LogSpare is how much of the Raft log is kept for replicas that lag.
@@ -153,6 +156,7 @@ func (c *Config) engine(system *loop.System, network *link.Network, self *record
 	config := engine.Config{
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
 		Yield: system.Yield, FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
+		BackupFS: vfs.Default, BackupDir: c.BackupDir, Restore: c.Restore,
 		Self: self, Join: c.Join, Expect: c.Expect,
 		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, Sizes: engine.DefaultSizes,
 	}
@@ -164,7 +168,7 @@ func (c *Config) engine(system *loop.System, network *link.Network, self *record
 // member describes the node as others will reach it.
 func (c *Config) member(peer, rest, rpc string) *record.Member {
 	hostname, _ := os.Hostname()
-	m := &record.Member{PeerAddress: c.Advertise, Machine: c.Machine, Zone: c.Zone, Cores: uint32(runtime.NumCPU())}
+	m := &record.Member{PeerAddress: c.Advertise, Machine: c.Machine, Zone: c.Zone, Cores: uint32(runtime.NumCPU()), Behaviour: min(c.MaxBehaviour, record.Behaviour)}
 	if m.Machine == "" {
 		m.Machine = hostname
 	}

@@ -39,7 +39,13 @@ type Change struct {
 	Finished  []uint64 `protobuf:"varint,71,rep,packed,name=finished,proto3" json:"finished,omitempty"`
 	Abandoned []uint64 `protobuf:"varint,72,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The key of a resource that is deleted.
-	Deleted       uint64 `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted uint64 `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// A backup begins, whose id is this change's version.
+	Backup bool `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Every node knows this behaviour, so the groups may switch to it.
+	Behaviour uint32 `protobuf:"varint,81,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
+	// Only in the first change.
+	Restored      *Restoration `protobuf:"bytes,82,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +143,98 @@ func (x *Change) GetDeleted() uint64 {
 	return 0
 }
 
+func (x *Change) GetBackup() bool {
+	if x != nil {
+		return x.Backup
+	}
+	return false
+}
+
+func (x *Change) GetBehaviour() uint32 {
+	if x != nil {
+		return x.Behaviour
+	}
+	return 0
+}
+
+func (x *Change) GetRestored() *Restoration {
+	if x != nil {
+		return x.Restored
+	}
+	return nil
+}
+
+// Restoration says that a cluster began from a backup.
+type Restoration struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Backup string                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Salt   uint64                 `protobuf:"fixed64,2,opt,name=salt,proto3" json:"salt,omitempty"`
+	// The changes up to this version are the backup's.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// How often the rows have been restored, this time included.
+	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restoration) Reset() {
+	*x = Restoration{}
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restoration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restoration) ProtoMessage() {}
+
+func (x *Restoration) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
+func (*Restoration) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Restoration) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
+}
+
+func (x *Restoration) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+func (x *Restoration) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Restoration) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -147,6 +245,8 @@ type Member struct {
 	Machine     string `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"`
 	Zone        string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	Cores       uint32 `protobuf:"varint,7,opt,name=cores,proto3" json:"cores,omitempty"`
+	// The latest behaviour that it can and may run.
+	Behaviour uint32 `protobuf:"varint,80,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
 	// The rest is the catalog's to say. Nodes of one cell replicate each other's shards.
 	Cell uint32 `protobuf:"varint,8,opt,name=cell,proto3" json:"cell,omitempty"`
 	// It is to hold nothing, because an operator said so or because it has long been silent.
@@ -158,7 +258,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +270,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +283,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{1}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Member) GetId() uint64 {
@@ -235,6 +335,13 @@ func (x *Member) GetCores() uint32 {
 	return 0
 }
 
+func (x *Member) GetBehaviour() uint32 {
+	if x != nil {
+		return x.Behaviour
+	}
+	return 0
+}
+
 func (x *Member) GetCell() uint32 {
 	if x != nil {
 		return x.Cell
@@ -269,7 +376,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +388,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +401,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Placement) GetId() uint64 {
@@ -336,7 +443,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +455,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +468,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Move) GetFrom() uint64 {
@@ -392,7 +499,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +511,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +524,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Source) GetXml() []byte {
@@ -468,7 +575,7 @@ type Deployed struct {
 
 func (x *Deployed) Reset() {
 	*x = Deployed{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +587,7 @@ func (x *Deployed) String() string {
 func (*Deployed) ProtoMessage() {}
 
 func (x *Deployed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +600,7 @@ func (x *Deployed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployed.ProtoReflect.Descriptor instead.
 func (*Deployed) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Deployed) GetDefinition() *api.Definition {
@@ -540,6 +647,7 @@ type CatalogCommand struct {
 	Fingerprint uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Deploy      []*Source              `protobuf:"bytes,4,rep,name=deploy,proto3" json:"deploy,omitempty"`
 	Delete      uint64                 `protobuf:"varint,30,opt,name=delete,proto3" json:"delete,omitempty"`
+	Backup      bool                   `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
 	Arrange     *Arrangement           `protobuf:"bytes,70,opt,name=arrange,proto3" json:"arrange,omitempty"`
 	Outcome     *MoveOutcome           `protobuf:"bytes,71,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// A node that has been silent for the whole period of grace.
@@ -551,7 +659,7 @@ type CatalogCommand struct {
 
 func (x *CatalogCommand) Reset() {
 	*x = CatalogCommand{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +671,7 @@ func (x *CatalogCommand) String() string {
 func (*CatalogCommand) ProtoMessage() {}
 
 func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +684,7 @@ func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCommand.ProtoReflect.Descriptor instead.
 func (*CatalogCommand) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CatalogCommand) GetJoin() *Member {
@@ -612,6 +720,13 @@ func (x *CatalogCommand) GetDelete() uint64 {
 		return x.Delete
 	}
 	return 0
+}
+
+func (x *CatalogCommand) GetBackup() bool {
+	if x != nil {
+		return x.Backup
+	}
+	return false
 }
 
 func (x *CatalogCommand) GetArrange() *Arrangement {
@@ -654,7 +769,7 @@ type Arrangement struct {
 
 func (x *Arrangement) Reset() {
 	*x = Arrangement{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +781,7 @@ func (x *Arrangement) String() string {
 func (*Arrangement) ProtoMessage() {}
 
 func (x *Arrangement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +794,7 @@ func (x *Arrangement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrangement.ProtoReflect.Descriptor instead.
 func (*Arrangement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Arrangement) GetAfter() uint64 {
@@ -706,7 +821,7 @@ type MoveOutcome struct {
 
 func (x *MoveOutcome) Reset() {
 	*x = MoveOutcome{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +833,7 @@ func (x *MoveOutcome) String() string {
 func (*MoveOutcome) ProtoMessage() {}
 
 func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +846,7 @@ func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOutcome.ProtoReflect.Descriptor instead.
 func (*MoveOutcome) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoveOutcome) GetMove() uint64 {
@@ -759,7 +874,7 @@ type DeployAnswer struct {
 
 func (x *DeployAnswer) Reset() {
 	*x = DeployAnswer{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +886,7 @@ func (x *DeployAnswer) String() string {
 func (*DeployAnswer) ProtoMessage() {}
 
 func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +899,7 @@ func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployAnswer.ProtoReflect.Descriptor instead.
 func (*DeployAnswer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeployAnswer) GetFingerprint() uint64 {
@@ -805,7 +920,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\x82\x03\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xf5\x03\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -815,7 +930,17 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x05moves\x18F \x03(\v2\x18.millrace.record.v1.MoveR\x05moves\x12\x1a\n" +
 	"\bfinished\x18G \x03(\x04R\bfinished\x12\x1c\n" +
 	"\tabandoned\x18H \x03(\x04R\tabandoned\x12\x18\n" +
-	"\adeleted\x18\x1e \x01(\x04R\adeleted\"\x89\x02\n" +
+	"\adeleted\x18\x1e \x01(\x04R\adeleted\x12\x16\n" +
+	"\x06backup\x18P \x01(\bR\x06backup\x12\x1c\n" +
+	"\tbehaviour\x18Q \x01(\rR\tbehaviour\x12;\n" +
+	"\brestored\x18R \x01(\v2\x1f.millrace.record.v1.RestorationR\brestored\"s\n" +
+	"\vRestoration\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\tR\x06backup\x12\x12\n" +
+	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\rR\n" +
+	"generation\"\xa7\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -823,7 +948,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x04 \x01(\tR\vgrpcAddress\x12\x18\n" +
 	"\amachine\x18\x05 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05cores\x18\a \x01(\rR\x05cores\x12\x12\n" +
+	"\x05cores\x18\a \x01(\rR\x05cores\x12\x1c\n" +
+	"\tbehaviour\x18P \x01(\rR\tbehaviour\x12\x12\n" +
 	"\x04cell\x18\b \x01(\rR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\n" +
@@ -852,14 +978,15 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\rsignal_starts\x18\x1e \x03(\tR\fsignalStarts\x12(\n" +
 	"\x10has_timer_starts\x18\x1f \x01(\bR\x0ehasTimerStarts\x12\x1f\n" +
 	"\vversion_tag\x18  \x01(\tR\n" +
-	"versionTag\"\x81\x03\n" +
+	"versionTag\"\x99\x03\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x122\n" +
 	"\x06deploy\x18\x04 \x03(\v2\x1a.millrace.record.v1.SourceR\x06deploy\x12\x16\n" +
-	"\x06delete\x18\x1e \x01(\x04R\x06delete\x129\n" +
+	"\x06delete\x18\x1e \x01(\x04R\x06delete\x12\x16\n" +
+	"\x06backup\x18P \x01(\bR\x06backup\x129\n" +
 	"\aarrange\x18F \x01(\v2\x1f.millrace.record.v1.ArrangementR\aarrange\x129\n" +
 	"\aoutcome\x18G \x01(\v2\x1f.millrace.record.v1.MoveOutcomeR\aoutcome\x12\x12\n" +
 	"\x04gone\x18H \x01(\x04R\x04gone\x12(\n" +
@@ -888,49 +1015,51 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_catalog_proto_rawDescData
 }
 
-var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Change)(nil),           // 0: millrace.record.v1.Change
-	(*Member)(nil),           // 1: millrace.record.v1.Member
-	(*Placement)(nil),        // 2: millrace.record.v1.Placement
-	(*Move)(nil),             // 3: millrace.record.v1.Move
-	(*Source)(nil),           // 4: millrace.record.v1.Source
-	(*Deployed)(nil),         // 5: millrace.record.v1.Deployed
-	(*CatalogCommand)(nil),   // 6: millrace.record.v1.CatalogCommand
-	(*Arrangement)(nil),      // 7: millrace.record.v1.Arrangement
-	(*MoveOutcome)(nil),      // 8: millrace.record.v1.MoveOutcome
-	(*DeployAnswer)(nil),     // 9: millrace.record.v1.DeployAnswer
-	(*api.Requirements)(nil), // 10: millrace.v1.Requirements
-	(*api.Decision)(nil),     // 11: millrace.v1.Decision
-	(*api.Form)(nil),         // 12: millrace.v1.Form
-	(*api.Definition)(nil),   // 13: millrace.v1.Definition
-	(*api.Drain)(nil),        // 14: millrace.v1.Drain
-	(*api.Deployment)(nil),   // 15: millrace.v1.Deployment
+	(*Restoration)(nil),      // 1: millrace.record.v1.Restoration
+	(*Member)(nil),           // 2: millrace.record.v1.Member
+	(*Placement)(nil),        // 3: millrace.record.v1.Placement
+	(*Move)(nil),             // 4: millrace.record.v1.Move
+	(*Source)(nil),           // 5: millrace.record.v1.Source
+	(*Deployed)(nil),         // 6: millrace.record.v1.Deployed
+	(*CatalogCommand)(nil),   // 7: millrace.record.v1.CatalogCommand
+	(*Arrangement)(nil),      // 8: millrace.record.v1.Arrangement
+	(*MoveOutcome)(nil),      // 9: millrace.record.v1.MoveOutcome
+	(*DeployAnswer)(nil),     // 10: millrace.record.v1.DeployAnswer
+	(*api.Requirements)(nil), // 11: millrace.v1.Requirements
+	(*api.Decision)(nil),     // 12: millrace.v1.Decision
+	(*api.Form)(nil),         // 13: millrace.v1.Form
+	(*api.Definition)(nil),   // 14: millrace.v1.Definition
+	(*api.Drain)(nil),        // 15: millrace.v1.Drain
+	(*api.Deployment)(nil),   // 16: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
-	1,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
-	2,  // 1: millrace.record.v1.Change.shards:type_name -> millrace.record.v1.Placement
-	2,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
-	4,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
-	3,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
-	2,  // 5: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	5,  // 6: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	10, // 7: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	11, // 8: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	12, // 9: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	13, // 10: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	1,  // 11: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	4,  // 12: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	7,  // 13: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	8,  // 14: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	14, // 15: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	0,  // 16: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	15, // 17: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
+	3,  // 1: millrace.record.v1.Change.shards:type_name -> millrace.record.v1.Placement
+	3,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
+	5,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
+	4,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
+	1,  // 5: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
+	3,  // 6: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	6,  // 7: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	11, // 8: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	12, // 9: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	13, // 10: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	14, // 11: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	2,  // 12: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	5,  // 13: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	8,  // 14: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	9,  // 15: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	15, // 16: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	0,  // 17: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	16, // 18: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }
@@ -944,7 +1073,7 @@ func file_millrace_record_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_catalog_proto_rawDesc), len(file_millrace_record_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,7 +73,7 @@ func (x Binding_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Binding_Type.Descriptor instead.
 func (Binding_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5, 0}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Binding_Kind int32
@@ -130,7 +130,7 @@ func (x Binding_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Binding_Kind.Descriptor instead.
 func (Binding_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5, 1}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6, 1}
 }
 
 // Command is one change to a shard. Exactly one of its parts is set.
@@ -262,6 +262,77 @@ func (x *Command) GetSchedules() []*Schedule {
 	return nil
 }
 
+// Note is an entry for a group's replicas themselves, and the row that sums those up.
+type Note struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Behaviour uint32                 `protobuf:"varint,1,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
+	// Without `ended`, the entry is this backup's cut.
+	Backup uint64 `protobuf:"varint,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	// The group's part is written, unless there is a failure.
+	Ended         bool   `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Note) Reset() {
+	*x = Note{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Note) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Note) ProtoMessage() {}
+
+func (x *Note) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Note.ProtoReflect.Descriptor instead.
+func (*Note) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Note) GetBehaviour() uint32 {
+	if x != nil {
+		return x.Behaviour
+	}
+	return 0
+}
+
+func (x *Note) GetBackup() uint64 {
+	if x != nil {
+		return x.Backup
+	}
+	return 0
+}
+
+func (x *Note) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *Note) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // Work moves a shard's own business on. The bounds are logged so that all
 // replicas stop at the same place.
 type Work struct {
@@ -275,7 +346,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +358,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +371,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{1}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Work) GetTimers() uint32 {
@@ -337,7 +408,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +420,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +433,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Model) GetDefinition() *api.Definition {
@@ -403,7 +474,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +486,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +499,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Settings) GetDedupWindow() int64 {
@@ -479,7 +550,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +562,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +575,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Mail) GetSlot() uint32 {
@@ -641,7 +712,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +724,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +737,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Binding) GetKind() Binding_Kind {
@@ -715,7 +786,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +798,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +811,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Decide) GetInstance() uint64 {
@@ -771,7 +842,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +854,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +867,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Caller) GetInstance() uint64 {
@@ -840,7 +911,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +923,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +936,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Call) GetCaller() *Caller {
@@ -912,7 +983,7 @@ type ChildNews struct {
 
 func (x *ChildNews) Reset() {
 	*x = ChildNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +995,7 @@ func (x *ChildNews) String() string {
 func (*ChildNews) ProtoMessage() {}
 
 func (x *ChildNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1008,7 @@ func (x *ChildNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildNews.ProtoReflect.Descriptor instead.
 func (*ChildNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChildNews) GetCaller() *Caller {
@@ -994,7 +1065,7 @@ type Throw struct {
 
 func (x *Throw) Reset() {
 	*x = Throw{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1077,7 @@ func (x *Throw) String() string {
 func (*Throw) ProtoMessage() {}
 
 func (x *Throw) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1090,7 @@ func (x *Throw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throw.ProtoReflect.Descriptor instead.
 func (*Throw) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Throw) GetThrower() uint64 {
@@ -1097,7 +1168,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1180,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1193,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Schedule) GetProcessId() string {
@@ -1179,7 +1250,7 @@ type StartTimer struct {
 
 func (x *StartTimer) Reset() {
 	*x = StartTimer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1262,7 @@ func (x *StartTimer) String() string {
 func (*StartTimer) ProtoMessage() {}
 
 func (x *StartTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1275,7 @@ func (x *StartTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTimer.ProtoReflect.Descriptor instead.
 func (*StartTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartTimer) GetElement() uint32 {
@@ -1240,7 +1311,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1323,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1336,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Confirmation) GetOutboxKey() []byte {
@@ -1306,7 +1377,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1389,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1402,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Receipt) GetPast() *Past {
@@ -1375,7 +1446,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1458,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1471,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Past) GetIds() []uint64 {
@@ -1434,7 +1505,7 @@ type Taker struct {
 
 func (x *Taker) Reset() {
 	*x = Taker{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1517,7 @@ func (x *Taker) String() string {
 func (*Taker) ProtoMessage() {}
 
 func (x *Taker) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1530,7 @@ func (x *Taker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taker.ProtoReflect.Descriptor instead.
 func (*Taker) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Taker) GetInstance() uint64 {
@@ -1513,7 +1584,7 @@ type WaitNews struct {
 
 func (x *WaitNews) Reset() {
 	*x = WaitNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1596,7 @@ func (x *WaitNews) String() string {
 func (*WaitNews) ProtoMessage() {}
 
 func (x *WaitNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1609,7 @@ func (x *WaitNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitNews.ProtoReflect.Descriptor instead.
 func (*WaitNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WaitNews) GetName() string {
@@ -1599,7 +1670,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1682,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1695,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Offer) GetName() string {
@@ -1683,7 +1754,7 @@ type Vacancy struct {
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1766,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1779,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Vacancy) GetName() string {
@@ -1762,7 +1833,7 @@ type InterestNews struct {
 
 func (x *InterestNews) Reset() {
 	*x = InterestNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1845,7 @@ func (x *InterestNews) String() string {
 func (*InterestNews) ProtoMessage() {}
 
 func (x *InterestNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1858,7 @@ func (x *InterestNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestNews.ProtoReflect.Descriptor instead.
 func (*InterestNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InterestNews) GetName() string {
@@ -1838,7 +1909,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1921,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1934,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -1907,7 +1978,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1990,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2003,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Announcement) GetName() string {
@@ -1978,7 +2049,7 @@ type Heard struct {
 
 func (x *Heard) Reset() {
 	*x = Heard{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2061,7 @@ func (x *Heard) String() string {
 func (*Heard) ProtoMessage() {}
 
 func (x *Heard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2074,7 @@ func (x *Heard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heard.ProtoReflect.Descriptor instead.
 func (*Heard) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Heard) GetKey() uint64 {
@@ -2049,7 +2120,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2132,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2145,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Reached) GetSignal() uint64 {
@@ -2143,6 +2214,8 @@ type Meta struct {
 	IdsOutliveJournals bool `protobuf:"varint,12,opt,name=ids_outlive_journals,json=idsOutliveJournals,proto3" json:"ids_outlive_journals,omitempty"`
 	// No wait whose closing came by mail had opened after this.
 	ClosedThrough int64 `protobuf:"varint,13,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
+	// How often the rows have been restored from a backup.
+	Generation uint32 `protobuf:"varint,80,opt,name=generation,proto3" json:"generation,omitempty"`
 	// How many slots it has, by which it notices a split.
 	Width         uint32 `protobuf:"varint,70,opt,name=width,proto3" json:"width,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2151,7 +2224,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2236,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2249,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Meta) GetFormat() uint32 {
@@ -2270,6 +2343,13 @@ func (x *Meta) GetClosedThrough() int64 {
 	return 0
 }
 
+func (x *Meta) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 func (x *Meta) GetWidth() uint32 {
 	if x != nil {
 		return x.Width
@@ -2291,7 +2371,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2383,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2396,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -2368,7 +2448,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2460,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2473,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Mailbox) GetLast() uint64 {
@@ -2454,7 +2534,7 @@ type Letter struct {
 
 func (x *Letter) Reset() {
 	*x = Letter{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2546,7 @@ func (x *Letter) String() string {
 func (*Letter) ProtoMessage() {}
 
 func (x *Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2559,7 @@ func (x *Letter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Letter.ProtoReflect.Descriptor instead.
 func (*Letter) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Letter) GetPosition() uint64 {
@@ -2552,7 +2632,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2644,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2657,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Lane) GetProcessId() string {
@@ -2675,7 +2755,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2767,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2780,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -2736,7 +2816,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2828,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2841,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Message) GetName() string {
@@ -2852,7 +2932,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2944,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2957,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -2935,7 +3015,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3027,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3040,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Broadcast) GetName() string {
@@ -3037,7 +3117,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3129,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3142,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -3103,7 +3183,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3195,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3208,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Pass) GetSerial() uint64 {
@@ -3210,7 +3290,12 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04work\x18\a \x01(\v2\x18.millrace.record.v1.WorkR\x04work\x12/\n" +
 	"\x05model\x18\b \x01(\v2\x19.millrace.record.v1.ModelR\x05model\x128\n" +
 	"\bsettings\x18\t \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\x12:\n" +
-	"\tschedules\x18\x1f \x03(\v2\x1c.millrace.record.v1.ScheduleR\tschedules\"V\n" +
+	"\tschedules\x18\x1f \x03(\v2\x1c.millrace.record.v1.ScheduleR\tschedules\"l\n" +
+	"\x04Note\x12\x1c\n" +
+	"\tbehaviour\x18\x01 \x01(\rR\tbehaviour\x12\x16\n" +
+	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
+	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"V\n" +
 	"\x04Work\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x1e\n" +
 	"\n" +
@@ -3387,7 +3472,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tinstances\x18\x03 \x01(\x04R\tinstances\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId\"\xd5\x03\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\"\xf5\x03\n" +
 	"\x04Meta\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x16\n" +
@@ -3405,7 +3490,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vsweep_floor\x18\v \x01(\x03R\n" +
 	"sweepFloor\x120\n" +
 	"\x14ids_outlive_journals\x18\f \x01(\bR\x12idsOutliveJournals\x12%\n" +
-	"\x0eclosed_through\x18\r \x01(\x03R\rclosedThrough\x12\x14\n" +
+	"\x0eclosed_through\x18\r \x01(\x03R\rclosedThrough\x12\x1e\n" +
+	"\n" +
+	"generation\x18P \x01(\rR\n" +
+	"generation\x12\x14\n" +
 	"\x05width\x18F \x01(\rR\x05width\"{\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
@@ -3513,97 +3601,98 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),        // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),        // 1: millrace.record.v1.Binding.Kind
 	(*Command)(nil),          // 2: millrace.record.v1.Command
-	(*Work)(nil),             // 3: millrace.record.v1.Work
-	(*Model)(nil),            // 4: millrace.record.v1.Model
-	(*Settings)(nil),         // 5: millrace.record.v1.Settings
-	(*Mail)(nil),             // 6: millrace.record.v1.Mail
-	(*Binding)(nil),          // 7: millrace.record.v1.Binding
-	(*Decide)(nil),           // 8: millrace.record.v1.Decide
-	(*Caller)(nil),           // 9: millrace.record.v1.Caller
-	(*Call)(nil),             // 10: millrace.record.v1.Call
-	(*ChildNews)(nil),        // 11: millrace.record.v1.ChildNews
-	(*Throw)(nil),            // 12: millrace.record.v1.Throw
-	(*Schedule)(nil),         // 13: millrace.record.v1.Schedule
-	(*StartTimer)(nil),       // 14: millrace.record.v1.StartTimer
-	(*Confirmation)(nil),     // 15: millrace.record.v1.Confirmation
-	(*Receipt)(nil),          // 16: millrace.record.v1.Receipt
-	(*Past)(nil),             // 17: millrace.record.v1.Past
-	(*Taker)(nil),            // 18: millrace.record.v1.Taker
-	(*WaitNews)(nil),         // 19: millrace.record.v1.WaitNews
-	(*Offer)(nil),            // 20: millrace.record.v1.Offer
-	(*Vacancy)(nil),          // 21: millrace.record.v1.Vacancy
-	(*InterestNews)(nil),     // 22: millrace.record.v1.InterestNews
-	(*Signal)(nil),           // 23: millrace.record.v1.Signal
-	(*Announcement)(nil),     // 24: millrace.record.v1.Announcement
-	(*Heard)(nil),            // 25: millrace.record.v1.Heard
-	(*Reached)(nil),          // 26: millrace.record.v1.Reached
-	(*Meta)(nil),             // 27: millrace.record.v1.Meta
-	(*Answer)(nil),           // 28: millrace.record.v1.Answer
-	(*Mailbox)(nil),          // 29: millrace.record.v1.Mailbox
-	(*Letter)(nil),           // 30: millrace.record.v1.Letter
-	(*Lane)(nil),             // 31: millrace.record.v1.Lane
-	(*Skip)(nil),             // 32: millrace.record.v1.Skip
-	(*Message)(nil),          // 33: millrace.record.v1.Message
-	(*Interest)(nil),         // 34: millrace.record.v1.Interest
-	(*Broadcast)(nil),        // 35: millrace.record.v1.Broadcast
-	(*Span)(nil),             // 36: millrace.record.v1.Span
-	(*Pass)(nil),             // 37: millrace.record.v1.Pass
-	(*api.Request)(nil),      // 38: millrace.v1.Request
-	(*api.Definition)(nil),   // 39: millrace.v1.Definition
-	(*api.Requirements)(nil), // 40: millrace.v1.Requirements
-	(*api.Decision)(nil),     // 41: millrace.v1.Decision
-	(*api.Delivery)(nil),     // 42: millrace.v1.Delivery
+	(*Note)(nil),             // 3: millrace.record.v1.Note
+	(*Work)(nil),             // 4: millrace.record.v1.Work
+	(*Model)(nil),            // 5: millrace.record.v1.Model
+	(*Settings)(nil),         // 6: millrace.record.v1.Settings
+	(*Mail)(nil),             // 7: millrace.record.v1.Mail
+	(*Binding)(nil),          // 8: millrace.record.v1.Binding
+	(*Decide)(nil),           // 9: millrace.record.v1.Decide
+	(*Caller)(nil),           // 10: millrace.record.v1.Caller
+	(*Call)(nil),             // 11: millrace.record.v1.Call
+	(*ChildNews)(nil),        // 12: millrace.record.v1.ChildNews
+	(*Throw)(nil),            // 13: millrace.record.v1.Throw
+	(*Schedule)(nil),         // 14: millrace.record.v1.Schedule
+	(*StartTimer)(nil),       // 15: millrace.record.v1.StartTimer
+	(*Confirmation)(nil),     // 16: millrace.record.v1.Confirmation
+	(*Receipt)(nil),          // 17: millrace.record.v1.Receipt
+	(*Past)(nil),             // 18: millrace.record.v1.Past
+	(*Taker)(nil),            // 19: millrace.record.v1.Taker
+	(*WaitNews)(nil),         // 20: millrace.record.v1.WaitNews
+	(*Offer)(nil),            // 21: millrace.record.v1.Offer
+	(*Vacancy)(nil),          // 22: millrace.record.v1.Vacancy
+	(*InterestNews)(nil),     // 23: millrace.record.v1.InterestNews
+	(*Signal)(nil),           // 24: millrace.record.v1.Signal
+	(*Announcement)(nil),     // 25: millrace.record.v1.Announcement
+	(*Heard)(nil),            // 26: millrace.record.v1.Heard
+	(*Reached)(nil),          // 27: millrace.record.v1.Reached
+	(*Meta)(nil),             // 28: millrace.record.v1.Meta
+	(*Answer)(nil),           // 29: millrace.record.v1.Answer
+	(*Mailbox)(nil),          // 30: millrace.record.v1.Mailbox
+	(*Letter)(nil),           // 31: millrace.record.v1.Letter
+	(*Lane)(nil),             // 32: millrace.record.v1.Lane
+	(*Skip)(nil),             // 33: millrace.record.v1.Skip
+	(*Message)(nil),          // 34: millrace.record.v1.Message
+	(*Interest)(nil),         // 35: millrace.record.v1.Interest
+	(*Broadcast)(nil),        // 36: millrace.record.v1.Broadcast
+	(*Span)(nil),             // 37: millrace.record.v1.Span
+	(*Pass)(nil),             // 38: millrace.record.v1.Pass
+	(*api.Request)(nil),      // 39: millrace.v1.Request
+	(*api.Definition)(nil),   // 40: millrace.v1.Definition
+	(*api.Requirements)(nil), // 41: millrace.v1.Requirements
+	(*api.Decision)(nil),     // 42: millrace.v1.Decision
+	(*api.Delivery)(nil),     // 43: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	38, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
-	6,  // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
-	15, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
-	3,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
-	4,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
-	5,  // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	13, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
-	39, // 7: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	40, // 8: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	41, // 9: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	19, // 10: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
-	20, // 11: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
-	22, // 12: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
-	23, // 13: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
-	26, // 14: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
-	21, // 15: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
-	24, // 16: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
-	19, // 17: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
-	7,  // 18: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
-	10, // 19: millrace.record.v1.Mail.call:type_name -> millrace.record.v1.Call
-	11, // 20: millrace.record.v1.Mail.child:type_name -> millrace.record.v1.ChildNews
-	12, // 21: millrace.record.v1.Mail.throw:type_name -> millrace.record.v1.Throw
-	8,  // 22: millrace.record.v1.Mail.decide:type_name -> millrace.record.v1.Decide
+	39, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	7,  // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
+	16, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
+	4,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
+	5,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
+	6,  // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
+	14, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
+	40, // 7: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	41, // 8: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	42, // 9: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	20, // 10: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
+	21, // 11: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
+	23, // 12: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
+	24, // 13: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
+	27, // 14: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
+	22, // 15: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
+	25, // 16: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
+	20, // 17: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
+	8,  // 18: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
+	11, // 19: millrace.record.v1.Mail.call:type_name -> millrace.record.v1.Call
+	12, // 20: millrace.record.v1.Mail.child:type_name -> millrace.record.v1.ChildNews
+	13, // 21: millrace.record.v1.Mail.throw:type_name -> millrace.record.v1.Throw
+	9,  // 22: millrace.record.v1.Mail.decide:type_name -> millrace.record.v1.Decide
 	1,  // 23: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
 	0,  // 24: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	9,  // 25: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
-	9,  // 26: millrace.record.v1.ChildNews.caller:type_name -> millrace.record.v1.Caller
-	9,  // 27: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
-	4,  // 28: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	14, // 29: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	16, // 30: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	17, // 31: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.Past
-	18, // 32: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
-	18, // 33: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
-	5,  // 34: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	30, // 35: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
-	31, // 36: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
-	18, // 37: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
-	32, // 38: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
-	18, // 39: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
-	42, // 40: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	18, // 41: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
-	36, // 42: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	23, // 43: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
+	10, // 25: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
+	10, // 26: millrace.record.v1.ChildNews.caller:type_name -> millrace.record.v1.Caller
+	10, // 27: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
+	5,  // 28: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	15, // 29: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	17, // 30: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	18, // 31: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.Past
+	19, // 32: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
+	19, // 33: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
+	6,  // 34: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	31, // 35: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
+	32, // 36: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
+	19, // 37: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
+	33, // 38: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
+	19, // 39: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
+	43, // 40: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	19, // 41: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
+	37, // 42: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	24, // 43: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
 	44, // [44:44] is the sub-list for method output_type
 	44, // [44:44] is the sub-list for method input_type
 	44, // [44:44] is the sub-list for extension type_name
@@ -3622,7 +3711,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/millrace-io/millrace/internal/loop"
+	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/store"
 	"github.com/millrace-io/millrace/internal/wire"
 )
@@ -32,6 +33,8 @@ type applier struct {
 	leading  bool
 	applied  store.Position
 	decision decision
+	noted    *record.Note
+	capture  *capture
 	scratch  [][]byte
 	// These say which flags were set when the replica was opened.
 	wasLost, wasInstalling, wasHollow bool
@@ -141,7 +144,10 @@ func (a *applier) open(between func() error) {
 
 func (a *applier) openMachine() {
 	var err error
-	if a.machine, err = a.group.Open(a); err != nil {
+	if err = a.loadNote(); err == nil {
+		a.machine, err = a.group.Open(a)
+	}
+	if err != nil {
 		a.host.Fatal(fmt.Errorf("group %d: %w", a.group.ID, err))
 		return
 	}
@@ -162,6 +168,7 @@ func (a *applier) openMachine() {
 // close runs on the apply loop, or after it has stopped.
 func (a *applier) close() {
 	a.closed = true
+	a.releaseCapture()
 	if a.store != nil {
 		_ = a.store.Close() // All that matters is in the log.
 		a.store = nil
@@ -175,17 +182,10 @@ func (a *applier) apply(entries []committedEntry, done func()) {
 				fail(e.replies, wire.Reply_MOVED)
 				continue
 			}
-			if len(e.Data) > 0 && e.Data[0] == decisionFormat {
-				a.decide(e.Data)
-			} else if len(e.Data) > 0 {
-				at, commands, err := decodeEntry(e.Data, a.scratch[:0])
-				if err != nil {
-					a.closed = true
-					a.host.Fatal(err)
-					return
-				}
-				a.machine.Apply(at, commands, e.replies)
-				a.scratch = commands
+			if err := a.applyEntry(e); err != nil {
+				a.closed = true
+				a.host.Fatal(err)
+				return
 			}
 			a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
 			if e.lead && !a.decision.sealed {
@@ -198,6 +198,24 @@ func (a *applier) apply(entries []committedEntry, done func()) {
 			a.checkpoint()
 		}
 	})
+}
+
+func (a *applier) applyEntry(e committedEntry) error {
+	switch {
+	case len(e.Data) == 0:
+	case e.Data[0] == decisionFormat:
+		a.decide(e.Data)
+	case e.Data[0] == noteFormat:
+		return a.applyNote(e.Data[1:])
+	default:
+		at, commands, err := decodeEntry(e.Data, a.scratch[:0])
+		if err != nil {
+			return err
+		}
+		a.machine.Apply(at, commands, e.replies)
+		a.scratch = commands
+	}
+	return nil
 }
 
 func (a *applier) follow() { a.Post(a.stopLeading) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/loop"
 	"github.com/millrace-io/millrace/internal/raftlog"
+	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/store"
 )
 
@@ -41,6 +42,9 @@ type group struct {
 	// decision is the latest that the store holds.
 	decision decision
 	hollowness
+	// noted is the sum of the notes applied. It is replaced, never changed.
+	noted *record.Note
+	cutting
 	moving
 	heir
 	tail    tail
@@ -59,6 +63,7 @@ func (g *group) open(between func() error) {
 	previous := g.applier
 	g.applier, g.run, g.squared, g.proof, g.vitals = newApplier(g), nil, false, proof{}, vitals{}
 	g.decision, g.hollowness = decision{}, hollowness{coveredTo: g.coveredTo}
+	g.noted = nil
 	next := g.applier
 	g.applyLoop.Post(func() {
 		previous.close()
@@ -156,6 +161,7 @@ func (g *group) tick() {
 		g.tickTail()
 	}
 	g.tickProof()
+	g.tickSeed()
 	g.tickMove()
 }
 
@@ -183,6 +189,8 @@ func (g *group) trouble() string {
 		return fmt.Sprintf("has only the end of the log, and waits for the rest from nodes %v or for millrace recover", g.others())
 	case g.hollow:
 		return "has the log, and is fetching the rest"
+	case g.Origin.Restored && g.unborn():
+		return "waits for its rows, from --restore or from a replica that has read them"
 	case g.run.leader == 0:
 		return "has no leader"
 	case !g.log.Proven() || !g.run.current():

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/millrace-io/millrace/internal/backup"
 	"github.com/millrace-io/millrace/internal/store"
 )
 
@@ -19,6 +21,19 @@ type Origin struct {
 	Move uint64
 	// Pending says that the catalog has not heard the end of the move.
 	Pending bool
+	// Restored says that the state is a part of a backup. OpenPart is nil if this node lacks that.
+	Restored bool
+	OpenPart func() (*backup.Reader, error)
+}
+
+func (o Origin) inherits() bool { return o.Move != 0 || o.Restored }
+
+// newAt is how far the logs can go in a group to which nothing was ever promised.
+func (o Origin) newAt() uint64 {
+	if o.Restored {
+		return seeded.Index
+	}
+	return 0
 }
 
 const (
@@ -33,6 +48,8 @@ type heir struct {
 	// A fork is installed only once. If it turns out damaged, so may the parent be.
 	forking, forked bool
 	held            []heldMessage
+	seeding         *seeding
+	reseedAt        time.Duration
 	// waited counts the ticks since the first message came, and led those in which the replica served.
 	waited, led int
 }
@@ -42,7 +59,7 @@ type heldMessage struct {
 	payload []byte
 }
 
-func (g *group) unborn() bool { return g.Origin.Move != 0 && g.durable.Index == 0 }
+func (g *group) unborn() bool { return g.Origin.inherits() && g.durable.Index == 0 }
 
 // dormant reports whether nothing is expected of this replica yet, or any more.
 func (g *group) dormant() bool {

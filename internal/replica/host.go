@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/backup"
 	"github.com/millrace-io/millrace/internal/loop"
 	"github.com/millrace-io/millrace/internal/mesh"
 	"github.com/millrace-io/millrace/internal/raftlog"
@@ -66,12 +67,16 @@ type GroupConfig struct {
 	Preamble []byte
 	Origin   Origin
 	Move     Move
+	// CreatePart begins the file of the group's part in a backup. Without it, the group has none.
+	CreatePart func(id uint64) (*backup.Writer, error)
 }
 
 // A Host belongs to the control loop.
 type Host struct {
 	Config
 	syncLoop, background loop.Loop
+	// archive writes backups, to a disk that may be far away.
+	archive loop.Loop
 
 	groups []*group
 	byID   map[uint64]*group
@@ -95,6 +100,7 @@ func NewHost(config Config) (*Host, error) {
 		Config:     config,
 		syncLoop:   config.Runtime.NewLoop(loop.Sync),
 		background: config.Runtime.NewLoop(loop.Background),
+		archive:    config.Runtime.NewLoop(loop.Background),
 		byID:       map[uint64]*group{},
 	}
 	h.turnFunc = h.turn
@@ -162,6 +168,9 @@ func (h *Host) Leader(id uint64) uint64 {
 	}
 	return 0
 }
+
+// Archive runs f on the loop that writes backups.
+func (h *Host) Archive(f func()) { h.archive.Post(f) }
 
 // Resign has the node pass on the lead of all its groups, and take none again.
 func (h *Host) Resign() { h.resigned = true }
@@ -274,6 +283,9 @@ func (h *Host) Close() {
 		g.applier.close()
 		if f := g.transfers.fetched; f != nil && f.staged != nil {
 			f.staged.Abort()
+		}
+		if g.seeding != nil {
+			g.seeding.abort()
 		}
 	}
 }

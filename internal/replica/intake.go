@@ -23,6 +23,7 @@ const (
 type intake struct {
 	// opening is the term's preamble, until it is proposed.
 	opening []byte
+	noting  noting
 
 	commands   [][]byte
 	replies    []Reply
@@ -65,6 +66,8 @@ func (r *run) serve(call *wire.Call, reply Reply) {
 	switch call.Kind {
 	case wire.Call_PING:
 		reply(&wire.Reply{Leader: r.host.Self, Term: r.term})
+	case wire.Call_NOTE:
+		reply(&wire.Reply{Note: r.noted})
 	case wire.Call_LEASE:
 		r.applier.query([]query{{call, reply}})
 	case wire.Call_READ:
@@ -113,7 +116,7 @@ func (r *run) cutIfDue() {
 // propose packs the queued commands into entries.
 func (r *run) propose() {
 	at, ok := r.ripen()
-	if !ok {
+	if !ok || !r.proposeCut() {
 		return
 	}
 	if r.opening != nil {
@@ -177,6 +180,9 @@ func (r *run) stamp() (Stamp, bool) {
 
 func (r *run) tickIntake() {
 	r.throttle.tick(r.busy())
+	if r.serving {
+		r.tickNotes()
+	}
 	if _, ok := r.stamp(); ok {
 		r.timeless = 0
 	} else {

@@ -43,6 +43,8 @@ type Seat interface {
 	// Propose logs a command of the machine's own, if this replica still leads. It is
 	// never refused for load. reply is called on Loop.
 	Propose(command []byte, reply Reply)
+	// Behaviour is the latest that the group has switched to; see record.Behaviour.
+	Behaviour() uint32
 	// Now estimates the Earliest of a stamp taken now. It is only good on a leader.
 	Now() int64
 	// BackedUp reports whether the store holds more in memory than checkpoints can keep up with.

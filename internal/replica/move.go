@@ -210,7 +210,7 @@ func (r *run) watchMove() {
 	}
 	switch {
 	case m.proposed:
-	case least == wire.Standing_READY:
+	case least == wire.Standing_READY && !r.owesPart():
 		r.proposeDecision(true)
 	case now-m.since > longestMove || len(stalled) > 0:
 		r.logger.Warn("giving up a move", "move", r.Move.ID, "stalled nodes", stalled)

@@ -132,7 +132,7 @@ func (g *group) concludeIfAnswered() {
 		return
 	}
 	// If all logs are empty, the group is new and nothing was lost.
-	if majority := len(g.Replicas)/2 + 1; p.lost && 1+len(p.alsoLost) >= majority && p.floor.Index > 0 {
+	if majority := len(g.Replicas)/2 + 1; p.lost && 1+len(p.alsoLost) >= majority && p.floor.Index > g.Origin.newAt() {
 		p.awaited = slices.Sorted(slices.Values(p.alsoLost))
 		return
 	}
@@ -143,7 +143,7 @@ func (g *group) conclude() {
 	p := &g.proof
 	// With no term anywhere, the group is new and nothing was ever promised. An heir takes one
 	// all the same: it may stay empty for long, and a reboot must not make it look wiped.
-	if hard := g.log.HardState(); max(p.term, hard.GetTerm()) > 0 || g.Origin.Move != 0 {
+	if hard := g.log.HardState(); max(p.term, hard.GetTerm()) > 0 || g.Origin.inherits() {
 		g.log.SetHardState(max(p.term, hard.GetTerm())+1, g.host.Self, hard.GetCommit())
 	}
 	g.then(func() {

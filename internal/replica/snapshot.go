@@ -147,7 +147,7 @@ func (r *run) noteReplicated() {
 // offers its newest checkpoint until it hears where this replica now stands, and has
 // kept the log from there. Fetching again could go on for as long as it is written to.
 func (t *transfers) answerOffer(g *group, offer *raftpb.Message) {
-	if !t.reportInstalled(g, offer) && t.fetched == nil {
+	if !t.reportInstalled(g, offer) && t.fetched == nil && g.seeding == nil {
 		t.fetch(g, offer.GetFrom())
 	}
 }

@@ -22,7 +22,7 @@ import (
 // after the parent has surely stopped sending. The parent needs no row: news for a
 // wait that is over is dropped.
 
-func callSlot(salt uint64, c *record.Caller) uint32 {
+func callSlot(salt keys.Salt, c *record.Caller) uint32 {
 	return keys.SlotOf(salt, string(rowKey(nil).number(c.Instance).number(c.Wait)))
 }
 

@@ -32,7 +32,7 @@ func slotsOf(shard int) keys.Range {
 }
 
 // testSalt puts the correlation key kN and the signal sN on shard N, counted from 1.
-var testSalt = func() (salt uint64) {
+var testSalt = func() (salt keys.Salt) {
 	for n := 0; n < 2*shardCount; n++ {
 		if name := fmt.Sprintf("%c%d", "ks"[n%2], n/2+1); !slotsOf(n / 2).Contains(keys.SlotOf(salt, name)) {
 			salt, n = salt+1, -1

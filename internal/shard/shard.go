@@ -21,10 +21,16 @@ import (
 // format is the version of the rows that this build reads and writes.
 const format = 1
 
+// restoreGap is the blocks of keys that a restored shard skips. Those after the backup's last
+// were handed out too, and a worker that still has one must not reach another job with it.
+const restoreGap = 1 << 34
+
 // Config is what all replicas of a shard are created with.
 type Config struct {
 	Slots keys.Range
-	Salt  uint64
+	Salt  keys.Salt
+	// Generation counts the times that the rows have been restored from a backup.
+	Generation uint32
 	// CacheBytes bounds the instances kept decoded. It never changes a result.
 	CacheBytes int
 }
@@ -61,6 +67,9 @@ type Effects struct {
 // A Shard must be used by one goroutine at a time.
 type Shard struct {
 	Config
+	// Behaviour is set between commits, at the same place on every replica; see record.Behaviour.
+	Behaviour uint32
+
 	rows   *store.Store
 	meta   *record.Meta
 	runner *process.Runner
@@ -113,6 +122,9 @@ func Open(rows *store.Store, config Config) (*Shard, error) {
 	}
 	if s.meta.Format != format {
 		return nil, fmt.Errorf("the shard is in format %d and this build knows only %d: run a newer build", s.meta.Format, format)
+	}
+	if s.meta.Generation != s.Generation {
+		s.meta.Generation, s.meta.Block = s.Generation, s.meta.Block+restoreGap
 	}
 	s.runner = process.NewRunner((*indexer)(s))
 	s.processOf = func(key uint64) *bpmn.Process {

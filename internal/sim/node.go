@@ -14,6 +14,9 @@ import (
 // The folders of a machine. The second is in memory, and is lost with the power.
 const dataDir, markDir = "data", "shm"
 
+// backupDir is on a disk that all the machines share, and that never fails.
+const backupDir = "backups"
+
 // maxSkew is how far a right clock may be from true time.
 const maxSkew = 2 * time.Millisecond
 
@@ -77,7 +80,8 @@ func (n *node) boot() {
 		Runtime: p, Network: p, Logger: w.logger.With("at", n.address),
 		Fatal: func(err error) { w.failf("%s stopped: %v", n, err) },
 		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, TrustDisks: w.trustDisks,
-		Self: &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores},
+		Self:     &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores, Behaviour: record.Behaviour},
+		BackupFS: w.archive, BackupDir: backupDir, Restore: w.restore,
 		Join: n.join, Expect: n.expect,
 		DedupWindow: dedupWindow, Retention: retention, ReplaceAfter: w.replaceAfter, Sizes: w.sizes, Strict: true,
 	}

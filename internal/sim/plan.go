@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/millrace-io/millrace/internal/engine"
 )
 
@@ -26,6 +28,10 @@ type plan struct {
 	reshapes     bool
 	replaceAfter time.Duration
 
+	// archive is the disk for backups, and restore the one there that the cluster begins from.
+	archive vfs.FS
+	restore string
+
 	// These hold all the time, and excuse no deadline.
 	linkLatency, syncLatency time.Duration
 	climate                  weather
@@ -45,7 +51,7 @@ type plan struct {
 // plainPlan is for scripts, which bring their own faults.
 func plainPlan(seed uint64, size int) plan {
 	return plan{
-		seed: seed, size: size, joinList: min(size, 3), cores: 1,
+		seed: seed, size: size, joinList: min(size, 3), cores: 1, archive: vfs.NewMem(),
 		sizes: engine.Sizes{
 			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,
 			LogSegment: 16 << 10, LogSpare: 64 << 10,

@@ -85,6 +85,7 @@ func Open(seat replica.Seat, config Config) (*Steward, error) {
 
 // Apply implements replica.Machine.
 func (s *Steward) Apply(at replica.Stamp, commands [][]byte, replies []replica.Reply) {
+	s.shard.Behaviour = s.seat.Behaviour()
 	s.shard.Begin(at.Earliest, at.Latest)
 	s.results = s.results[:0]
 	for i, command := range commands {

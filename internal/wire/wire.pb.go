@@ -38,16 +38,19 @@ const (
 	Call_LEASE Call_Kind = 3
 	// Asks only who leads.
 	Call_PING Call_Kind = 4
+	// Asks for the sum of the notes that the leader has applied.
+	Call_NOTE Call_Kind = 80
 )
 
 // Enum value maps for Call_Kind.
 var (
 	Call_Kind_name = map[int32]string{
-		0: "WRITE",
-		1: "START",
-		2: "READ",
-		3: "LEASE",
-		4: "PING",
+		0:  "WRITE",
+		1:  "START",
+		2:  "READ",
+		3:  "LEASE",
+		4:  "PING",
+		80: "NOTE",
 	}
 	Call_Kind_value = map[string]int32{
 		"WRITE": 0,
@@ -55,6 +58,7 @@ var (
 		"READ":  2,
 		"LEASE": 3,
 		"PING":  4,
+		"NOTE":  80,
 	}
 )
 
@@ -377,6 +381,7 @@ type Reply struct {
 	More bool `protobuf:"varint,8,opt,name=more,proto3" json:"more,omitempty"`
 	// The definition that the shard needs.
 	Model         uint64          `protobuf:"varint,10,opt,name=model,proto3" json:"model,omitempty"`
+	Note          *record.Note    `protobuf:"bytes,80,opt,name=note,proto3" json:"note,omitempty"`
 	Receipt       *record.Receipt `protobuf:"bytes,11,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -480,6 +485,13 @@ func (x *Reply) GetModel() uint64 {
 		return x.Model
 	}
 	return 0
+}
+
+func (x *Reply) GetNote() *record.Note {
+	if x != nil {
+		return x.Note
+	}
+	return nil
 }
 
 func (x *Reply) GetReceipt() *record.Receipt {
@@ -1406,7 +1418,7 @@ var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\x88\x02\n" +
+	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\x92\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12/\n" +
@@ -1415,13 +1427,14 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05relay\x18\x05 \x01(\bR\x05relay\x12\x16\n" +
 	"\x06origin\x18\x06 \x01(\x04R\x06origin\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x16\n" +
-	"\x06caller\x18\b \x01(\x04R\x06caller\";\n" +
+	"\x06caller\x18\b \x01(\x04R\x06caller\"E\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\b\n" +
 	"\x04READ\x10\x02\x12\t\n" +
 	"\x05LEASE\x10\x03\x12\b\n" +
-	"\x04PING\x10\x04\"\xc0\x03\n" +
+	"\x04PING\x10\x04\x12\b\n" +
+	"\x04NOTE\x10P\"\xee\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -1433,7 +1446,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x12\n" +
 	"\x04more\x18\b \x01(\bR\x04more\x12\x14\n" +
 	"\x05model\x18\n" +
-	" \x01(\x04R\x05model\x125\n" +
+	" \x01(\x04R\x05model\x12,\n" +
+	"\x04note\x18P \x01(\v2\x18.millrace.record.v1.NoteR\x04note\x125\n" +
 	"\areceipt\x18\v \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"i\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +
@@ -1559,30 +1573,32 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*Report)(nil),           // 17: millrace.wire.v1.Report
 	(*Leadership)(nil),       // 18: millrace.wire.v1.Leadership
 	(*api.Response)(nil),     // 19: millrace.v1.Response
-	(*record.Receipt)(nil),   // 20: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil), // 21: millrace.v1.ActivateJobs
-	(*record.Change)(nil),    // 22: millrace.record.v1.Change
-	(*record.Member)(nil),    // 23: millrace.record.v1.Member
+	(*record.Note)(nil),      // 20: millrace.record.v1.Note
+	(*record.Receipt)(nil),   // 21: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil), // 22: millrace.v1.ActivateJobs
+	(*record.Change)(nil),    // 23: millrace.record.v1.Change
+	(*record.Member)(nil),    // 24: millrace.record.v1.Member
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
 	19, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	20, // 3: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
-	21, // 4: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	10, // 5: millrace.wire.v1.Tail.entries:type_name -> millrace.wire.v1.Entry
-	2,  // 6: millrace.wire.v1.Standing.stage:type_name -> millrace.wire.v1.Standing.Stage
-	22, // 7: millrace.wire.v1.News.changes:type_name -> millrace.record.v1.Change
-	3,  // 8: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	23, // 9: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	12, // 10: millrace.wire.v1.Greeting.news:type_name -> millrace.wire.v1.News
-	15, // 11: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	18, // 12: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	20, // 3: millrace.wire.v1.Reply.note:type_name -> millrace.record.v1.Note
+	21, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	22, // 5: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	10, // 6: millrace.wire.v1.Tail.entries:type_name -> millrace.wire.v1.Entry
+	2,  // 7: millrace.wire.v1.Standing.stage:type_name -> millrace.wire.v1.Standing.Stage
+	23, // 8: millrace.wire.v1.News.changes:type_name -> millrace.record.v1.Change
+	3,  // 9: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	24, // 10: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	12, // 11: millrace.wire.v1.Greeting.news:type_name -> millrace.wire.v1.News
+	15, // 12: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	18, // 13: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }

@@ -101,6 +101,10 @@ func Sample(req *api.Request) *api.Response {
 		if op.ListInstances.Shard == 2 && op.ListInstances.After < Key {
 			resp.Result = &api.Response_Keys{Keys: &api.Keys{Keys: []uint64{Key}}}
 		}
+	case *api.Request_BeginBackup:
+		resp.Result = &api.Response_Backup{Backup: &api.Backup{Id: 5, Name: "c1-5", Shards: 2}}
+	case *api.Request_GetBackup:
+		resp.Result = &api.Response_Backup{Backup: &api.Backup{Id: 5, Name: "c1-5", Shards: 2, ShardsDone: 2}}
 	case *api.Request_GetCluster:
 		resp.Result = &api.Response_Cluster{Cluster: &api.Cluster{
 			Id: "c1", Self: 1,

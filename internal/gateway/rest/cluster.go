@@ -24,6 +24,7 @@ type Cluster struct {
 	CatalogGroup    uint64   `json:"catalogGroup" doc:"The id under which they hold them, as if it were a shard's."`
 	Moves           []Move   `json:"moves"`
 	Settled         bool     `json:"settled" doc:"No move is under way, and none is called for."`
+	Behaviour       uint32   `json:"behaviour,omitempty" doc:"The one that the shards switch to: the latest that all nodes know."`
 }
 
 // A Move is a shard's splitting or moving, after which the new shards have its keys.
@@ -45,6 +46,7 @@ type Node struct {
 	Zone        string `json:"zone,omitempty"`
 	Draining    bool   `json:"draining,omitempty" doc:"An operator has said that it is to hold no replicas."`
 	Gone        bool   `json:"gone,omitempty" doc:"It has been silent for so long that its replicas are made again on others."`
+	Behaviour   uint32 `json:"behaviour,omitempty" doc:"The latest that it can and may run."`
 }
 
 // A Shard owns the instances in a range of keys.
@@ -61,9 +63,9 @@ func clusterOf(resp *api.Response) Cluster {
 	return Cluster{
 		ID: c.GetId(), Self: c.GetSelf(), CatalogReplicas: ids(c.GetCatalogReplicas()), Shards: list(c.GetShards(), shardOf),
 		Nodes: list(c.GetNodes(), func(n *api.Node) Node {
-			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone}
+			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.Behaviour}
 		}),
-		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(),
+		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), Behaviour: c.GetBehaviour(),
 		Moves: list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
 	}
 }

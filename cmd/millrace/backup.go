@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/millrace-io/millrace/internal/backup"
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+const backupPollInterval = 500 * time.Millisecond
+
+func init() {
+	cmd := remoteWriteCommand(&cobra.Command{
+		Use:   "backup",
+		Short: "Back up a running cluster",
+		Long: `Back up a running cluster, and wait until that is done. Each shard is written by
+one of its nodes, to a new folder under that node's --backup-dir.
+
+To restore, start new nodes with empty data folders and --restore FOLDER.`,
+		Args: cobra.NoArgs,
+	}, takeBackup)
+	cmd.AddCommand(&cobra.Command{
+		Use:   "verify FOLDER",
+		Short: "Check that a backup is whole and undamaged",
+		Args:  cobra.ExactArgs(1),
+		RunE:  verifyBackup,
+	})
+	root.AddCommand(cmd)
+}
+
+func takeBackup(ctx context.Context, r *remote, _ []string) error {
+	var b rest.Backup
+	err := r.post(ctx, "/api/v1/backups", map[string]any{}, &b)
+	for err == nil && b.State == rest.BackupRunning {
+		select {
+		case <-time.After(backupPollInterval):
+			err = r.get(ctx, &b, "/api/v1/backups/%d", b.ID)
+		case <-ctx.Done():
+			return fmt.Errorf("backup %d goes on, with %d of %d shards done: to wait for it, run this again with --request-id %s", b.ID, b.ShardsDone, b.Shards, r.requestID)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if b.State == rest.BackupFailed {
+		return fmt.Errorf("%s\nDelete the folder %s, and take another backup", b.Failure, b.Name)
+	}
+	return r.report(b, func(w io.Writer) {
+		fmt.Fprintf(w, "Backed up %d shards to the folder %s under --backup-dir.\n", b.Shards, b.Name)
+	})
+}
+
+func verifyBackup(cmd *cobra.Command, args []string) error {
+	b, err := backup.Open(vfs.Default, args[0])
+	if err == nil {
+		err = b.Verify()
+	}
+	if err == nil {
+		fmt.Fprintf(cmd.OutOrStdout(), "Backup %s is whole: the catalog and %d shards.\n", b.Name, len(b.Parts))
+	}
+	return err
+}

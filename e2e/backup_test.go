@@ -1,0 +1,120 @@
+package e2e
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/localcluster"
+)
+
+// The simulation has the same with faults, moves and late news; see its backup_test.go.
+func TestABackupUnderLoadRestoresIntoAFreshCluster(t *testing.T) {
+	backups := t.TempDir()
+	var folder string
+	var certain map[rest.Key][]string
+	t.Run("back up", func(t *testing.T) {
+		l := found(t, 6, "--backup-dir", backups).load()
+		l.advance(1000)
+		certain = l.sofar()
+		folder = filepath.Join(backups, decode[rest.Backup](t, l.door(0).run("backup", "--json")).Name)
+		l.audit()
+		require.Contains(t, l.door(0).run("backup", "verify", folder), "is whole")
+	})
+
+	c := launch(t, localcluster.Config{Nodes: 3, Flags: []string{"--restore", folder, "--backup-dir", backups}})
+	d := c.door(0)
+	await(t, "the shards have come to rest", func() bool { return d.cluster().Settled })
+	restored := d.census()
+	require.Subset(t, restored, slices.Collect(maps.Keys(certain)))
+	for _, key := range restored {
+		d.resume(key, certain[key])
+	}
+	c.digests()
+
+	// A restored cluster goes on like any other, without its backup.
+	require.NoError(t, os.RemoveAll(folder))
+	wiped := c.Nodes[1]
+	wiped.Kill()
+	require.NoError(t, os.RemoveAll(wiped.DataDir))
+	wiped.Flags = []string{"--backup-dir", backups}
+	c.revive(wiped)
+	o := order{ref: "new"}
+	c.door(1).finish(c.door(1).start(o), o)
+	require.EqualValues(t, 2, answer[rest.Deployment](d, deployment(orderModel+"<!-- 2 -->")).Deployments[0].ProcessDefinition.ProcessDefinitionVersion)
+	d.run("backup")
+}
+
+func (l *load) sofar() map[rest.Key][]string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maps.Clone(l.acknowledged)
+}
+
+// resume takes a restored order to its end. It repeats no write that is known to be in the backup.
+func (d door) resume(key rest.Key, certain []string) {
+	ref := decode[struct{ Ref string }](d.t, string(d.instance(key).Variables)).Ref
+	if !slices.Contains(certain, "pay-"+ref) {
+		payment := post(object{"name": "paid", "correlationKey": ref, "timeToLive": time.Hour.Milliseconds(), "variables": object{"price": 2}}, "/v2/messages/publication")
+		payment.id = "pay-" + ref
+		d.must(payment)
+	}
+	if slices.ContainsFunc(d.instance(key).Waits, func(w rest.Wait) bool { return w.Kind == "JOB" }) {
+		d.pack(key)
+	}
+	d.awaitState(key, "COMPLETED")
+	events, steps := requireFolds(d, key), map[string]int{}
+	for _, e := range events {
+		steps[e.Type]++
+	}
+	for _, once := range []string{"INSTANCE_STARTED", "JOB_COMPLETED", "MESSAGE_RECEIVED", "TIMER_FIRED"} {
+		require.Equal(d.t, 1, steps[once], "%s of instance %d", once, key)
+	}
+	for _, id := range certain {
+		require.Equal(d.t, 1, causedBy(events, id), "%s in instance %d", id, key)
+	}
+}
+
+// refusesToRun starts a node, and returns what it says as it ends.
+func (c *cluster) refusesToRun(n *localcluster.Node) string {
+	c.t.Helper()
+	require.NoError(c.t, n.Start())
+	select {
+	case <-n.Exited():
+	case <-patiently(c.t).Done():
+		c.t.Fatalf("%s goes on running", n.Name)
+	}
+	return n.ExitError().Error()
+}
+
+func TestABackupOrARestoreThatCannotWorkSaysWhy(t *testing.T) {
+	backups := t.TempDir()
+	c := launch(t, localcluster.Config{Nodes: 3, Prepare: func(n *localcluster.Node) error {
+		if n.Index > 0 {
+			n.Flags = []string{"--backup-dir", backups}
+		}
+		return nil
+	}})
+	lacking := c.Nodes[0]
+	await(t, "the node without a folder leads a shard", func() bool {
+		picture := c.door(0).cluster()
+		return slices.ContainsFunc(picture.Shards, func(s rest.Shard) bool { return s.Leader != nil && *s.Leader == picture.Self })
+	})
+	require.Contains(t, c.door(0).refuses("backup"), "no --backup-dir")
+	require.Regexp(t, `shard \d+ was not written by node \d: it has no --backup-dir`, c.door(1).refuses("backup"))
+	partial, err := filepath.Glob(filepath.Join(backups, "*"))
+	require.NoError(t, err)
+	require.Contains(t, c.door(0).refuses("backup", "verify", partial[0]), "has no part that begins with slot")
+
+	require.NoError(t, lacking.Stop())
+	lacking.Flags = []string{"--restore", partial[0]}
+	require.Contains(t, c.refusesToRun(lacking), "has no part that begins with slot")
+	lacking.Flags = []string{"--restore", filepath.Join(backups, decode[rest.Backup](t, c.door(1).run("backup", "--json")).Name)}
+	require.Contains(t, c.refusesToRun(lacking), "did not begin from backup")
+}

@@ -1,0 +1,69 @@
+package engine
+
+import (
+	"fmt"
+
+	"github.com/millrace-io/millrace/internal/backup"
+	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/replica"
+)
+
+// An origin is the backup that a node was told its cluster begins from.
+type origin struct {
+	*backup.Backup
+	catalog *catalog.Map
+}
+
+// openOrigin returns nil without Config.Restore.
+func (e *Engine) openOrigin() (*origin, error) {
+	if e.Restore == "" {
+		return nil, nil
+	}
+	b, err := backup.Open(e.BackupFS, e.Restore)
+	if err != nil {
+		return nil, fmt.Errorf("--restore: %w", err)
+	}
+	o := &origin{b, new(catalog.Map).With(b.Changes...)}
+	return o, e.mayRun("the backup", o.catalog)
+}
+
+func (e *Engine) mayRun(what string, m *catalog.Map) error {
+	if m.Behaviour > e.Self.Behaviour {
+		return fmt.Errorf("%s has switched to behaviour %d, and this node goes only as far as %d: run a newer build, without --max-behaviour",
+			what, m.Behaviour, e.Self.Behaviour)
+	}
+	return nil
+}
+
+func (e *Engine) found(cluster uint64, founders []*record.Member) *record.Change {
+	first := catalog.Found(cluster, founders)
+	if o := e.origin; o != nil {
+		catalog.Refound(first, o.Name, o.catalog, o.Parts)
+		first.Behaviour = max(first.Behaviour, o.catalog.Behaviour)
+	}
+	return first
+}
+
+// checkCatalog says why the node must not go on with its cluster. It also fills in the
+// rest of a restored catalog, which it does again if a crash came between.
+func (e *Engine) checkCatalog(m *catalog.Map) error {
+	if o := e.origin; o != nil && m.Version() > 0 {
+		if m.Restored().GetBackup() != o.Name {
+			return fmt.Errorf("cluster %s did not begin from backup %s: leave --restore out, or start all nodes with it on empty --data folders", clusterName(m), o.Name)
+		}
+		if m.Founding() == nil {
+			e.copy.Add(1, o.catalog.Legacy())
+		}
+	}
+	return e.mayRun("the cluster", m)
+}
+
+// originOf describes a shard that its cluster began with.
+func (e *Engine) originOf(m *catalog.Map, p *record.Placement) replica.Origin {
+	from := replica.Origin{Restored: m.Restored() != nil && !m.HoldsCatalog(p.Id)}
+	if from.Restored && e.origin != nil {
+		from.OpenPart = func() (*backup.Reader, error) { return e.origin.OpenPart(catalog.Slots(p)) }
+	}
+	return from
+}
