@@ -60,7 +60,7 @@ generate:
 
 soak: build
 	bin/millrace verify --nodes 5 --duration 1h
-	go test ./internal/sim -timeout 0 -seeds 5000
+	go test ./internal/sim -timeout 0 -seeds 5000 -nodes 1000
 	$(MAKE) test-feel fuzz
 
 # Compares FEEL with Camunda's library, which Maven fetches. Needs Java 17.

@@ -7,6 +7,7 @@ One file for each decision: the problem, what was tried, and what failed.
 | [how-others-shard](how-others-shard.md) | How production engines shard journals and timers |
 | [design-and-libraries](design-and-libraries.md) | Why this design, these libraries, and loops instead of goroutines |
 | [placement](placement.md) | Cells, machines and zones |
+| [splits](splits.md), [rebalancing](rebalancing.md) | Splitting and moving shards that serve, and deciding which |
 | [journal-format](journal-format.md) | An instance is its journal |
 | [feel](feel.md) | Keeping FEEL deterministic and bounded |
 | [write-back-store](write-back-store.md) | Rows wait in memory for a checkpoint |

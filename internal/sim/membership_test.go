@@ -51,6 +51,24 @@ func TestShardsGoOnWithoutTheCatalog(t *testing.T) {
 	})
 }
 
+func TestALeaderIsReplacedWhileTheCatalogHasNoMajority(t *testing.T) {
+	eachSeed(t, "9-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 9), func(w *world) {
+			keepers := w.groups()[0].nodes
+			restarts := []func(){w.stop(record.Kill, keepers[0]), w.stop(record.Kill, keepers[1])}
+			w.mustDeliverVia(w.others(keepers[:2]...)...)
+
+			// The third is in a cell of its own, which is still whole.
+			shard := w.groups()[slices.IndexFunc(w.groups()[1:], func(g group) bool { return g.nodes[1] == keepers[2] })+1]
+			restarts = append(restarts, w.stop(record.Kill, shard.nodes[0]))
+			w.mustDeliverVia(w.others(keepers[0], keepers[1], shard.nodes[0])...)
+			for _, restart := range restarts {
+				restart()
+			}
+		})
+	})
+}
+
 func TestANodeJoinsLater(t *testing.T) {
 	eachSeed(t, "fourth", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 3), func(w *world) {
