@@ -51,8 +51,8 @@ of about 100 on 32 cores, so these are upper bounds.
 | 2 | 22.9 s | 103 ms |
 | 3 | 27.0 s | 84 ms |
 
-The slowest request took 293 ms, and the p99 of starts was 162 ms; it had been 160 ms in the first seconds, before any move. 137 of 60,070 starts were
-refused. All 665,033 journals that were checked were right. The third hand-over came after the load had ended.
+The slowest request took 293 ms, and the p99 of starts was 162 ms; the worst p99 had been 160 ms in the first seconds, before any move. 137 of 60,070 starts were
+refused. All 665,033 journals that were checked were right. Only the first hand-over surely fell within the minute of load.
 
 With a light load, 3 nodes grew to 9, and 12 shards to 36, in 7.7 s.
 

@@ -3,7 +3,6 @@ package faults
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
@@ -27,15 +26,12 @@ type plan struct {
 	inject func(*strike) error
 }
 
-// ambushes reports whether a plan needs shards to move.
-func (p plan) ambushes() bool {
-	return strings.Contains(p.name, "giver") || strings.Contains(p.name, "taker")
-}
-
 // openingPlans are dealt first, so that even a short run has a failover and a bad disk.
 const openingPlans = 2
 
-var plans = []plan{
+var plans = slices.Concat(plainPlans, ambushes)
+
+var plainPlans = []plan{
 	{record.Kill, "a leader", processes, crash((*strike).leader)},
 	{record.Wipe, "one", processes, (*strike).damageDisk},
 
@@ -56,11 +52,6 @@ var plans = []plan{
 	{record.Join, "one", processes, reshape((*strike).join)},
 	{record.Drain, "one", processes, reshape((*strike).drain)},
 	{record.Replace, "one", processes, (*strike).outlastGrace},
-	{record.Kill, "the giver of a shard", processes, ambush((*strike).join, givingLine)},
-	{record.Kill, "the taker of a shard", processes, ambush((*strike).drain, takingLine)},
-	{record.Kill, "a giver and a taker", processes, ambush((*strike).drain, givingLine, takingLine)},
-	{record.Wipe, "the giver of a shard", processes, ambush((*strike).drain, givingLine)},
-	{record.Wipe, "the taker of a shard", processes, ambush((*strike).join, takingLine)},
 
 	{record.Partition, "a leader", links, isolate((*strike).leader)},
 	{record.Partition, "a minority", links, isolate((*strike).minority)},
@@ -73,6 +64,15 @@ var plans = []plan{
 	{record.Clock, "small step back", clocks, stepClock(smallSteps, -1)},
 	{record.Clock, "huge step forward", clocks, stepClock(hugeSteps, 1)},
 	{record.Clock, "huge step back", clocks, stepClock(hugeSteps, -1)},
+}
+
+// ambushes need shards to move, so they are dealt only where drains are.
+var ambushes = []plan{
+	{record.Kill, "the giver of a shard", processes, ambush((*strike).join, givingLine)},
+	{record.Kill, "the taker of a shard", processes, ambush((*strike).drain, takingLine)},
+	{record.Kill, "a giver and a taker", processes, ambush((*strike).drain, givingLine, takingLine)},
+	{record.Wipe, "the giver of a shard", processes, ambush((*strike).drain, givingLine)},
+	{record.Wipe, "the taker of a shard", processes, ambush((*strike).join, takingLine)},
 }
 
 // Kinds lists the kinds of fault that an Injector can inject.
@@ -90,10 +90,11 @@ type deck struct {
 }
 
 func newDeck(kinds []record.Kind, random *rand.Rand) *deck {
-	d := &deck{random: random}
-	d.plans = slices.DeleteFunc(slices.Clone(plans), func(p plan) bool {
-		return !slices.Contains(kinds, p.kind) || p.ambushes() && !slices.Contains(kinds, record.Drain)
-	})
+	d := &deck{plans: plainPlans, random: random}
+	if slices.Contains(kinds, record.Drain) {
+		d.plans = plans
+	}
+	d.plans = slices.DeleteFunc(slices.Clone(d.plans), func(p plan) bool { return !slices.Contains(kinds, p.kind) })
 	d.refill(min(openingPlans, len(d.plans)))
 	return d
 }
