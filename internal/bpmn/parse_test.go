@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/examples/models"
+	"github.com/millrace-io/millrace/internal/bpmn/bpmntest"
 )
 
 // wrap keeps the line numbers of body.
@@ -68,6 +69,9 @@ func TestLimits(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(models.Shipment)
 	f.Add(models.MidnightRelease)
+	for seed := range uint64(20) {
+		f.Add(bpmntest.Sketch("p", bpmntest.Random{Shape: seed, Trim: seed, Calls: "q"}.Sketch()))
+	}
 	f.Fuzz(func(t *testing.T, xml []byte) {
 		processes, err := Parse("m.bpmn", xml)
 		require.NotEqual(t, err == nil, len(processes) == 0)
@@ -77,6 +81,12 @@ func FuzzParse(f *testing.F) {
 				require.Equal(t, i, e.Index)
 				require.NotEqual(t, unsupported, e.Kind)
 				require.Equal(t, e.Kind == JobTask, e.Job != nil)
+				require.Equal(t, e.Kind == SubProcess || e.Kind == EventSubProcess, e.Start != nil)
+				require.True(t, e.Undo == nil || e.Undo.Entry != nil)
+				require.True(t, e.Loop == nil || e.Loop.Items != nil && (e.Loop.Result == nil) == (e.Loop.Results == ""))
+				for _, flow := range e.Outgoing {
+					require.Same(t, e.Scope, flow.Target.Scope)
+				}
 				for _, catch := range e.Catches {
 					require.NotNil(t, catch.Trigger)
 					require.False(t, catch.Trigger.Name == Text{} && catch.Trigger.Time == Text{})

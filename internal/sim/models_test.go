@@ -20,8 +20,14 @@ import (
 
 // TestRandomModels runs models with every element under a seed's faults. The rules of
 // verify know only their own models, so it judges these by their journals.
-func TestRandomModels(t *testing.T) {
-	first, count := *firstSeed, max(1, *seedCount/10)
+func TestRandomModels(t *testing.T) { runRandomModels(t, drawPlan, max(1, *seedCount/10)) }
+
+func TestRandomModelsWithMoves(t *testing.T) {
+	runRandomModels(t, drawMovingPlan, max(1, *seedCount/25))
+}
+
+func runRandomModels(t *testing.T, draw func(seed uint64) plan, count uint64) {
+	first, name := *firstSeed, t.Name()
 	if *onlySeed != 0 {
 		first, count = *onlySeed, 1
 	}
@@ -32,8 +38,8 @@ func TestRandomModels(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				p := troupe{acknowledged: map[uint64][]string{}}
-				w := simulate(t, drawPlan(seed), logs(), p.perform)
-				require.Empty(t, w.failures, "replay: go test ./internal/sim -run RandomModels -seed %d -log -v", seed)
+				w := simulate(t, draw(seed), logs(), p.perform)
+				require.Empty(t, w.failures, "replay: go test ./internal/sim -run %s$ -seed %d -log -v", name, seed)
 				mu.Lock()
 				defer mu.Unlock()
 				for eventType, n := range p.seen {
@@ -81,7 +87,9 @@ func (p *troupe) perform(w *world) {
 	vandals.spawn(func() { p.keepSpawning(&vandals, p.faultGap, func() { oneOf(p.rand, p.deck...).strike(p.world) }) })
 	p.keepSpawning(&p.tellers, 2*p.storyGap, p.improvise)
 	p.must(p.eventually(time.Hour, vandals.idle), "a fault never ended")
-	p.awaitReady()
+	if p.awaitReady(); p.reshapes {
+		p.settle(settleLimit)
+	}
 	p.must(p.eventually(5*time.Minute, p.tellers.idle), "requests are still under way long after all nodes were ready")
 
 	p.judgeJournals()
@@ -226,7 +234,9 @@ func (p *troupe) mustLeaveNothing() {
 	for range 5 {
 		p.leap(retention + time.Minute)
 	}
-	rows := p.spareRows()
+	// A shard that was split off or moved also keeps the decision to do so, and which slots are its own.
+	const decisionTable, slotsTable = 0x3F, 0xFE
+	rows := without(p.spareRows(), func(row []byte) bool { return p.reshapes && (row[0] == decisionTable || row[0] == slotsTable) })
 	p.must(len(rows) == 0, "the instances have left %d rows: %.60q", len(rows), rows[:min(len(rows), 20)])
 	for _, g := range p.groups() {
 		p.compareReplicas(g)
@@ -303,5 +313,7 @@ func (f *fold) gives(instance *api.Instance) bool {
 	_ = json.Unmarshal(instance.Variables, &variables) // Whatever is not JSON will not match.
 	return maps.EqualFunc(variables, f.variables, func(a, b json.RawMessage) bool { return bytes.Equal(a, b) }) &&
 		(instance.Summary.State == api.State_ACTIVE || len(f.active)+len(instance.Waits) == 0) &&
-		!slices.ContainsFunc(instance.Waits, func(w *api.Wait) bool { return w.ElementId != "" && !triggered(w.ElementId) && f.active[w.ElementId] == 0 })
+		!slices.ContainsFunc(instance.Waits, func(w *api.Wait) bool {
+			return w.ElementId != "" && !triggered(w.ElementId) && f.active[w.ElementId] == 0
+		})
 }

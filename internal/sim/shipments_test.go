@@ -153,9 +153,9 @@ func namesParcel(row []byte) bool { return bytes.Contains(row, []byte("parcel-")
 func (w *world) spareRows() (spare [][]byte) {
 	ownTables := []byte{1, 2, store.Local | 3}
 	w.sleep(2 * w.sizes.CheckpointEvery)
-	for _, n := range w.nodes {
-		for _, s := range w.layout().Shards {
-			rows := w.openStore(n.process.files.root.clone(), s.ID)
+	for _, g := range w.groups()[1:] {
+		for _, n := range g.nodes {
+			rows := w.openStore(n.process.files.root.clone(), int(g.id))
 			for table := byte(1); table < 0xFF; table++ {
 				rows.Scan([]byte{table}, append([]byte{table}, bytes.Repeat([]byte{0xFF}, 16)...), func(key, value []byte) bool {
 					if !slices.Contains(ownTables, table) {
