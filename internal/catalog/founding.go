@@ -137,6 +137,8 @@ func (g *Greeter) Receive(frame []byte) {
 	switch seen := (sighting{from, g.Runtime.Now()}); {
 	case greeting.Kind == wire.Greeting_HELLO && g.member():
 		g.welcome(from, news.GetVersion())
+	case greeting.Kind == wire.Greeting_WELCOME && g.member():
+		g.catchUp(from.PeerAddress, news)
 	case g.member() || g.founding:
 	case greeting.Kind == wire.Greeting_WELCOME:
 		g.host = from.PeerAddress
@@ -152,6 +154,16 @@ func (g *Greeter) Receive(frame []byte) {
 	case slices.Contains(g.Join, greeting.Dialed):
 		g.answered[greeting.Dialed] = seen
 		g.maybeFound()
+	}
+}
+
+// catchUp is for a member that is invited. It may have been away for so long that all the
+// nodes it knows have left, and the mesh hears none that it does not know.
+func (g *Greeter) catchUp(host string, news *wire.News) {
+	if m := g.Copy.Map(); news.GetVersion() == 0 {
+		g.send(host, wire.Greeting_HELLO, host, &wire.News{Version: m.Version(), Cluster: m.Cluster})
+	} else if news.Cluster == m.Cluster {
+		g.Copy.Add(news.After, news.Changes)
 	}
 }
 

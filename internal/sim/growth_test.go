@@ -102,6 +102,35 @@ func TestADeadNodeIsReplacedAfterItsGrace(t *testing.T) {
 	})
 }
 
+func TestANodeReturnsWhenAllThatItKnewHaveLeft(t *testing.T) {
+	eachSeed(t, "fourth", func(t *testing.T, seed uint64) {
+		mustHold(t, movingPlan(seed, 4), func(w *world) {
+			starts, old, sleeper := w.startWaiters(), w.others(w.nodes[3]), w.nodes[3]
+			wake := w.stop(record.Kill, sleeper)
+			newcomers := w.join(3)
+			w.sleep(2 * w.replaceAfter)
+			for _, n := range old {
+				w.must(w.drain(n, false), "%s may not be drained", n)
+			}
+			w.sleep(time.Second)
+			w.settle(time.Minute)
+			var restarts []func()
+			for _, n := range old {
+				restarts = append(restarts, w.stop(record.Kill, n))
+			}
+			w.sleep(2 * w.replaceAfter)
+
+			wake()
+			w.settle(time.Minute)
+			w.mustBeBalanced(append(newcomers, sleeper))
+			w.mustKeep(starts)
+			for _, restart := range restarts {
+				restart()
+			}
+		})
+	})
+}
+
 func TestAMoveToADeadNodeUndoesItself(t *testing.T) {
 	eachSeed(t, "fourth", func(t *testing.T, seed uint64) {
 		p := movingPlan(seed, 3)
