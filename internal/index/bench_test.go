@@ -1,3 +1,5 @@
+//go:build unix
+
 package index
 
 import (
@@ -33,11 +35,6 @@ func shipmentAt(n, stage int) Update {
 	return Update{shipmentKey(n), AppendEntry(nil, startedAt, endedAt, 1, terms)}
 }
 
-type design interface {
-	Apply([]Update)
-	first(term Term, limit int) []uint64
-}
-
 func (x *Index) first(term Term, limit int) (found []uint64) {
 	for rest := (Stretch{End: PageOf(shipmentKey(residents)) + 1}); rest.First < rest.End && len(found) < limit; {
 		var part Stretch
@@ -56,27 +53,17 @@ func (x *Index) first(term Term, limit int) (found []uint64) {
 	return found
 }
 
-var designs = map[string]func(*store.Store) design{
-	"pages":    func(rows *store.Store) design { return Open(rows, 1) },
-	"postings": func(rows *store.Store) design { return &postings{Index: Open(rows, 1)} },
-}
-
 type rig struct {
-	design
+	*Index
 	b       *testing.B
-	rows    *store.Store
 	batches int
 }
 
-func eachDesign(b *testing.B, run func(r *rig)) {
-	for name, open := range designs {
-		b.Run(name, func(b *testing.B) {
-			rows, err := store.Open(b.TempDir(), store.Options{})
-			require.NoError(b, err)
-			defer rows.Close()
-			run(&rig{design: open(rows), b: b, rows: rows})
-		})
-	}
+func newRig(b *testing.B) *rig {
+	rows, err := store.Open(b.TempDir(), store.Options{})
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, rows.Close()) })
+	return &rig{Index: Open(rows, 1), b: b}
 }
 
 func (r *rig) apply(updates []Update) {
@@ -129,38 +116,35 @@ func (r *rig) measure(batch func(number int) []Update) {
 
 // Each is a whole shipment, whose steps come within seconds.
 func BenchmarkShipment(b *testing.B) {
-	eachDesign(b, func(r *rig) {
-		r.measure(func(number int) (updates []Update) {
-			for stage := 1; stage < len(stages); stage++ {
-				for n := (number - stages[stage]) * perBatch; n >= 0 && n < (number-stages[stage]+1)*perBatch; n++ {
-					updates = append(updates, shipmentAt(n, stage))
-				}
+	r := newRig(b)
+	r.measure(func(number int) (updates []Update) {
+		for stage := 1; stage < len(stages); stage++ {
+			for n := (number - stages[stage]) * perBatch; n >= 0 && n < (number-stages[stage]+1)*perBatch; n++ {
+				updates = append(updates, shipmentAt(n, stage))
 			}
-			return updates
-		})
+		}
+		return updates
 	})
 }
 
 // Each is one step of a resident that is picked at random.
 func BenchmarkColdStep(b *testing.B) {
-	eachDesign(b, func(r *rig) {
-		r.settleResidents()
-		random := rand.New(rand.NewPCG(1, 1))
-		r.measure(func(number int) (updates []Update) {
-			for range perBatch {
-				updates = append(updates, shipmentAt(random.IntN(residents), 2+number%3))
-			}
-			return updates
-		})
+	r := newRig(b)
+	r.settleResidents()
+	random := rand.New(rand.NewPCG(1, 1))
+	r.measure(func(number int) (updates []Update) {
+		for range perBatch {
+			updates = append(updates, shipmentAt(random.IntN(residents), 2+number%3))
+		}
+		return updates
 	})
 }
 
 // One resident in 5,000 has the term.
 func BenchmarkFirstPageOfARareTerm(b *testing.B) {
-	eachDesign(b, func(r *rig) {
-		r.settleResidents()
-		for r.b.Loop() {
-			require.Len(r.b, r.first(NewTerm(Element, 1, 4), 100), 100)
-		}
-	})
+	r := newRig(b)
+	r.settleResidents()
+	for r.b.Loop() {
+		require.Len(r.b, r.first(NewTerm(Element, 1, 4), 100), 100)
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/steward"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -29,15 +30,32 @@ func newOnlooker(w *world) *onlooker {
 }
 
 func (o *onlooker) look() {
-	switch o.rand.IntN(3) {
+	switch o.rand.IntN(10) {
 	case 0:
+		o.disturb()
+	case 1, 2, 3:
 		o.count()
-	case 1:
+	case 4, 5, 6:
 		o.search()
 	default:
 		o.readFeed(o.rand.IntN(len(o.cursors)))
 	}
 	o.sleep(o.between(0, 2*time.Second))
+}
+
+// disturb stalls one replica's view for a moment, and then has it go on or begin anew.
+func (o *onlooker) disturb() {
+	n, shard := o.anyNode(), oneOf(o.rand, o.layout().Shards...).ID
+	steer := func(order steward.ViewOrder) {
+		if n.process != nil {
+			n.process.engine.SteerView(uint64(shard), order, func(steward.ViewStatus, error) {})
+		}
+	}
+	steer(steward.PauseView)
+	o.workers.spawn(func() {
+		o.sleep(o.between(0, 6*time.Second))
+		steer(oneOf(o.rand, steward.ResumeView, steward.RebuildView))
+	})
 }
 
 // advance holds an answer to the earlier ones, and reports whether it covers every slot.
