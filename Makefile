@@ -1,4 +1,4 @@
-# All but test-clients and test-postgres needs only Go. The tools are fetched by `go run`.
+# All but test-clients, test-postgres, test-feel and test-alerts needs only Go. The tools are fetched by `go run`.
 STATICCHECK := go run honnef.co/go/tools/cmd/staticcheck@v0.8.2
 BUF         := go run github.com/bufbuild/buf/cmd/buf@v1.76.0
 MODULE      := github.com/millrace-io/millrace
@@ -15,7 +15,7 @@ RACE_E2E      := KillingEachNode|Snapshot|EveryRoute
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
-.PHONY: build demo test test-unit test-race test-cluster test-disk test-clients test-postgres lint generate soak test-feel fuzz bench
+.PHONY: build demo test test-unit test-race test-cluster test-disk test-clients test-postgres lint generate soak test-feel test-alerts fuzz bench
 .NOTPARALLEL:
 
 build:
@@ -61,15 +61,20 @@ generate:
 soak: build
 	bin/millrace verify --nodes 5 --duration 1h
 	go test ./internal/sim -timeout 0 -seeds 5000 -nodes 1000
-	$(MAKE) test-feel fuzz
+	$(MAKE) test-feel test-alerts fuzz
 
 # Compares FEEL with Camunda's library, which Maven fetches. Needs Java 17.
 test-feel:
 	go test -count 1 -tags oracle -run Oracle -v ./internal/feel
 
+test-alerts:
+	@command -v promtool >/dev/null || { set -x; apt-get update -q && apt-get install -qy --no-install-recommends prometheus; }
+	promtool check config --syntax-only deploy/prometheus/prometheus.yml
+	promtool test rules deploy/prometheus/alerts_test.yml
+
 fuzz:
 	@grep -r --include '*_test.go' -o '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | while read -r package target; do \
-		(set -x; go test "$$package" -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ_TIME)) || exit 1; \
+		(set -x; go test "$$package" -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 100x) || exit 1; \
 	done
 
 bench: build

@@ -117,3 +117,18 @@ func TestReadsComeBackInGoTerms(t *testing.T) {
 		require.Equal(t, client.Shard{ID: 1, Leader: 1, Replicas: []int64{1}, FirstKey: 1, LastKey: 99}, must(c.Cluster(ctx)).Shards[0])
 	})
 }
+
+func TestDecisionsComeBackInGoTerms(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := new(gatewaytest.Script)
+		c, ctx := oneNode(t, engine), t.Context()
+		duty := client.Decision{Key: 11, ID: "duty", Version: 3, RequirementsKey: 10}
+		require.Equal(t, client.Evaluation{Decision: duty, Output: json.RawMessage("7")},
+			must(c.Evaluate(ctx, client.EvaluateRequest{DecisionID: "duty", Variables: map[string]int{"a": 1}})))
+		requireRequests(t, engine.Seen(), `evaluate_decision {decision_id: "duty" variables: '{"a":1}'}`)
+
+		deployed := must(c.Deploy(ctx, client.DeployRequest{Resources: []client.Resource{{Name: "customs.dmn"}, {Name: "claim.form"}}}))
+		require.Equal(t, []client.Decision{duty}, deployed.Decisions)
+		require.Equal(t, []client.Form{{Key: 12, ID: "claim", Version: 5}}, deployed.Forms)
+	})
+}

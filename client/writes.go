@@ -32,11 +32,13 @@ type Definition struct {
 type Deployment struct {
 	Key         int64
 	Definitions []Definition
+	Decisions   []Decision
+	Forms       []Form
 	// UnreachedNodes may still start an earlier version.
 	UnreachedNodes []int64
 }
 
-// Deploy makes the processes in the resources available to start.
+// Deploy makes the processes, decisions and forms in the resources available.
 func (c *Client) Deploy(ctx context.Context, r DeployRequest) (Deployment, error) {
 	op := &api.Deploy{Resources: convert(r.Resources, func(r Resource) *api.Resource {
 		return &api.Resource{Name: r.Name, Content: r.Content}
@@ -46,6 +48,8 @@ func (c *Client) Deploy(ctx context.Context, r DeployRequest) (Deployment, error
 	return Deployment{
 		Key:            int64(d.GetKey()),
 		Definitions:    convert(d.GetDefinitions(), definitionOf),
+		Decisions:      convert(d.GetDecisions(), decisionOf),
+		Forms:          convert(d.GetForms(), formOf),
 		UnreachedNodes: signed(d.GetUnreachedNodes()),
 	}, err
 }

@@ -53,12 +53,25 @@ func write(method string, body object, path string, args ...any) request {
 
 func post(body object, path string, args ...any) request { return write("POST", body, path, args...) }
 
-func deployment(files ...string) request {
+type file struct {
+	name    string
+	content []byte
+}
+
+func deployment(models ...string) request {
+	var files []file
+	for i, content := range models {
+		files = append(files, file{fmt.Sprintf("file-%d.bpmn", i+1), []byte(content)})
+	}
+	return deploymentOf(files...)
+}
+
+func deploymentOf(files ...file) request {
 	var body bytes.Buffer
 	form := multipart.NewWriter(&body)
-	for i, content := range files {
-		part, _ := form.CreateFormFile("resources", fmt.Sprintf("file-%d.bpmn", i+1))
-		_, _ = io.WriteString(part, content)
+	for _, f := range files {
+		part, _ := form.CreateFormFile("resources", f.name)
+		_, _ = part.Write(f.content)
 	}
 	_ = form.Close()
 	return request{"POST", "/v2/deployments", body.String(), form.FormDataContentType(), rand.Text()}

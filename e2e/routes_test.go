@@ -60,6 +60,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	useNodeRoutes(d)
 	useRepairRoutes(d)
 	useDecisionRoutes(d)
+	useFormRoutes(d)
 }
 
 func useJobRoutes(d door, key rest.Key) {
@@ -88,12 +89,6 @@ func useEventRoutes(d door, key rest.Key, o order) {
 	message := answer[rest.Published](d, o.payment(object{"price": 2})).MessageKey
 	await(d.t, "the message is delivered", func() bool { return read[object](d, "/api/v1/messages/%d", message)["state"] == "DELIVERED" })
 	require.Contains(d.t, d.must(get("/api/v1/messages/%d", message)).body, fmt.Sprint(key))
-}
-
-func useDecisionRoutes(d door) {
-	d.run("deploy", "../examples/models/customs-check.dmn")
-	question := object{"decisionDefinitionId": "customs-check", "variables": object{"country": "NO", "items": []object{{"price": 900, "quantity": 2}}}}
-	require.JSONEq(d.t, `{"lane": "red", "hold": "PT48H"}`, answer[rest.DecisionResult](d, post(question, "/v2/decision-definitions/evaluation")).Output)
 }
 
 func useNodeRoutes(d door) {

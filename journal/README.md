@@ -10,6 +10,7 @@ One file for each decision: the problem, what was tried, and what failed.
 | [splits](splits.md), [rebalancing](rebalancing.md) | Splitting and moving shards that serve, and deciding which |
 | [journal-format](journal-format.md) | An instance is its journal |
 | [feel](feel.md) | Keeping FEEL deterministic and bounded |
+| [decisions](decisions.md) | Which version of a decision, on every replica alike |
 | [write-back-store](write-back-store.md) | Rows wait in memory for a checkpoint |
 | [raft-log](raft-log.md) | One log for all of a node's groups |
 | [mail](mail.md), [late-mail](late-mail.md) | Between shards, without channels |
@@ -22,5 +23,6 @@ One file for each decision: the problem, what was tried, and what failed.
 | [slow-requests](slow-requests.md) | Where the slow requests came from |
 | [client-stream](client-stream.md) | Batching between clients and nodes |
 | [stock-clients](stock-clients.md) | Serving clients that we cannot change, and job streams that take too much |
+| [metrics](metrics.md) | Metrics and traces that cost next to nothing |
 | [load-generator](load-generator.md) | Checking millions of shipments without remembering them |
 | [verify](verify.md), [simulation](simulation.md) | Judging the promises |

@@ -54,16 +54,24 @@ more to us than the difference. Patterns are compiled once per evaluation, about
 
 ## Against Camunda's library
 
-We ran 430 of the examples through `feel-engine` 1.21.0, once and outside the test suite; 380 printed
-the same. The comparison changed three things: `string()` keeps trailing zeros, positions past the end
-of a list are not errors, and JSON writes durations in hours (`PT49H`). What still differs:
+A first comparison with `feel-engine` 1.21.0, of 430 examples by hand, changed three things: `string()` keeps
+trailing zeros, positions past the end of a list are not errors, and JSON writes durations in hours (`PT49H`).
 
-- We give 34 digits for roots, logarithms and powers where it gives a double, and keep fractions when
-  scaling, dividing or printing durations.
-- We give null in several places where it fails, such as `log(0)` and `modulo(1, 0)`.
-- One instant in two zones is equal. Strings count code points rather than UTF-16 units. Years end at
-  9999. `now()` is in UTC.
-- We accept more: recursion, a loop source that uses an earlier loop variable, ranges as values,
-  `1e3`, `\u` escapes.
-- Patterns have no look-around or back-references, and are null if they use them.
-- `uuid()` and `random number()` are refused at compile time.
+`make test-feel` now does it in 20 s, with 76,000 questions: the examples, every operator and unary test on every pair
+of some fifty operands, and 400 random calls of each signature. At first 2,875 of 75,045 answers differed. We mended whatever
+the library answers usefully:
+
+- `decimal` takes a rounding mode, and six functions take the library's names for their parameters.
+- `concatenate` and `union` of one list of lists join those.
+- A local date and time that is given a zone keeps its clock, and is neither equal nor unequal to one with a zone.
+- Unknown flags of a pattern are passed over. `upper case("ß")` is `"SS"`.
+- Null does not pass a range whose bounds are missing.
+
+The documents do not say that a cell which is a true condition passes any input. Asking the library showed it.
+
+About 1,700 answers still differ, nearly half of them where it fails and we give null, and most others for arguments that make
+no sense. [The list](../internal/feel/testdata/oracle/differences) has a pattern and a reason for each kind. We did not
+copy what looks like a mistake: `PT2H * 0.125` is zero there, and `not(true)` passes nothing.
+
+`uuid()` and `random number()` were at first refused, but models use them for correlation keys. They are now a hash of the
+instance, its version, the step's work so far and the time.

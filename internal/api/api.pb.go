@@ -160,6 +160,60 @@ func (State) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_v1_api_proto_rawDescGZIP(), []int{1}
 }
 
+// What the key is a key of.
+type GetResource_Kind int32
+
+const (
+	GetResource_FORM         GetResource_Kind = 0
+	GetResource_DECISION     GetResource_Kind = 1
+	GetResource_REQUIREMENTS GetResource_Kind = 2
+	// Stands for the task's form.
+	GetResource_USER_TASK GetResource_Kind = 3
+)
+
+// Enum value maps for GetResource_Kind.
+var (
+	GetResource_Kind_name = map[int32]string{
+		0: "FORM",
+		1: "DECISION",
+		2: "REQUIREMENTS",
+		3: "USER_TASK",
+	}
+	GetResource_Kind_value = map[string]int32{
+		"FORM":         0,
+		"DECISION":     1,
+		"REQUIREMENTS": 2,
+		"USER_TASK":    3,
+	}
+)
+
+func (x GetResource_Kind) Enum() *GetResource_Kind {
+	p := new(GetResource_Kind)
+	*p = x
+	return p
+}
+
+func (x GetResource_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GetResource_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_v1_api_proto_enumTypes[2].Descriptor()
+}
+
+func (GetResource_Kind) Type() protoreflect.EnumType {
+	return &file_millrace_v1_api_proto_enumTypes[2]
+}
+
+func (x GetResource_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GetResource_Kind.Descriptor instead.
+func (GetResource_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46, 0}
+}
+
 type UserTask_State int32
 
 const (
@@ -193,11 +247,11 @@ func (x UserTask_State) String() string {
 }
 
 func (UserTask_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[2].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[3].Descriptor()
 }
 
 func (UserTask_State) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[2]
+	return &file_millrace_v1_api_proto_enumTypes[3]
 }
 
 func (x UserTask_State) Number() protoreflect.EnumNumber {
@@ -242,11 +296,11 @@ func (x MessageStatus_State) String() string {
 }
 
 func (MessageStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[3].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[4].Descriptor()
 }
 
 func (MessageStatus_State) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[3]
+	return &file_millrace_v1_api_proto_enumTypes[4]
 }
 
 func (x MessageStatus_State) Number() protoreflect.EnumNumber {
@@ -3846,10 +3900,11 @@ func (x *Form) GetVersionTag() string {
 	return ""
 }
 
-// GetResource asks for the file of a form, a decision or a graph of decisions.
+// GetResource asks for the file of a form or of decisions.
 type GetResource struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ResourceKey   uint64                 `protobuf:"varint,1,opt,name=resource_key,json=resourceKey,proto3" json:"resource_key,omitempty"`
+	Key           uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	Kind          GetResource_Kind       `protobuf:"varint,2,opt,name=kind,proto3,enum=millrace.v1.GetResource_Kind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3884,20 +3939,25 @@ func (*GetResource) Descriptor() ([]byte, []int) {
 	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
-func (x *GetResource) GetResourceKey() uint64 {
+func (x *GetResource) GetKey() uint64 {
 	if x != nil {
-		return x.ResourceKey
+		return x.Key
 	}
 	return 0
 }
 
-// StoredResource has either a form or requirements, and with those a decision if one was asked for.
+func (x *GetResource) GetKind() GetResource_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return GetResource_FORM
+}
+
 type StoredResource struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	Form          *Form                  `protobuf:"bytes,2,opt,name=form,proto3" json:"form,omitempty"`
-	Requirements  *Requirements          `protobuf:"bytes,3,opt,name=requirements,proto3" json:"requirements,omitempty"`
-	Decision      *Decision              `protobuf:"bytes,4,opt,name=decision,proto3" json:"decision,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Content []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	// Set if it is a form.
+	Form          *Form `protobuf:"bytes,2,opt,name=form,proto3" json:"form,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3942,20 +4002,6 @@ func (x *StoredResource) GetContent() []byte {
 func (x *StoredResource) GetForm() *Form {
 	if x != nil {
 		return x.Form
-	}
-	return nil
-}
-
-func (x *StoredResource) GetRequirements() *Requirements {
-	if x != nil {
-		return x.Requirements
-	}
-	return nil
-}
-
-func (x *StoredResource) GetDecision() *Decision {
-	if x != nil {
-		return x.Decision
 	}
 	return nil
 }
@@ -4498,6 +4544,10 @@ type UserTask struct {
 	// The id of a deployed form, or a reference that only the client understands.
 	FormId                string `protobuf:"bytes,14,opt,name=form_id,json=formId,proto3" json:"form_id,omitempty"`
 	ExternalFormReference string `protobuf:"bytes,15,opt,name=external_form_reference,json=externalFormReference,proto3" json:"external_form_reference,omitempty"`
+	// Which version of the form: 0 for the latest, 1 for the one deployed with the
+	// process, and 2 for the latest with the tag.
+	FormBinding    int32  `protobuf:"varint,40,opt,name=form_binding,json=formBinding,proto3" json:"form_binding,omitempty"`
+	FormVersionTag string `protobuf:"bytes,41,opt,name=form_version_tag,json=formVersionTag,proto3" json:"form_version_tag,omitempty"`
 	// A JSON object of strings.
 	CustomHeaders []byte `protobuf:"bytes,16,opt,name=custom_headers,json=customHeaders,proto3" json:"custom_headers,omitempty"`
 	CreatedAt     int64  `protobuf:"varint,17,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
@@ -4637,6 +4687,20 @@ func (x *UserTask) GetFormId() string {
 func (x *UserTask) GetExternalFormReference() string {
 	if x != nil {
 		return x.ExternalFormReference
+	}
+	return ""
+}
+
+func (x *UserTask) GetFormBinding() int32 {
+	if x != nil {
+		return x.FormBinding
+	}
+	return 0
+}
+
+func (x *UserTask) GetFormVersionTag() string {
+	if x != nil {
+		return x.FormVersionTag
 	}
 	return ""
 }
@@ -6622,14 +6686,18 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x05R\aversion\x12#\n" +
 	"\rresource_name\x18\x04 \x01(\tR\fresourceName\x12\x1f\n" +
 	"\vversion_tag\x18\x05 \x01(\tR\n" +
-	"versionTag\"0\n" +
-	"\vGetResource\x12!\n" +
-	"\fresource_key\x18\x01 \x01(\x04R\vresourceKey\"\xc3\x01\n" +
+	"versionTag\"\x93\x01\n" +
+	"\vGetResource\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1d.millrace.v1.GetResource.KindR\x04kind\"?\n" +
+	"\x04Kind\x12\b\n" +
+	"\x04FORM\x10\x00\x12\f\n" +
+	"\bDECISION\x10\x01\x12\x10\n" +
+	"\fREQUIREMENTS\x10\x02\x12\r\n" +
+	"\tUSER_TASK\x10\x03\"Q\n" +
 	"\x0eStoredResource\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12%\n" +
-	"\x04form\x18\x02 \x01(\v2\x11.millrace.v1.FormR\x04form\x12=\n" +
-	"\frequirements\x18\x03 \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x121\n" +
-	"\bdecision\x18\x04 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\"t\n" +
+	"\x04form\x18\x02 \x01(\v2\x11.millrace.v1.FormR\x04form\"t\n" +
 	"\x10EvaluateDecision\x12\x1f\n" +
 	"\vdecision_id\x18\x01 \x01(\tR\n" +
 	"decisionId\x12!\n" +
@@ -6675,7 +6743,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	" \x01(\x03R\bdeadline\x12\x1c\n" +
 	"\tvariables\x18\v \x01(\fR\tvariables\x12\x1f\n" +
 	"\vbusiness_id\x18\f \x01(\tR\n" +
-	"businessId\"\xc2\x05\n" +
+	"businessId\"\x8f\x06\n" +
 	"\bUserTask\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.millrace.v1.UserTask.StateR\x05state\x12!\n" +
@@ -6695,7 +6763,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x0efollow_up_date\x18\f \x01(\tR\ffollowUpDate\x12\x1a\n" +
 	"\bpriority\x18\r \x01(\x05R\bpriority\x12\x17\n" +
 	"\aform_id\x18\x0e \x01(\tR\x06formId\x126\n" +
-	"\x17external_form_reference\x18\x0f \x01(\tR\x15externalFormReference\x12%\n" +
+	"\x17external_form_reference\x18\x0f \x01(\tR\x15externalFormReference\x12!\n" +
+	"\fform_binding\x18( \x01(\x05R\vformBinding\x12(\n" +
+	"\x10form_version_tag\x18) \x01(\tR\x0eformVersionTag\x12%\n" +
 	"\x0ecustom_headers\x18\x10 \x01(\fR\rcustomHeaders\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x11 \x01(\x03R\tcreatedAt\x12\x19\n" +
@@ -6901,222 +6971,222 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 	return file_millrace_v1_api_proto_rawDescData
 }
 
-var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(State)(0),                // 1: millrace.v1.State
-	(UserTask_State)(0),       // 2: millrace.v1.UserTask.State
-	(MessageStatus_State)(0),  // 3: millrace.v1.MessageStatus.State
-	(*RequestBatch)(nil),      // 4: millrace.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 5: millrace.v1.ResponseBatch
-	(*Request)(nil),           // 6: millrace.v1.Request
-	(*Response)(nil),          // 7: millrace.v1.Response
-	(*Start)(nil),             // 8: millrace.v1.Start
-	(*Await)(nil),             // 9: millrace.v1.Await
-	(*Publish)(nil),           // 10: millrace.v1.Publish
-	(*Broadcast)(nil),         // 11: millrace.v1.Broadcast
-	(*SendMessage)(nil),       // 12: millrace.v1.SendMessage
-	(*Cancel)(nil),            // 13: millrace.v1.Cancel
-	(*ActivateJobs)(nil),      // 14: millrace.v1.ActivateJobs
-	(*CompleteJob)(nil),       // 15: millrace.v1.CompleteJob
-	(*FailJob)(nil),           // 16: millrace.v1.FailJob
-	(*ThrowError)(nil),        // 17: millrace.v1.ThrowError
-	(*UpdateJob)(nil),         // 18: millrace.v1.UpdateJob
-	(*ResolveIncident)(nil),   // 19: millrace.v1.ResolveIncident
-	(*SetVariables)(nil),      // 20: millrace.v1.SetVariables
-	(*Modify)(nil),            // 21: millrace.v1.Modify
-	(*Activation)(nil),        // 22: millrace.v1.Activation
-	(*ScopedVariables)(nil),   // 23: millrace.v1.ScopedVariables
-	(*Termination)(nil),       // 24: millrace.v1.Termination
-	(*Migrate)(nil),           // 25: millrace.v1.Migrate
-	(*ElementMapping)(nil),    // 26: millrace.v1.ElementMapping
-	(*CompleteUserTask)(nil),  // 27: millrace.v1.CompleteUserTask
-	(*AssignUserTask)(nil),    // 28: millrace.v1.AssignUserTask
-	(*UpdateUserTask)(nil),    // 29: millrace.v1.UpdateUserTask
-	(*Names)(nil),             // 30: millrace.v1.Names
-	(*GetUserTask)(nil),       // 31: millrace.v1.GetUserTask
-	(*DeleteResource)(nil),    // 32: millrace.v1.DeleteResource
-	(*Deploy)(nil),            // 33: millrace.v1.Deploy
-	(*Resource)(nil),          // 34: millrace.v1.Resource
-	(*GetView)(nil),           // 35: millrace.v1.GetView
-	(*GetInstance)(nil),       // 36: millrace.v1.GetInstance
-	(*GetJournal)(nil),        // 37: millrace.v1.GetJournal
-	(*GetMessage)(nil),        // 38: millrace.v1.GetMessage
-	(*GetSignal)(nil),         // 39: millrace.v1.GetSignal
-	(*ListInstances)(nil),     // 40: millrace.v1.ListInstances
-	(*GetCluster)(nil),        // 41: millrace.v1.GetCluster
-	(*BeginBackup)(nil),       // 42: millrace.v1.BeginBackup
-	(*GetBackup)(nil),         // 43: millrace.v1.GetBackup
-	(*Backup)(nil),            // 44: millrace.v1.Backup
-	(*Definition)(nil),        // 45: millrace.v1.Definition
-	(*Deployment)(nil),        // 46: millrace.v1.Deployment
-	(*Requirements)(nil),      // 47: millrace.v1.Requirements
-	(*Decision)(nil),          // 48: millrace.v1.Decision
-	(*Form)(nil),              // 49: millrace.v1.Form
-	(*GetResource)(nil),       // 50: millrace.v1.GetResource
-	(*StoredResource)(nil),    // 51: millrace.v1.StoredResource
-	(*EvaluateDecision)(nil),  // 52: millrace.v1.EvaluateDecision
-	(*Evaluation)(nil),        // 53: millrace.v1.Evaluation
-	(*EvaluatedDecision)(nil), // 54: millrace.v1.EvaluatedDecision
-	(*EvaluatedValue)(nil),    // 55: millrace.v1.EvaluatedValue
-	(*MatchedRule)(nil),       // 56: millrace.v1.MatchedRule
-	(*Jobs)(nil),              // 57: millrace.v1.Jobs
-	(*Job)(nil),               // 58: millrace.v1.Job
-	(*UserTask)(nil),          // 59: millrace.v1.UserTask
-	(*View)(nil),              // 60: millrace.v1.View
-	(*Found)(nil),             // 61: millrace.v1.Found
-	(*Item)(nil),              // 62: millrace.v1.Item
-	(*Counts)(nil),            // 63: millrace.v1.Counts
-	(*DefinitionCount)(nil),   // 64: millrace.v1.DefinitionCount
-	(*Feed)(nil),              // 65: millrace.v1.Feed
-	(*FeedStep)(nil),          // 66: millrace.v1.FeedStep
-	(*Instance)(nil),          // 67: millrace.v1.Instance
-	(*Wait)(nil),              // 68: millrace.v1.Wait
-	(*Journal)(nil),           // 69: millrace.v1.Journal
-	(*Event)(nil),             // 70: millrace.v1.Event
-	(*MessageStatus)(nil),     // 71: millrace.v1.MessageStatus
-	(*Delivery)(nil),          // 72: millrace.v1.Delivery
-	(*SignalStatus)(nil),      // 73: millrace.v1.SignalStatus
-	(*Keys)(nil),              // 74: millrace.v1.Keys
-	(*Drain)(nil),             // 75: millrace.v1.Drain
-	(*Cluster)(nil),           // 76: millrace.v1.Cluster
-	(*Move)(nil),              // 77: millrace.v1.Move
-	(*Node)(nil),              // 78: millrace.v1.Node
-	(*Shard)(nil),             // 79: millrace.v1.Shard
-	(*Search)(nil),            // 80: millrace.v1.Search
-	(*Count)(nil),             // 81: millrace.v1.Count
-	(*GetDefinition)(nil),     // 82: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 83: millrace.v1.ReadFeed
-	(*Place)(nil),             // 84: millrace.v1.Place
-	(*Coverage)(nil),          // 85: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 86: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 87: millrace.v1.Variable
-	(*HourCount)(nil),         // 88: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 89: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 90: millrace.v1.FeedCursor
+	(GetResource_Kind)(0),     // 2: millrace.v1.GetResource.Kind
+	(UserTask_State)(0),       // 3: millrace.v1.UserTask.State
+	(MessageStatus_State)(0),  // 4: millrace.v1.MessageStatus.State
+	(*RequestBatch)(nil),      // 5: millrace.v1.RequestBatch
+	(*ResponseBatch)(nil),     // 6: millrace.v1.ResponseBatch
+	(*Request)(nil),           // 7: millrace.v1.Request
+	(*Response)(nil),          // 8: millrace.v1.Response
+	(*Start)(nil),             // 9: millrace.v1.Start
+	(*Await)(nil),             // 10: millrace.v1.Await
+	(*Publish)(nil),           // 11: millrace.v1.Publish
+	(*Broadcast)(nil),         // 12: millrace.v1.Broadcast
+	(*SendMessage)(nil),       // 13: millrace.v1.SendMessage
+	(*Cancel)(nil),            // 14: millrace.v1.Cancel
+	(*ActivateJobs)(nil),      // 15: millrace.v1.ActivateJobs
+	(*CompleteJob)(nil),       // 16: millrace.v1.CompleteJob
+	(*FailJob)(nil),           // 17: millrace.v1.FailJob
+	(*ThrowError)(nil),        // 18: millrace.v1.ThrowError
+	(*UpdateJob)(nil),         // 19: millrace.v1.UpdateJob
+	(*ResolveIncident)(nil),   // 20: millrace.v1.ResolveIncident
+	(*SetVariables)(nil),      // 21: millrace.v1.SetVariables
+	(*Modify)(nil),            // 22: millrace.v1.Modify
+	(*Activation)(nil),        // 23: millrace.v1.Activation
+	(*ScopedVariables)(nil),   // 24: millrace.v1.ScopedVariables
+	(*Termination)(nil),       // 25: millrace.v1.Termination
+	(*Migrate)(nil),           // 26: millrace.v1.Migrate
+	(*ElementMapping)(nil),    // 27: millrace.v1.ElementMapping
+	(*CompleteUserTask)(nil),  // 28: millrace.v1.CompleteUserTask
+	(*AssignUserTask)(nil),    // 29: millrace.v1.AssignUserTask
+	(*UpdateUserTask)(nil),    // 30: millrace.v1.UpdateUserTask
+	(*Names)(nil),             // 31: millrace.v1.Names
+	(*GetUserTask)(nil),       // 32: millrace.v1.GetUserTask
+	(*DeleteResource)(nil),    // 33: millrace.v1.DeleteResource
+	(*Deploy)(nil),            // 34: millrace.v1.Deploy
+	(*Resource)(nil),          // 35: millrace.v1.Resource
+	(*GetView)(nil),           // 36: millrace.v1.GetView
+	(*GetInstance)(nil),       // 37: millrace.v1.GetInstance
+	(*GetJournal)(nil),        // 38: millrace.v1.GetJournal
+	(*GetMessage)(nil),        // 39: millrace.v1.GetMessage
+	(*GetSignal)(nil),         // 40: millrace.v1.GetSignal
+	(*ListInstances)(nil),     // 41: millrace.v1.ListInstances
+	(*GetCluster)(nil),        // 42: millrace.v1.GetCluster
+	(*BeginBackup)(nil),       // 43: millrace.v1.BeginBackup
+	(*GetBackup)(nil),         // 44: millrace.v1.GetBackup
+	(*Backup)(nil),            // 45: millrace.v1.Backup
+	(*Definition)(nil),        // 46: millrace.v1.Definition
+	(*Deployment)(nil),        // 47: millrace.v1.Deployment
+	(*Requirements)(nil),      // 48: millrace.v1.Requirements
+	(*Decision)(nil),          // 49: millrace.v1.Decision
+	(*Form)(nil),              // 50: millrace.v1.Form
+	(*GetResource)(nil),       // 51: millrace.v1.GetResource
+	(*StoredResource)(nil),    // 52: millrace.v1.StoredResource
+	(*EvaluateDecision)(nil),  // 53: millrace.v1.EvaluateDecision
+	(*Evaluation)(nil),        // 54: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil), // 55: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),    // 56: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),       // 57: millrace.v1.MatchedRule
+	(*Jobs)(nil),              // 58: millrace.v1.Jobs
+	(*Job)(nil),               // 59: millrace.v1.Job
+	(*UserTask)(nil),          // 60: millrace.v1.UserTask
+	(*View)(nil),              // 61: millrace.v1.View
+	(*Found)(nil),             // 62: millrace.v1.Found
+	(*Item)(nil),              // 63: millrace.v1.Item
+	(*Counts)(nil),            // 64: millrace.v1.Counts
+	(*DefinitionCount)(nil),   // 65: millrace.v1.DefinitionCount
+	(*Feed)(nil),              // 66: millrace.v1.Feed
+	(*FeedStep)(nil),          // 67: millrace.v1.FeedStep
+	(*Instance)(nil),          // 68: millrace.v1.Instance
+	(*Wait)(nil),              // 69: millrace.v1.Wait
+	(*Journal)(nil),           // 70: millrace.v1.Journal
+	(*Event)(nil),             // 71: millrace.v1.Event
+	(*MessageStatus)(nil),     // 72: millrace.v1.MessageStatus
+	(*Delivery)(nil),          // 73: millrace.v1.Delivery
+	(*SignalStatus)(nil),      // 74: millrace.v1.SignalStatus
+	(*Keys)(nil),              // 75: millrace.v1.Keys
+	(*Drain)(nil),             // 76: millrace.v1.Drain
+	(*Cluster)(nil),           // 77: millrace.v1.Cluster
+	(*Move)(nil),              // 78: millrace.v1.Move
+	(*Node)(nil),              // 79: millrace.v1.Node
+	(*Shard)(nil),             // 80: millrace.v1.Shard
+	(*Search)(nil),            // 81: millrace.v1.Search
+	(*Count)(nil),             // 82: millrace.v1.Count
+	(*GetDefinition)(nil),     // 83: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 84: millrace.v1.ReadFeed
+	(*Place)(nil),             // 85: millrace.v1.Place
+	(*Coverage)(nil),          // 86: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 87: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 88: millrace.v1.Variable
+	(*HourCount)(nil),         // 89: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 90: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 91: millrace.v1.FeedCursor
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
-	6,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
-	7,   // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
-	8,   // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
-	10,  // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
-	15,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
-	14,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
-	35,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	80,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	81,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	82,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	83,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
-	11,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
-	12,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
-	13,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
-	16,  // 14: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
-	17,  // 15: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
-	18,  // 16: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
-	19,  // 17: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
-	20,  // 18: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
-	21,  // 19: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
-	25,  // 20: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
-	27,  // 21: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
-	28,  // 22: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
-	29,  // 23: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
-	31,  // 24: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
-	32,  // 25: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
-	33,  // 26: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
-	36,  // 27: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
-	37,  // 28: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
-	38,  // 29: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
-	39,  // 30: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
-	40,  // 31: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
-	41,  // 32: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
-	42,  // 33: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
-	43,  // 34: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
-	75,  // 35: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
-	52,  // 36: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
-	50,  // 37: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
+	7,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
+	8,   // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
+	9,   // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
+	11,  // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
+	16,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
+	15,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
+	36,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
+	81,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	82,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	83,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	84,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	12,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
+	13,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
+	14,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
+	17,  // 14: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
+	18,  // 15: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
+	19,  // 16: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
+	20,  // 17: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
+	21,  // 18: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
+	22,  // 19: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
+	26,  // 20: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
+	28,  // 21: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
+	29,  // 22: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
+	30,  // 23: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
+	32,  // 24: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
+	33,  // 25: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
+	34,  // 26: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
+	37,  // 27: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
+	38,  // 28: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
+	39,  // 29: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
+	40,  // 30: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
+	41,  // 31: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
+	42,  // 32: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
+	43,  // 33: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
+	44,  // 34: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
+	76,  // 35: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
+	53,  // 36: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
+	51,  // 37: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
 	0,   // 38: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	45,  // 39: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	59,  // 40: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	57,  // 41: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	60,  // 42: millrace.v1.Response.view:type_name -> millrace.v1.View
-	61,  // 43: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	63,  // 44: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	65,  // 45: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	46,  // 46: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	67,  // 47: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	69,  // 48: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	71,  // 49: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	73,  // 50: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	74,  // 51: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	76,  // 52: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	44,  // 53: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
-	53,  // 54: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	51,  // 55: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	9,   // 56: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	22,  // 57: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	24,  // 58: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	23,  // 59: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	26,  // 60: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	30,  // 61: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	30,  // 62: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	34,  // 63: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	9,   // 64: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	45,  // 65: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	47,  // 66: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	48,  // 67: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	49,  // 68: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	49,  // 69: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	47,  // 70: millrace.v1.StoredResource.requirements:type_name -> millrace.v1.Requirements
-	48,  // 71: millrace.v1.StoredResource.decision:type_name -> millrace.v1.Decision
-	48,  // 72: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	54,  // 73: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	48,  // 74: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	55,  // 75: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	56,  // 76: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	55,  // 77: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	58,  // 78: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	45,  // 79: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	2,   // 80: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	45,  // 81: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	1,   // 82: millrace.v1.View.state:type_name -> millrace.v1.State
-	45,  // 83: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	62,  // 84: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	84,  // 85: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	85,  // 86: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	84,  // 87: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	60,  // 88: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	86,  // 89: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	87,  // 90: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	59,  // 91: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	64,  // 92: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	88,  // 93: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	85,  // 94: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	45,  // 95: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	89,  // 96: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	66,  // 97: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	90,  // 98: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	90,  // 99: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	45,  // 100: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	70,  // 101: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	60,  // 102: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	68,  // 103: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	70,  // 104: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	59,  // 105: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	3,   // 106: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	72,  // 107: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	78,  // 108: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	79,  // 109: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	77,  // 110: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	79,  // 111: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	79,  // 112: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	4,   // 113: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	5,   // 114: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	114, // [114:115] is the sub-list for method output_type
-	113, // [113:114] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	46,  // 39: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	60,  // 40: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	58,  // 41: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	61,  // 42: millrace.v1.Response.view:type_name -> millrace.v1.View
+	62,  // 43: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	64,  // 44: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	66,  // 45: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	47,  // 46: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	68,  // 47: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	70,  // 48: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	72,  // 49: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	74,  // 50: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	75,  // 51: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	77,  // 52: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	45,  // 53: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
+	54,  // 54: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	52,  // 55: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	10,  // 56: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	23,  // 57: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	25,  // 58: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	24,  // 59: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	27,  // 60: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	31,  // 61: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	31,  // 62: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	35,  // 63: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	10,  // 64: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	46,  // 65: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	48,  // 66: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	49,  // 67: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	50,  // 68: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	2,   // 69: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
+	50,  // 70: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	49,  // 71: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	55,  // 72: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	49,  // 73: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	56,  // 74: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	57,  // 75: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	56,  // 76: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	59,  // 77: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	46,  // 78: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	3,   // 79: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	46,  // 80: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	1,   // 81: millrace.v1.View.state:type_name -> millrace.v1.State
+	46,  // 82: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	63,  // 83: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	85,  // 84: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	86,  // 85: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	85,  // 86: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	61,  // 87: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	87,  // 88: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	88,  // 89: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	60,  // 90: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	65,  // 91: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	89,  // 92: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	86,  // 93: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	46,  // 94: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	90,  // 95: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	67,  // 96: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	91,  // 97: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	91,  // 98: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	46,  // 99: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	71,  // 100: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	61,  // 101: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	69,  // 102: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	71,  // 103: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	60,  // 104: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	4,   // 105: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	73,  // 106: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	79,  // 107: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	80,  // 108: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	78,  // 109: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	80,  // 110: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	80,  // 111: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	5,   // 112: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	6,   // 113: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	113, // [113:114] is the sub-list for method output_type
+	112, // [112:113] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -7189,7 +7259,7 @@ func file_millrace_v1_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -54,8 +55,8 @@ func (e *Engine) evaluateDecision(op *api.EvaluateDecision, done func(*api.Respo
 	l := lookUp{
 		what: fmt.Sprintf("decision %q", cmp.Or(op.DecisionId, fmt.Sprint(op.DecisionKey))),
 		find: func(m *catalog.Map) *catalog.Resource {
-			if r := m.Resource(op.DecisionKey); r != nil && r.Decision != nil {
-				return r
+			if op.DecisionKey != 0 {
+				return resourceOfKind(m, api.GetResource_DECISION, op.DecisionKey)
 			}
 			return m.BoundResource(&record.Binding{Kind: record.Binding_DECISION, Id: op.DecisionId})
 		},
@@ -87,14 +88,40 @@ func (e *Engine) evaluate(r *catalog.Resource, doc []byte) *api.Response {
 }
 
 func (e *Engine) getResource(op *api.GetResource, done func(*api.Response)) {
-	e.consult(lookUp{
-		what:   fmt.Sprint("a decision or form with key ", op.ResourceKey),
-		find:   func(m *catalog.Map) *catalog.Resource { return m.Resource(op.ResourceKey) },
-		answer: describeResource,
-	}, 1, done)
+	if op.Kind == api.GetResource_USER_TASK {
+		e.getTaskForm(op.Key, done)
+		return
+	}
+	find := func(m *catalog.Map) *catalog.Resource { return resourceOfKind(m, op.Kind, op.Key) }
+	e.consult(lookUp{fmt.Sprint(strings.ToLower(op.Kind.String()), " ", op.Key), find, describeResource}, 1, done)
+}
+
+func (e *Engine) getTaskForm(key uint64, done func(*api.Response)) {
+	e.read(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: key}}}, func(response *api.Response) {
+		switch task := response.GetUserTask(); {
+		case task == nil:
+			done(response)
+		case task.FormId == "":
+			done(api.Failure(api.Code_NOT_FOUND, "user task %d names no deployed form: link one in its model", key))
+		default:
+			binding := &record.Binding{
+				Kind: record.Binding_FORM, Id: task.FormId, Type: record.Binding_Type(task.FormBinding), Tag: task.FormVersionTag, From: task.Definition.GetKey(),
+			}
+			find := func(m *catalog.Map) *catalog.Resource { return m.BoundResource(binding) }
+			e.consult(lookUp{fmt.Sprintf("the task's version of form %q", task.FormId), find, describeResource}, 1, done)
+		}
+	})
+}
+
+// resourceOfKind returns nil for the key of another kind of resource.
+func resourceOfKind(m *catalog.Map, kind api.GetResource_Kind, key uint64) *catalog.Resource {
+	r := m.Resource(key)
+	if r == nil || (r.Form != nil) != (kind == api.GetResource_FORM) || (r.Decision != nil) != (kind == api.GetResource_DECISION) {
+		return nil
+	}
+	return r
 }
 
 func describeResource(r *catalog.Resource) *api.Response {
-	stored := &api.StoredResource{Requirements: r.Requirements, Decision: r.Decision, Form: r.Form, Content: r.Xml}
-	return &api.Response{Result: &api.Response_Resource{Resource: stored}}
+	return &api.Response{Result: &api.Response_Resource{Resource: &api.StoredResource{Content: r.Xml, Form: r.Form}}}
 }

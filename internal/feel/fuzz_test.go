@@ -21,6 +21,10 @@ func FuzzEval(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, source string) {
+		if strings.Contains(source, passes) {
+			require.Equal(t, outcome(source, testScope), outcome(source, testScope))
+			return
+		}
 		e, err := Compile(source)
 		if err != nil {
 			return

@@ -159,6 +159,8 @@ func (c *check) op() {
 		c.key("instance key", op.GetJournal.InstanceKey)
 		c.position("first version", op.GetJournal.From)
 		op.GetJournal.Limit = min(op.GetJournal.Limit, MaxJournalPage)
+	case *api.Request_GetResource:
+		c.key("key", op.GetResource.Key)
 	case *api.Request_GetMessage:
 		c.key("message key", op.GetMessage.MessageKey)
 	case *api.Request_GetSignal:

@@ -40,7 +40,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
 	s.tally(c.engine.Meter.Tally())
 	for _, r := range h.Replicas {
-		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r)
+		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r, c.engine.Meter.ViewLag(r.Group))
 	}
 }
 
@@ -66,12 +66,13 @@ func (s scrape) counter(name, help string, value float64) {
 	s.out <- prometheus.MustNewConstMetric(s.describe(name, help), prometheus.CounterValue, value)
 }
 
-func (s scrape) replica(r replica.Status) {
+func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.gauge("replica_leading", "Whether this replica leads its group.", oneIf(r.Leading))
 	s.gauge("replica_waiting", "Whether this replica must hear from other nodes before it trusts its disk.", oneIf(len(r.Awaited) > 0))
 	s.gauge("replica_term", "The Raft term.", float64(r.Term))
 	s.gauge("replica_applied_index", "The last entry applied.", float64(r.Applied))
 	s.gauge("replica_delay_seconds", "How long the oldest unapplied entry has waited.", r.Delay.Seconds())
+	s.gauge("replica_view_lag_changes", "Commits that its view has yet to take in.", float64(viewLag))
 	s.gauge("replica_timer_lateness_seconds", "How far a leader's timers are behind.", oneIf(r.Leading)*r.Lateness.Seconds())
 	s.gauge("replica_disk_bytes", "Size of the replica's store.", float64(r.Store.DiskBytes))
 	s.gauge("replica_compaction_debt_bytes", "What compaction has yet to rewrite.", float64(r.Store.CompactionDebt))

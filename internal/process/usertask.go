@@ -27,6 +27,7 @@ func describeTask(encoded string, instance uint64, element *bpmn.Element, key ui
 	task.Key, task.InstanceKey, task.ElementId, task.ElementInstanceKey = key, instance, element.ID, key
 	if element.UserTask != nil {
 		task.Name, task.CustomHeaders = element.UserTask.Name, element.UserTask.Headers
+		task.FormBinding, task.FormVersionTag = int32(element.UserTask.Form.Type), element.UserTask.Form.Tag
 	}
 	return task
 }

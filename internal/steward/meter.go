@@ -11,6 +11,8 @@ import (
 type Meter struct {
 	mu    sync.Mutex
 	tally shard.Tally
+	// viewLags has the replicas whose views are behind, by shard, led here or not.
+	viewLags map[uint64]uint64
 }
 
 func (m *Meter) add(t *shard.Tally) {
@@ -24,4 +26,22 @@ func (m *Meter) Tally() shard.Tally {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.tally
+}
+
+func (m *Meter) noteViewLag(shard, changes uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.viewLags == nil {
+		m.viewLags = map[uint64]uint64{}
+	}
+	if m.viewLags[shard] = changes; changes == 0 {
+		delete(m.viewLags, shard)
+	}
+}
+
+// ViewLag returns how many commits the view of a replica has yet to take in.
+func (m *Meter) ViewLag(shard uint64) uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.viewLags[shard]
 }

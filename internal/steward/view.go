@@ -12,6 +12,7 @@ const (
 
 // tendView has the view advanced, if it has anything to do.
 func (s *Steward) tendView() {
+	s.Meter.noteViewLag(s.ID, s.view.Lag())
 	if s.viewPosted || s.viewPaused || s.view.Lag() == 0 && !s.view.Busy() {
 		return
 	}

@@ -71,6 +71,8 @@ func Sample(req *api.Request) *api.Response {
 		resp.Key = op.DeleteResource.ResourceKey
 	case *api.Request_EvaluateDecision:
 		resp.Result = &api.Response_Evaluation{Evaluation: evaluation()}
+	case *api.Request_GetResource:
+		resp.Result = &api.Response_Resource{Resource: &api.StoredResource{Content: []byte("file"), Form: &api.Form{Key: 12, Id: "claim", Version: 5}}}
 	case *api.Request_GetUserTask:
 		resp.Result = &api.Response_UserTask{UserTask: &api.UserTask{
 			Key: 7, InstanceKey: Key, Definition: definition, ElementId: "inspect", ElementInstanceKey: 6, Name: "Inspect",

@@ -1,0 +1,19 @@
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -o /out/millrace ./cmd/millrace && mkdir /out/data
+
+# The binary is static and has its own time zones. The authorities are for OIDC and traces.
+FROM scratch
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /out/millrace /usr/local/bin/millrace
+COPY --from=build --chown=10001:10001 /out/data /data
+USER 10001:10001
+ENV PATH=/usr/local/bin
+VOLUME /data
+EXPOSE 8080 26500 7400
+ENTRYPOINT ["millrace"]
+# Off loopback a node also needs MILLRACE_CERTS and MILLRACE_TOKENS, or MILLRACE_INSECURE=true.
+CMD ["node", "--data=/data", "--listen=:8080", "--grpc-listen=:26500", "--peer-listen=:7400"]

@@ -1,0 +1,140 @@
+# Three nodes in the namespace "millrace". docs/operations.md says how to make the two secrets.
+apiVersion: v1
+kind: Service
+metadata:
+  name: millrace
+  namespace: millrace
+spec:
+  selector: {app.kubernetes.io/name: millrace}
+  ports:
+    - {name: http, port: 8080}
+    - {name: grpc, port: 26500}
+---
+# Gives each node the name that is its identity. Nodes become ready by talking to
+# each other, so the names must resolve before they are.
+apiVersion: v1
+kind: Service
+metadata:
+  name: peers
+  namespace: millrace
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app.kubernetes.io/name: millrace}
+  ports:
+    - {name: http, port: 8080}
+    - {name: peer, port: 7400}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: millrace
+  namespace: millrace
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/name: millrace}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: millrace
+  namespace: millrace
+spec:
+  serviceName: peers
+  replicas: 3
+  # The founders wait for each other. Updates still go one ready pod at a time.
+  podManagementPolicy: Parallel
+  minReadySeconds: 10
+  selector:
+    matchLabels: {app.kubernetes.io/name: millrace}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: millrace}
+    spec:
+      # The service's own variables would look like flags: MILLRACE_PORT and so on.
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app.kubernetes.io/name: millrace}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: millrace}
+      containers:
+        - name: millrace
+          image: millrace:local
+          args:
+            - node
+            - --data=/data/node
+            - --mark-dir=/marks
+            - --listen=:8080
+            - --grpc-listen=:26500
+            - --peer-listen=:7400
+            - --advertise=$(POD).peers.millrace.svc
+            - --join=millrace-0.peers.millrace.svc:7400,millrace-1.peers.millrace.svc:7400,millrace-2.peers.millrace.svc:7400
+            - --expect=3
+            - --machine=$(MACHINE)
+            - --zone=$(ZONE)
+            - --certs=/etc/millrace/certs
+            - --tokens=/etc/millrace/tokens/tokens
+          env:
+            - name: POD
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: MACHINE
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            # Empty, unless the cluster copies its machines' zones to their pods.
+            - name: ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+          ports:
+            - {name: http, containerPort: 8080}
+            - {name: grpc, containerPort: 26500}
+            - {name: peer, containerPort: 7400}
+          readinessProbe:
+            httpGet: {path: /readyz, port: http, scheme: HTTPS}
+            periodSeconds: 5
+            timeoutSeconds: 6
+          # Never /readyz: restarting a node that waits for the others helps nobody.
+          livenessProbe:
+            httpGet: {path: /healthz, port: http, scheme: HTTPS}
+            timeoutSeconds: 6
+            failureThreshold: 6
+          # No limit on CPU: to the others, a throttled node looks like a paused one.
+          resources:
+            requests: {cpu: "1", memory: 4Gi}
+            limits: {memory: 4Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: marks, mountPath: /marks}
+            - {name: certs, mountPath: /etc/millrace/certs, readOnly: true}
+            - {name: tokens, mountPath: /etc/millrace/tokens, readOnly: true}
+      volumes:
+        # Outlives the container but not the pod, and is in no snapshot of the data.
+        - name: marks
+          emptyDir: {medium: Memory, sizeLimit: 1Mi}
+        - name: certs
+          secret: {secretName: millrace-certs, defaultMode: 0440}
+        - name: tokens
+          secret: {secretName: millrace-tokens, defaultMode: 0440}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 100Gi}

@@ -1,0 +1,109 @@
+# "page" means that a promise is being broken or is about to be. docs/operations.md says what to do about each.
+groups:
+  - name: millrace
+    rules:
+      - alert: MillraceShardHasNoLeader
+        expr: max by (job, group) (millrace_replica_leading) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Group {{ $labels.group }} has no leader, so its instances stand still."
+
+      - alert: MillraceReplicaWaits
+        expr: millrace_replica_waiting == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot trust its copy of group {{ $labels.group }} until it hears from the other replicas."
+
+      # The histogram has the timers that fired, and the gauge those that have not.
+      - alert: MillraceTimersLate
+        expr: |
+          sum by (job) (increase(millrace_timer_lateness_seconds_count[5m]))
+            > sum by (job) (increase(millrace_timer_lateness_seconds_bucket{le=~"5|5.0"}[5m])) + 0.5
+          or max by (job) (millrace_replica_timer_lateness_seconds) > 5
+        labels: {severity: page}
+        annotations:
+          summary: Timers are more than 5 s late.
+
+      - alert: MillraceRequestsFail
+        expr: |
+          sum by (job) (rate(millrace_request_failures_total{code=~"UNKNOWN|UNAVAILABLE"}[2m]))
+            > 0.01 * sum by (job) (rate(millrace_request_seconds_count[2m]))
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of requests get no answer from their shard.
+
+      - alert: MillraceStartsRefused
+        expr: sum by (job) (rate(millrace_request_failures_total{operation="start", code="RESOURCE_EXHAUSTED"}[2m])) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: New instances are being refused for lack of capacity.
+
+      # Starts are refused at 1 GiB, or at a tenth of a disk that is smaller than 10 GiB.
+      - alert: MillraceDiskFilling
+        expr: |
+          millrace_disk_free_bytes < 0.15 * millrace_disk_size_bytes
+          or millrace_disk_free_bytes < 0.5 * millrace_disk_size_bytes and predict_linear(millrace_disk_free_bytes[6h], 86400) < 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
+
+      - alert: MillraceNodeDown
+        expr: up{job=~"millrace.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its shards cannot lose another node."
+
+      - alert: MillraceNodeNotReady
+        expr: millrace_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a replica that is not caught up and voting. Its /readyz says why."
+
+      - alert: MillraceWritesSlow
+        expr: |
+          histogram_quantile(0.99, sum by (job, le) (
+            rate(millrace_request_seconds_bucket{operation=~"publish|complete_job|send_message"}[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: One in a hundred messages and job results takes over 250 ms.
+
+      - alert: MillraceDiskSlow
+        expr: rate(millrace_log_sync_seconds_total[5m]) > 0.05 * rate(millrace_log_syncs_total[5m])
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "An fsync on {{ $labels.instance }} takes over 50 ms on average."
+
+      - alert: MillraceReplicaBehind
+        expr: millrace_replica_delay_seconds > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is over a second behind in applying group {{ $labels.group }}."
+
+      - alert: MillraceViewBehind
+        expr: min_over_time(millrace_replica_view_lag_changes[10m]) > 1000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The view of shard {{ $labels.group }} on {{ $labels.instance }} is not catching up."
+
+      - alert: MillraceLeadersChange
+        expr: max by (job, group) (changes(millrace_replica_term[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} keeps holding elections."
+
+      - alert: MillraceIncidents
+        expr: sum by (job) (increase(millrace_events_total{type="INCIDENT_RAISED"}[15m])) > 0
+        labels: {severity: info}
+        annotations:
+          summary: Instances have stopped with incidents.

@@ -1,0 +1,57 @@
+# Run by `make test-alerts`.
+rule_files: [alerts.yml]
+
+tests:
+  - name: a change of leader is no alert, and a lasting absence is
+    interval: 15s
+    input_series:
+      - {series: 'millrace_replica_leading{job="millrace", instance="a", group="1"}', values: "1x8 0x40"}
+      - {series: 'millrace_replica_leading{job="millrace", instance="b", group="1"}', values: "0x9 1x10 0x28"}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MillraceShardHasNoLeader}
+      - eval_time: 7m
+        alertname: MillraceShardHasNoLeader
+        exp_alerts:
+          - exp_labels: {job: millrace, group: "1", severity: page}
+            exp_annotations: {summary: "Group 1 has no leader, so its instances stand still."}
+
+  - name: one late timer among many
+    interval: 1m
+    input_series:
+      - {series: 'millrace_timer_lateness_seconds_count{job="millrace"}', values: "0+1000x20"}
+      - {series: 'millrace_timer_lateness_seconds_bucket{job="millrace", le="5.0"}', values: "0+1000x9 9999+1000x10"}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: MillraceTimersLate}
+      - eval_time: 11m
+        alertname: MillraceTimersLate
+        exp_alerts:
+          - exp_labels: {job: millrace, severity: page}
+            exp_annotations: {summary: Timers are more than 5 s late.}
+      - {eval_time: 18m, alertname: MillraceTimersLate}
+
+  - name: a burst of refusals passes, and lasting ones page
+    interval: 1m
+    input_series:
+      - series: 'millrace_request_failures_total{job="millrace", operation="start", code="RESOURCE_EXHAUSTED"}'
+        values: "0 500x10 600+100x10"
+    alert_rule_test:
+      - {eval_time: 7m, alertname: MillraceStartsRefused}
+      - eval_time: 20m
+        alertname: MillraceStartsRefused
+        exp_alerts:
+          - exp_labels: {job: millrace, severity: page}
+            exp_annotations: {summary: New instances are being refused for lack of capacity.}
+
+  - name: a disk that is steady, and one that fills
+    interval: 1m
+    input_series:
+      - {series: 'millrace_disk_size_bytes{instance="a"}', values: "10000x60"}
+      - {series: 'millrace_disk_free_bytes{instance="a"}', values: "4000x60"}
+      - {series: 'millrace_disk_size_bytes{instance="b"}', values: "10000x60"}
+      - {series: 'millrace_disk_free_bytes{instance="b"}', values: "4000-5x60"}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: MillraceDiskFilling
+        exp_alerts:
+          - exp_labels: {instance: b, severity: page}
+            exp_annotations: {summary: "The disk of b is nearly full, or will be within a day."}

@@ -1,0 +1,78 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/examples/models"
+	"github.com/millrace-io/millrace/internal/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/dmn/dmntest"
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+func feeFile(version int, tag string) file {
+	return file{"fee.dmn", dmntest.Sketch("fees", fmt.Sprintf("fee: =%d; tag %s", version, tag))}
+}
+
+func TestEachBindingFindsItsDecision(t *testing.T) {
+	c := found(t, 3)
+	quote := file{"quote.bpmn", bpmntest.Sketch("quote", `
+		own: businessRuleTask; with calledDecision decisionId fee resultVariable own bindingType deployment
+		tagged: businessRuleTask; with calledDecision decisionId fee resultVariable tagged bindingType versionTag versionTag stable
+		latest: businessRuleTask; with calledDecision decisionId fee resultVariable latest
+		start -> own -> tagged -> latest -> end`)}
+	require.Contains(t, c.door(0).send(deploymentOf(quote)).body, "deploy the two together")
+	c.door(0).must(deploymentOf(quote, feeFile(1, "first")))
+	c.door(1).must(deploymentOf(feeFile(2, "stable")))
+	third := answer[rest.Deployment](c.door(2), deploymentOf(feeFile(3, "draft"))).Deployments[0].DecisionDefinition
+
+	requireQuotes := func(latest float64) {
+		// Enough for every shard to have to log the files.
+		for n := range 12 {
+			start := post(object{"processDefinitionId": "quote", "awaitCompletion": true}, "/v2/process-instances")
+			require.Equal(t, object{"own": 1.0, "tagged": 2.0, "latest": latest}, answer[struct{ Variables object }](c.door(n), start).Variables)
+		}
+	}
+	requireQuotes(3)
+	c.door(0).must(post(nil, "/v2/resources/%d/deletion", third.DecisionRequirementsKey))
+	requireQuotes(2)
+	require.Equal(t, 404, c.door(1).send(post(object{"decisionDefinitionKey": third.DecisionDefinitionKey}, "/v2/decision-definitions/evaluation")).status)
+
+	c.killAll()
+	c.revive(c.Nodes...)
+	requireQuotes(2)
+	c.digests()
+}
+
+func useDecisionRoutes(d door) {
+	deployed := answer[rest.Deployment](d, deploymentOf(file{"customs.dmn", models.CustomsCheck})).Deployments[1].DecisionDefinition
+	parcel := object{"country": "US", "items": []object{{"price": 40, "quantity": 2}}}
+	evaluation := answer[object](d, post(object{"decisionDefinitionId": "customs-check", "variables": parcel}, "/v2/decision-definitions/evaluation"))
+	require.Equal(d.t, `{"lane":"orange","hold":"PT4H"}`, evaluation["output"])
+	require.Len(d.t, evaluation["evaluatedDecisions"], 2)
+	require.Equal(d.t, 404, d.send(post(object{"decisionDefinitionId": "unheard-of"}, "/v2/decision-definitions/evaluation")).status)
+
+	require.Equal(d.t, string(models.CustomsCheck), d.must(get("/v2/decision-definitions/%d/xml", deployed.DecisionDefinitionKey)).body)
+	require.Equal(d.t, string(models.CustomsCheck), d.must(get("/v2/decision-requirements/%d/xml", deployed.DecisionRequirementsKey)).body)
+	require.Equal(d.t, 404, d.send(get("/v2/forms/%d", deployed.DecisionRequirementsKey)).status)
+}
+
+func useFormRoutes(d door) {
+	const first, second = `{"id": "claim", "components": []}`, `{"id": "claim", "components": [{"type": "text"}]}`
+	d.must(deploymentOf(file{"claim.form", []byte(first)}, file{"claim.bpmn", bpmntest.Sketch("claim", `
+		own: userTask; with userTask; with formDefinition formId claim bindingType deployment
+		latest: userTask; with userTask; with formDefinition formId claim
+		bare: userTask; with userTask
+		start -> own
+		start -> latest
+		start -> bare`)}))
+	key := answer[rest.Deployment](d, deploymentOf(file{"claim.form", []byte(second)})).Deployments[0].Form.FormKey
+	require.Equal(d.t, rest.Form{FormID: "claim", Version: 2, FormKey: key, Schema: second, TenantID: "<default>"}, read[rest.Form](d, "/v2/forms/%d", key))
+
+	tasks := d.instance(answer[rest.Started](d, post(object{"processDefinitionId": "claim"}, "/v2/process-instances")).ProcessInstanceKey).Waits
+	require.Equal(d.t, first, read[rest.Form](d, "/v2/user-tasks/%d/form", tasks[0].Key).Schema)
+	require.Equal(d.t, second, read[rest.Form](d, "/v2/user-tasks/%d/form", tasks[1].Key).Schema)
+	require.Contains(d.t, d.send(get("/v2/user-tasks/%d/form", tasks[2].Key)).body, "names no deployed form")
+}
