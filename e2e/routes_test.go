@@ -43,7 +43,7 @@ func watched(d door) door {
 }
 
 func TestEveryRouteWorks(t *testing.T) {
-	d := watched(found(t, 3).door(2))
+	d := watched(found(t, 3, "--backup-dir", t.TempDir()).door(2))
 	definition := answer[rest.Deployment](d, deployment(orderModel)).Deployments[0].ProcessDefinition
 	require.EqualValues(t, 1, definition.ProcessDefinitionVersion, "an unchanged file got a new version")
 	o := order{ref: "o-1", hold: "PT1H"}
@@ -61,6 +61,8 @@ func TestEveryRouteWorks(t *testing.T) {
 	useRepairRoutes(d)
 	useDecisionRoutes(d)
 	useFormRoutes(d)
+	backup := answer[rest.Backup](d, post(nil, "/api/v1/backups")).ID
+	await(t, "the backup is complete", func() bool { return read[rest.Backup](d, "/api/v1/backups/%d", backup).State == "COMPLETE" })
 }
 
 func useJobRoutes(d door, key rest.Key) {
