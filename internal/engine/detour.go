@@ -25,57 +25,92 @@ type detours struct {
 	detourLoad     int64
 }
 
+// An errand is a broadcast with its detours.
+type errand struct {
+	mail     *record.Mail
+	home     uint32
+	deadline time.Duration
+	done     func(*api.Response)
+
+	// answer is that of the name's shard, once there is one.
+	answer *api.Response
+	// detoured says that other shards have been sent it, underWay counts those that have not
+	// replied, and taken says that one of them may deliver it.
+	detoured, taken bool
+	underWay        int
+}
+
+// A detour is the slots that have not been sent an errand's signal.
 type detour struct {
-	call *call
-	mail *record.Mail
-	// home is the slot of its name, and unsent the slots that have not been sent it.
-	home   uint32
+	*errand
 	unsent keys.Range
 }
 
 // broadcast runs on any goroutine.
 func (e *Engine) broadcast(cmd *record.Command, op *api.Broadcast, deadline time.Duration, done func(*api.Response)) {
-	c := e.send(router.Slot(cmd.Slot), wire.Call_WRITE, marshal(cmd), deadline, done)
-	if c == nil {
-		return
-	}
+	r := &errand{home: cmd.Slot, deadline: deadline, done: done, mail: &record.Mail{
+		Variables: op.Variables, Signal: &record.Signal{Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint},
+	}}
+	e.send(router.Slot(cmd.Slot), wire.Call_WRITE, marshal(cmd), deadline, func(answer *api.Response) {
+		r.answer = answer
+		r.conclude()
+	})
 	e.loop.After(detourAfter, func() {
-		if c.done == nil {
-			return
+		if r.answer == nil {
+			e.waitingDetours = append(e.waitingDetours, &detour{r, keys.Range{Last: keys.Slots - 1}})
+			e.sendDetours()
 		}
-		c.detoured = true
-		e.waitingDetours = append(e.waitingDetours, &detour{call: c, home: cmd.Slot, unsent: keys.Range{Last: keys.Slots - 1}, mail: &record.Mail{
-			Variables: op.Variables, Signal: &record.Signal{Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint},
-		}})
-		e.sendDetours()
 	})
 }
 
+// conclude passes the answer on. After a detour only a reused id can still be refused, once
+// every shard has said that it knew the id.
+func (r *errand) conclude() {
+	if r.answer == nil || r.done == nil {
+		return
+	}
+	if code := r.answer.Code; r.detoured && code != api.Code_OK && code != api.Code_UNKNOWN {
+		if r.taken || code != api.Code_REQUEST_ID_REUSED {
+			r.answer = api.Failure(api.Code_UNKNOWN, "the shard of this signal's name has not confirmed it, and others may deliver it: repeat it with the same request id")
+		} else if r.underWay > 0 {
+			return
+		}
+	}
+	done := r.done
+	r.done, r.mail = nil, nil
+	done(r.answer)
+}
+
 func (e *Engine) sendDetours() {
-	for len(e.waitingDetours) > 0 && e.detourLoad < maxDetourLoad {
+	for len(e.waitingDetours) > 0 {
 		d := e.waitingDetours[0]
-		if d.unsent.First > d.unsent.Last || d.call.done == nil {
+		if d.unsent.First > d.unsent.Last || d.answer != nil {
 			e.waitingDetours[0], e.waitingDetours = nil, e.waitingDetours[1:]
 			continue
+		} else if e.detourLoad >= maxDetourLoad {
+			return
 		}
 		span := e.copy.Map().Span(d.unsent.First)
 		span.First, d.unsent.First = d.unsent.First, span.Last+1
 		if !span.Contains(d.home) {
-			e.sendDetour(d, span)
+			e.sendDetour(d.errand, span)
 		}
 	}
 }
 
-func (e *Engine) sendDetour(d *detour, span keys.Range) {
-	d.mail.Slot, d.mail.LastSlot = span.First, span.Last
-	body := marshal(&record.Command{Mail: d.mail})
+func (e *Engine) sendDetour(r *errand, span keys.Range) {
+	r.mail.Slot, r.mail.LastSlot = span.First, span.Last
+	body := marshal(&record.Command{Mail: r.mail})
 	e.detourLoad += weigh(len(body))
-	e.router.Send(&router.Request{To: router.Slot(span.First), Body: body, Deadline: d.call.Deadline, Done: func(reply *wire.Reply) {
+	r.detoured, r.underWay = true, r.underWay+1
+	e.router.Send(&router.Request{To: router.Slot(span.First), Body: body, Deadline: r.deadline, Done: func(reply *wire.Reply) {
 		e.detourLoad -= weigh(len(body))
 		// The shard has split since this was sent.
 		if rest := reply.GetReceipt().GetRest(); rest != 0 {
-			e.waitingDetours = append(e.waitingDetours, &detour{d.call, d.mail, d.home, keys.Range{First: rest, Last: span.Last}})
+			e.waitingDetours = append(e.waitingDetours, &detour{r, keys.Range{First: rest, Last: span.Last}})
 		}
+		r.underWay, r.taken = r.underWay-1, r.taken || reply.GetResponse().GetCode() != api.Code_NOT_FOUND
+		r.conclude()
 		e.loop.Post(e.sendDetours)
 	}})
 }

@@ -46,10 +46,7 @@ type call struct {
 	weight int64
 	// receipt is what a mail was answered with.
 	receipt *record.Receipt
-	// done is nil once it has been called.
-	done func(*api.Response)
-	// detoured says that other shards have been sent the request too, so it cannot be refused.
-	detoured bool
+	done    func(*api.Response)
 }
 
 // Submit implements api.Backend. What it can, it does on the caller's goroutine.
@@ -188,9 +185,7 @@ func (c *call) attempt() { c.engine.router.Send(&c.Request) }
 
 func (c *call) finish(response *api.Response) {
 	c.engine.load.Add(-c.weight)
-	done := c.done
-	c.done = nil
-	done(response)
+	c.done(response)
 }
 
 // replied turns the router's outcome into one of the contract's three.
@@ -216,7 +211,7 @@ func (c *call) replied(reply *wire.Reply) {
 	case response == nil:
 		response = api.Failure(api.Code_UNAVAILABLE, "%s has no leader that this node can reach; nothing was stored, try again later", c.groupName())
 	}
-	if c.InDoubt && c.Kind != wire.Call_READ || c.detoured && response.Code != api.Code_OK {
+	if c.InDoubt && c.Kind != wire.Call_READ {
 		response = api.Failure(api.Code_UNKNOWN, "%s did not confirm this in time, and it may still take effect: repeat it with the same request id", c.groupName())
 	}
 	c.finish(response)

@@ -35,17 +35,21 @@ func (s *Shard) listPast(name string) *record.Receipt {
 	return &record.Receipt{Past: past}
 }
 
-func (s *Shard) hearDetour(m *record.Mail) {
+// hearDetour reports whether this shard delivers the signal, or has.
+func (s *Shard) hearDetour(m *record.Mail) bool {
 	signal := m.Signal
-	if !s.interest(signal.Name).GetListening() || s.rows.Get(heardKey(signal.Name, signal.RequestId)) != nil {
-		return
+	if heard := load[record.Heard](s.rows, heardKey(signal.Name, signal.RequestId)); heard != nil {
+		return heard.Fingerprint == signal.Fingerprint
+	} else if !s.interest(signal.Name).GetListening() {
+		return false
 	}
 	past := load[record.Past](s.rows, in(tablePast).text(signal.Name))
 	if past.GetUnlistedUntil() > s.meta.Passed || slices.Contains(past.GetIds(), xxhash.Sum64String(signal.RequestId)) {
-		return
+		return false
 	}
 	s.beginSignal(m)
 	s.post(s.announcement(signal, m.Variables))
+	return true
 }
 
 func (s *Shard) announcement(signal *record.Signal, variables []byte) *record.Mail {

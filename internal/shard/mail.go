@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/record"
 )
@@ -114,7 +115,9 @@ func (s *Shard) receive(m *record.Mail, definitions []uint64) (result Result) {
 	case m.Interest != nil:
 		result.Receipt = s.hearOfInterest(m.Interest)
 	case m.Signal != nil && m.Signal.Key == 0:
-		s.hearDetour(m)
+		if !s.hearDetour(m) {
+			result.Code = api.Code_NOT_FOUND
+		}
 		result.Receipt = s.rest(m)
 	case m.Signal != nil:
 		result.Receipt = s.rest(m)

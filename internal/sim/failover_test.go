@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -99,6 +100,29 @@ func TestLiveShardsDeliverASignalPastADeadOne(t *testing.T) {
 		for _, rule := range scriptedRules {
 			require.NotZero(t, v.rules[rule].Cases, rule)
 		}
+	})
+}
+
+func TestAReusedSignalIDIsRefusedAfterADetour(t *testing.T) {
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 6), func(w *world) {
+			var impostors []record.Request
+			for range 10 {
+				signal := w.identify(record.Request{Op: record.Signal, Name: w.fresh("signal")})
+				w.insist(signal)
+				signal.Token = w.identify(signal).Token
+				impostors = append(impostors, signal)
+			}
+			dead := w.groups()[1].nodes[:2]
+			for _, n := range dead {
+				restart := w.stop(record.Kill, n)
+				w.meanwhile(2*time.Second, restart)
+			}
+			all(w, impostors, func(signal record.Request) {
+				c := w.call(w.others(dead...)[0], signal)
+				w.must(c.Status == http.StatusUnprocessableEntity, "a reused id got %s", c.Exchange)
+			})
+		})
 	})
 }
 
