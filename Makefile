@@ -1,4 +1,4 @@
-# All but test-clients, test-postgres, test-feel and test-alerts needs only Go. The tools are fetched by `go run`.
+# All but test-clients, test-openapi, test-postgres, test-feel and test-alerts needs only Go. The tools are fetched by `go run`.
 STATICCHECK := go run honnef.co/go/tools/cmd/staticcheck@v0.8.2
 BUF         := go run github.com/bufbuild/buf/cmd/buf@v1.76.0
 MODULE      := github.com/millrace-io/millrace
@@ -15,7 +15,7 @@ RACE_E2E      := KillingEachNode|Snapshot|EveryRoute
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
-.PHONY: build demo test test-unit test-race test-cluster test-disk test-clients test-postgres lint generate soak test-feel test-alerts fuzz bench
+.PHONY: build demo test test-unit test-race test-cluster test-disk test-clients test-openapi test-postgres lint generate soak test-feel test-alerts fuzz bench
 .NOTPARALLEL:
 
 build:
@@ -24,7 +24,7 @@ build:
 demo: build
 	bin/millrace demo
 
-test: lint test-unit test-race test-cluster test-disk test-clients test-postgres
+test: lint test-unit test-race test-cluster test-disk test-clients test-openapi test-postgres
 
 test-unit:
 	go test $(UNIT_TESTS)
@@ -46,6 +46,9 @@ include e2e/clients.mk
 test-clients: $(CLIENTS)
 	go test -count 1 -tags clients -run StockClients ./e2e
 
+test-openapi: .clients/schemathesis/built
+	go test -count 1 -timeout 0 -tags clients -run Schemathesis ./e2e $(OPENAPI_FLAGS)
+
 test-postgres:
 	@command -v initdb >/dev/null || ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || { set -x; apt-get update -q && apt-get install -qy postgresql; }
 	go test -count 1 -tags postgres -run Postgres ./e2e
@@ -61,6 +64,8 @@ generate:
 soak: build
 	bin/millrace verify --nodes 5 --duration 1h
 	go test ./internal/sim -timeout 0 -seeds 5000 -nodes 1000
+	go test ./internal/sim -timeout 0 -run Backup -backup-seeds 2000
+	$(MAKE) test-openapi OPENAPI_FLAGS="-schemathesis-seconds 900"
 	$(MAKE) test-feel test-alerts fuzz
 
 # Compares FEEL with Camunda's library, which Maven fetches. Needs Java 17.

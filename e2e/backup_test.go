@@ -37,6 +37,10 @@ func TestABackupUnderLoadRestoresIntoAFreshCluster(t *testing.T) {
 		d.resume(key, certain[key])
 	}
 	c.digests()
+	await(t, "a search finds every restored instance", func() bool {
+		search := post(object{"filter": object{"state": "COMPLETED"}, "page": object{"limit": 1}}, "/v2/process-instances/search")
+		return answer[struct{ Page struct{ TotalItems int } }](d, search).Page.TotalItems == len(restored)
+	})
 
 	// A restored cluster goes on like any other, without its backup.
 	require.NoError(t, os.RemoveAll(folder))

@@ -12,6 +12,11 @@ WORKERS := examples/workers
 	$(@D)/bin/pip install --quiet --disable-pip-version-check --requirement $<
 	touch $@
 
+.clients/schemathesis/built: e2e/clients.mk
+	python3 -m venv $(@D)
+	$(@D)/bin/pip install --quiet --disable-pip-version-check schemathesis==4.32.5
+	touch $@
+
 .clients/typescript/built: $(addprefix $(WORKERS)/typescript/,package.json tsconfig.json worker.ts) $(DRIVERS)/driver.mjs
 	mkdir -p $(@D) && cp $^ $(@D)
 	cd $(@D) && npm install --ignore-scripts --no-audit --no-fund --loglevel error && npm run --silent build

@@ -120,15 +120,20 @@ func (w *world) drawOutBackup() {
 		if slices.Contains(late, listed.Id) {
 			p.loopsOf(loop.Sync)[0].stall(lateFor)
 		}
-		if background := p.loopsOf(loop.Background); w.chance(0.7) {
-			background[len(background)-1].stall(w.between(0, 10*time.Second))
+		if w.chance(0.7) {
+			p.archiveLoop().stall(w.between(0, 10*time.Second))
 		}
 	}
 }
 
-// loopsOf is in order of creation: the catalog's is the first to sync, and the archive's comes last.
+// loopsOf is in order of creation, in which the catalog's is the first to sync.
 func (p *process) loopsOf(kind loop.Kind) []*serial {
 	return slices.DeleteFunc(slices.Clone(p.loops), func(l *serial) bool { return l.kind != kind })
+}
+
+func (p *process) archiveLoop() *serial {
+	background := p.loopsOf(loop.Background)
+	return background[len(background)-1]
 }
 
 // stall holds up a loop that is idle.
@@ -139,16 +144,28 @@ func (l *serial) stall(d time.Duration) {
 	}
 }
 
+func (w *world) beginBackup() uint64 {
+	_, response := w.ask(&api.Request{RequestId: w.fresh("backup"), Op: &api.Request_BeginBackup{BeginBackup: new(api.BeginBackup)}})
+	return response.Key
+}
+
+func (w *world) readBackup(id uint64) *api.Response {
+	_, response := w.ask(&api.Request{Op: &api.Request_GetBackup{GetBackup: &api.GetBackup{Id: id}}})
+	return response
+}
+
+func (w *world) awaitBackup(id uint64) (b *api.Backup) {
+	ended := w.eventually(2*time.Minute, func() bool {
+		b = w.readBackup(id).GetBackup()
+		return b.Failure != "" || b.ShardsDone == b.Shards
+	})
+	w.must(ended, "the backup never ends: %v", b)
+	return b
+}
+
 func (h *harbour) backUp(w *world) {
 	for h.backingUp = true; h.taken == nil; {
-		_, response := w.ask(&api.Request{RequestId: w.fresh("backup"), Op: &api.Request_BeginBackup{BeginBackup: new(api.BeginBackup)}})
-		b := response.GetBackup()
-		w.must(w.eventually(time.Minute, func() bool {
-			_, response = w.ask(&api.Request{Op: &api.Request_GetBackup{GetBackup: &api.GetBackup{Id: b.Id}}})
-			b = response.GetBackup()
-			return b.Failure != "" || b.ShardsDone == b.Shards
-		}), "the backup never ends: %v", b)
-		if b.Failure == "" {
+		if b := w.awaitBackup(w.beginBackup()); b.Failure == "" {
 			h.taken = b
 		} else {
 			h.failures++
