@@ -10,7 +10,7 @@ UNIT_TESTS     = $(filter-out $(CLUSTER_TESTS),$(shell go list ./...))
 # The race detector pays where goroutines meet: in these packages, and between the
 # loops of real nodes, which the end-to-end tests then build with it too.
 RACE_TESTS    := ./client ./internal/bench ./internal/gateway/... ./internal/link ./internal/loop
-RACE_E2E      := KillingEachNode|Snapshot|EveryRoute
+RACE_E2E      := KillingEachNode|Drained|Snapshot|EveryRoute
 
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
