@@ -71,13 +71,24 @@ func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 	t.Logf("faults: %v\ncases: %v\nwith a live majority, the latest timer: %d ms, the longest wait: %d ms", struck, cases, latest, longest)
 	if count >= 100 {
 		maps.DeleteFunc(cases, func(_ string, n int) bool { return n > 0 })
-		require.Subset(t, scriptedRules, slices.Collect(maps.Keys(cases)), "these rules had no case")
+		require.Subset(t, slices.Concat(scriptedRules, rulesOutOfReach), slices.Collect(maps.Keys(cases)), "these rules had no case")
 	}
 }
 
 // These get a handful of cases in 500 seeds, or none, so a script of their own
 // makes sure of them: TestLiveShardsDeliverASignalPastADeadOne.
 var scriptedRules = []string{"live-shards-deliver", "live-shards-keep-pace", "dead-shard-refuses-nothing", "dead-shard-means-unknown"}
+
+// The simulation's clients record nothing for these. It judges the same promises by
+// rules of its own: judgeFamilies, and those of the onlooker.
+var rulesOutOfReach = []string{
+	"signal-starts-once", "throw-broadcast-once",
+	"timer-start-once", "timer-start-never-early", "timer-start-within-5s", "timer-start-replaced",
+	"search-finds-all-once", "count-exact", "count-never-falls", "position-never-falls", "position-waited-for",
+	"missing-shards-named", "every-shard-answers", "feed-once-in-order", "feed-complete",
+	"call-starts-one-child", "child-has-its-call", "result-meets-call", "result-reaches-parent",
+	"error-reaches-parent", "no-child-left-behind", "only-call-ends-child",
+}
 
 func TestASeedGivesTheSameRunEveryTime(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/20); seed++ {

@@ -105,7 +105,7 @@ func (r *Report) countFaults(h *history, troubled, lost []record.Time) {
 			switch f.Kind {
 			case record.LostReplies, record.LateReplies:
 				bit = slices.ContainsFunc(lost, during)
-			case record.Flood:
+			case record.Flood, record.StallView, record.RebuildView:
 			default:
 				bit = slices.ContainsFunc(troubled, during) || h.leaderMoved(from, until, func(record.Shard) bool { return true })
 			}

@@ -60,6 +60,12 @@ func missAfterMessage(s script) { s.truncate(64, 5) }
 
 func missAfterSignal(s script) { s.truncate(64, 7) }
 
+func chimeLate(s script) { s.event(803, 2).Time = at(179_600) }
+
+func abandonChild(s script) { s.truncate(1701, 3) }
+
+func loseFromSearch(s script) { s.Searches[0].Keys = []record.Key{900} }
+
 // plants holds, for each rule, a change to the clean record that breaks it.
 var plants = map[string]func(script){
 	"outcome-well-formed":     func(s script) { s.call("shed").RetryAfter = false },
@@ -110,6 +116,8 @@ var plants = map[string]func(script){
 	"live-shards-deliver":        holdUp,
 	"live-shards-keep-pace":      func(s script) { s.event(63, 3).Time = at(70_100) },
 	"signal-status":              func(s script) { s.status(69).Complete = false },
+	"signal-starts-once":         func(s script) { s.rise(141_005, 90, "reveille") },
+	"throw-broadcast-once":       func(s script) { s.event(812, 2).RequestID = "~811.1" },
 
 	"versions-contiguous":  func(s script) { s.event(10, 6).Version = 7 },
 	"entries-never-change": func(s script) { s.event(10, 2).Digest++ },
@@ -122,12 +130,26 @@ var plants = map[string]func(script){
 	"time-not-dragged":            func(s script) { s.event(10, 1).Time = at(1200) },
 	"timer-within-5s":             fireLate,
 	"timer-fires-in-the-end":      func(s script) { s.truncate(10, 5) },
+	"timer-start-once":            func(s script) { s.chime(172_000, 90, 1) },
+	"timer-start-never-early":     func(s script) { s.read(170_980, 800, record.FromJournal, 3) },
+	"timer-start-within-5s":       chimeLate,
+	"timer-start-replaced":        func(s script) { s.chime(174_000, 90, 1) },
 
 	"view-matches-version":   func(s script) { s.readAt(1500, 10).State = "COMPLETED" },
 	"view-never-goes-back":   func(s script) { s.read(1700, 10, record.FromView, 0).Status = 404 },
 	"search-never-goes-back": func(s script) { s.readAt(1600, 10).Version = 1 },
 	"view-waits-for-version": func(s script) { s.readAt(1500, 10).MinVersion = 3 },
 	"view-catches-up":        func(s script) { s.readAt(auditAt, 10).Status = 503 },
+	"search-linearizable":    func(s script) { s.read(5500, 10, record.FromSearch, 2) },
+	"search-finds-all-once":  loseFromSearch,
+	"count-exact":            func(s script) { s.Counts[0].Active = 1 },
+	"count-never-falls":      func(s script) { s.Counts[2].Active, s.Counts[2].Completed = 2, 0 },
+	"position-never-falls":   func(s script) { s.Counts[0].Position[0].Commits = 4 },
+	"position-waited-for":    func(s script) { s.Counts[0].Asked = answer(0, 6).Position },
+	"missing-shards-named":   func(s script) { s.Searches[1].Pages[0].Missing = []int{1} },
+	"every-shard-answers":    func(s script) { s.Counts[2].Missing = []int{2} },
+	"feed-once-in-order":     func(s script) { s.Feed[0].Events[1] = s.Feed[0].Events[0] },
+	"feed-complete":          func(s script) { s.Feed[0].Events = s.Feed[0].Events[:len(s.Feed[0].Events)-1] },
 
 	"accepted-start-kept":      func(s script) { s.truncate(70, 1) },
 	"shed-start-costs-nothing": func(s script) { s.create(80_205, 90, "blip", "shed") },
@@ -150,6 +172,14 @@ var plants = map[string]func(script){
 	"lease-exclusive":     leaseAgain,
 	"back-off-kept":       func(s script) { s.lease(120_500, 12, 13) },
 	"result-meets-job":    func(s script) { s.event(10, 4).Type = record.JobCompleted },
+
+	"call-starts-one-child": func(s script) { s.truncate(703, 3) },
+	"child-has-its-call":    func(s script) { s.createChild(130_050, 703, 703, 90) },
+	"result-meets-call":     func(s script) { s.log(130_120, 700, record.ChildCompleted, "call", "") },
+	"result-reaches-parent": func(s script) { s.truncate(700, 4) },
+	"error-reaches-parent":  func(s script) { s.truncate(702, 4) },
+	"no-child-left-behind":  abandonChild,
+	"only-call-ends-child":  func(s script) { s.read(130_350, 1701, record.FromJournal, 3) },
 
 	"start-gets-latest":      startOldVersion,
 	"deployed-never-404":     func(s script) { s.repeat(90_500, "start80", 404, 0) },
@@ -258,6 +288,25 @@ func TestWhatTheContractExcuses(t *testing.T) {
 		{"a missed signal, after a message that may have been buffered", "signal-reaches-owed", missAfterMessage, func(s script) { s.readAt(55_050, 64).Done = at(55_105) }, true},
 		{"a missed signal, after a signal", "signal-reaches-owed", missAfterSignal, asItIs, false},
 		{"a missed signal, sent during a signal", "signal-reaches-owed", missAfterSignal, func(s script) { s.call("listen").Done = at(55_145) }, true},
+		{"a signal acknowledged between two pauses", "dead-shard-means-unknown", func(s script) { s.call("in the dark").Status = 200 }, func(s script) {
+			s.Faults[0].Until = at(61_970).UTC()
+			s.fault(62_020, 70_000, record.Pause, "d", "e")
+		}, true},
+		{"a late timer start, with a majority paused", "timer-start-within-5s", chimeLate, func(s script) { s.fault(175_000, 176_000, record.Pause, "a", "b") }, true},
+		{"a late timer start, with another shard down", "timer-start-within-5s", chimeLate, func(s script) { s.fault(175_000, 176_000, record.Pause, "d", "e") }, false},
+		{"a late timer start, with a view stalled", "timer-start-within-5s", chimeLate, func(s script) { s.fault(175_000, 176_000, record.StallView, "a", "b") }, false},
+		{"a turn left out, with no outage", "timer-start-within-5s", func(s script) { s.event(803, 2).DueAt = at(175_500) }, asItIs, false},
+		{"a cycle that stops short", "timer-start-once", func(s script) { s.call("wind2").Turns = 3 }, asItIs, false},
+		{"a signal that starts nothing", "signal-starts-once", func(s script) { s.truncate(810, 2) }, asItIs, false},
+		{"a result that is not the child's", "result-reaches-parent", func(s script) { s.recause(700, 4, "start701") }, asItIs, false},
+		{"a result before the child's end", "result-reaches-parent", func(s script) { s.read(130_300, 1700, record.FromJournal, 2) }, asItIs, false},
+		{"a catch without a throw", "error-reaches-parent", func(s script) { s.truncate(712, 3) }, asItIs, false},
+		{"a child that a client cancels", "only-call-ends-child", func(s script) { s.call("presumptuous").Status = 204 }, asItIs, false},
+		{"an orphan that its parent never knew", "no-child-left-behind", abandonChild, func(s script) { s.event(701, 3).Type = "ELEMENT_TERMINATED" }, false},
+		{"a search that repeats an instance", "search-finds-all-once", func(s script) { s.Searches[0].Keys = []record.Key{900, 1900, 900} }, asItIs, false},
+		{"an instance left out, with its shard missing", "search-finds-all-once", loseFromSearch, func(s script) { s.Searches[0].Pages[1] = s.Searches[1].Pages[0] }, true},
+		{"a position that falls in a split", "position-never-falls", func(s script) { s.Counts[2].Position[0] = record.Part{First: 501, Last: 1000, Commits: 1} }, asItIs, false},
+		{"an event that the feed changes", "feed-once-in-order", func(s script) { s.Feed[0].Events[0].Gist++ }, asItIs, false},
 		{"an old version, through an unreached node", "start-gets-latest", startOldVersion, func(s script) { s.call("deploy2").Unreached = []int{1} }, true},
 		{"an old version, through a reached node", "start-gets-latest", startOldVersion, func(s script) { s.call("deploy2").Unreached = []int{2} }, false},
 		{"a missed signal, cancelled meanwhile", "signal-reaches-owed", loseSignal, func(s script) { s.call("dismiss").Sent = at(50_105) }, true},

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
@@ -50,7 +49,7 @@ func deployedProcessesAreFound(h *history, t *tally) {
 func instancesKeepTheirVersion(h *history, t *tally) {
 	deployments := h.deployments()
 	for _, in := range h.instances {
-		s, start := in.first(func(s *step) bool { return strings.HasPrefix(s.Element, record.RevisionElement) }), in.started()
+		s, start := in.first((*step).showsRevision), in.started()
 		if s == nil || start.ack == nil {
 			continue
 		}

@@ -73,13 +73,20 @@ func newHistory(r *record.Record) *history {
 		for _, s := range in.steps {
 			h.attribute(s, byID)
 		}
-		if in.startedByMessage() {
+		if second := in.at(2); second != nil && second.starts() {
 			in.steps[0].cause = in.steps[1].cause
 		}
 	}
 	for _, read := range r.Reads {
 		if in := h.byKey[read.Key]; in != nil && read.Answered() {
 			in.reads = append(in.reads, read)
+		}
+	}
+	for _, page := range r.Feed {
+		for _, e := range page.Events {
+			if in := h.byKey[e.Instance]; in != nil {
+				in.fed = append(in.fed, sighting{e, page})
+			}
 		}
 	}
 	for _, lease := range r.Leases {
@@ -130,7 +137,7 @@ func (h *history) attribute(s *step, byID map[string]*request) {
 		s.cause = h.byToken[variables.Token]
 	}
 	ops, isEffect := effectOf[s.Type]
-	if s.Version == 1 && s.in.startedByMessage() {
+	if s.byEngine() {
 		return
 	}
 	if s.Type == record.JobFailed || s.Type == record.InstanceTerminated {

@@ -2,8 +2,10 @@ package check
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
@@ -15,7 +17,9 @@ type instance struct {
 	steps  []*step
 	reads  []*record.Read
 	leases []*record.Lease
-	waits  []*wait
+	// fed is in the order in which the change feed gave it.
+	fed   []sighting
+	waits []*wait
 	// unprompted are the timers, messages and signals that met no open wait.
 	unprompted []*step
 }
@@ -77,9 +81,41 @@ func (in *instance) started() *request {
 	return &request{Request: new(record.Request)}
 }
 
-// startedByMessage reports whether the request is shown by the second event, not the first.
-func (in *instance) startedByMessage() bool {
-	return len(in.steps) > 1 && len(in.steps[0].Variables) == 0 && in.steps[1].Type == record.MessageReceived && in.steps[1].Element == in.steps[0].Element
+// startedBy reports whether a start event of the given type began the instance.
+// The second event then shows the cause, not the first.
+func (in *instance) startedBy(eventType string) bool {
+	return len(in.steps) > 1 && len(in.steps[0].Variables) == 0 && in.steps[1].Type == eventType && in.steps[1].Element == in.steps[0].Element
+}
+
+// starts reports whether s is the message, signal or timer that began its instance.
+func (s *step) starts() bool {
+	return s.Version == 2 && (s.in.startedBy(record.MessageReceived) || s.in.startedBy(record.SignalReceived) || s.in.startedBy(record.TimerFired))
+}
+
+// isThrownSignal relies on every client's signal having variables, and no throw of the models.
+func (s *step) isThrownSignal() bool {
+	return s.Type == record.SignalReceived && len(s.Variables) == 0 && strings.HasPrefix(s.RequestID, "~")
+}
+
+// byEngine reports whether s is of a type that requests cause, but has another cause with rules of its own.
+func (s *step) byEngine() bool {
+	switch s.Type {
+	case record.InstanceStarted:
+		return s.Version == 1 && (s.in.isChild() || len(s.in.steps) > 1 && s.in.steps[1].starts())
+	case record.InstanceTerminated:
+		return s.in.isChild() && s.RequestID == ""
+	}
+	return s.starts() && s.isThrownSignal()
+}
+
+func (s *step) showsRevision() bool { return strings.HasPrefix(s.Element, record.RevisionElement) }
+
+// variables returns none if s has none.
+func (s *step) variables() (set map[string]json.RawMessage) {
+	if json.Unmarshal(s.Variables, &set) != nil {
+		return nil
+	}
+	return set
 }
 
 func (s *step) ends() bool {
@@ -119,6 +155,11 @@ func (in *instance) bound() {
 			s.by = min(s.by, lease.Done)
 		}
 	}
+	for _, e := range in.fed {
+		if s := in.at(e.Version); s != nil {
+			s.by = min(s.by, e.page.Done)
+		}
+	}
 	var caused, after record.Time
 	for _, s := range in.steps {
 		if s.cause != nil && s.cause.offered != record.Never {
@@ -136,9 +177,12 @@ func (in *instance) bound() {
 }
 
 // isAcknowledged reports whether the acknowledgement of s's cause says that s
-// is in the journal. That of a published message or a signal does not.
+// is in the journal. That of a published message does not, nor that of a signal for a catch.
 func (s *step) isAcknowledged() bool {
-	return slices.Contains(toOneInstance, s.cause.Op) && effectOf[s.Type] != nil
+	if s.cause.Op == record.Signal {
+		return s.Version <= 2 && s.in.startedBy(record.SignalReceived)
+	}
+	return slices.Contains(toOneInstance, s.cause.Op) && effectOf[s.Type] != nil && !s.byEngine()
 }
 
 // A wait is the span of a journal in which an element could be triggered.
@@ -151,6 +195,8 @@ type wait struct {
 
 // triggerOf maps the event that opens a wait to the one that it waits for.
 var triggerOf = map[string]string{
+	record.ChildRequested:    record.ChildCompleted,
+	record.ThrownToParent:    "THROW_RETURNED",
 	record.JobCreated:        record.JobCompleted,
 	record.TimerScheduled:    record.TimerFired,
 	record.MessageWaitOpened: record.MessageReceived,
@@ -159,11 +205,14 @@ var triggerOf = map[string]string{
 
 // trigger returns the value of triggerOf that s counts as, if any.
 func (s *step) trigger() string {
+	if s.starts() {
+		return ""
+	}
 	switch s.Type {
-	case record.JobCompleted, record.TimerFired, record.SignalReceived:
+	case record.JobCompleted, record.TimerFired, record.SignalReceived, record.ChildCompleted:
 		return s.Type
 	case record.MessageReceived, record.MessageConsumed:
-		if !s.queues() && (s.Version != 2 || !s.in.startedByMessage()) {
+		if !s.queues() {
 			return record.MessageReceived
 		}
 	}
@@ -196,7 +245,7 @@ func (in *instance) trackWaits() {
 				in.unprompted = append(in.unprompted, s)
 			}
 		}
-		if s.ends() || s.trigger() != "" && s.Element != record.Aside {
+		if s.ends() || s.Type == record.ErrorCaught || s.trigger() != "" && s.Element != record.Aside {
 			for _, w := range open {
 				w.closed = s
 			}

@@ -68,9 +68,8 @@ func foldingGivesTheState(h *history, t *tally) {
 func (in *instance) variablesAt(version int) map[string]json.RawMessage {
 	all := map[string]json.RawMessage{}
 	for _, s := range in.steps[:min(version, len(in.steps))] {
-		var set map[string]json.RawMessage
-		if !s.Local && json.Unmarshal(s.arrival().Variables, &set) == nil {
-			maps.Copy(all, set)
+		if !s.Local {
+			maps.Copy(all, s.arrival().variables())
 		}
 	}
 	return all

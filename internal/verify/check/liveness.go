@@ -29,6 +29,8 @@ type liveness struct {
 	// stopped and unfit are by node, cut by sender and receiver.
 	stopped, unfit map[string]track
 	cut            map[pair]track
+	// still has only the ticks in which a node did not run at all. Those of stopped excuse, and these accuse.
+	still map[string]track
 	// slowed marks nodes with slow links. The contract promises no deadline then.
 	slowed map[string]track
 	// groups has each set of replicas that was ever listed, the catalog's too.
@@ -53,10 +55,10 @@ func newLiveness(r *record.Record) *liveness {
 	l := &liveness{
 		began: r.Run.Began, ticks: int(r.Audit.Ended.Sub(r.Run.Began)/tick) + 1, nodes: r.Addresses(),
 		stopped: map[string]track{}, unfit: map[string]track{}, slowed: map[string]track{},
-		cut: map[pair]track{}, served: map[string]track{},
+		still: map[string]track{}, cut: map[pair]track{}, served: map[string]track{},
 	}
 	for _, n := range l.nodes {
-		l.stopped[n], l.unfit[n], l.slowed[n] = l.newTrack(), l.newTrack(), l.newTrack()
+		l.stopped[n], l.still[n], l.unfit[n], l.slowed[n] = l.newTrack(), l.newTrack(), l.newTrack(), l.newTrack()
 	}
 	for _, f := range r.Faults {
 		l.apply(f)
@@ -89,6 +91,13 @@ func (l *liveness) mark(t track, from, until record.Time) {
 	}
 }
 
+func (l *liveness) stop(n string, from, until record.Time) {
+	l.mark(l.stopped[n], from, until)
+	for i := l.tickOf(from-1) + 1; i < l.tickOf(until); i++ {
+		l.still[n][i] = true
+	}
+}
+
 func (l *liveness) apply(f *record.Fault) {
 	from, until := record.At(f.From), record.At(f.Until)
 	for _, n := range f.Nodes {
@@ -102,10 +111,10 @@ func (l *liveness) apply(f *record.Fault) {
 				l.sever(n, peer, from, until)
 			}
 		case record.Pause:
-			l.mark(l.stopped[n], from, until)
+			l.stop(n, from, until)
 		default:
 			if !f.Kind.OfClients() && !f.Kind.Reshapes() {
-				l.mark(l.stopped[n], from, until)
+				l.stop(n, from, until)
 				l.mark(l.unfit[n], from, until.Add(restartGrace))
 			}
 		}
@@ -151,7 +160,7 @@ func (l *liveness) group(layout *record.Layout, replicas []int, faults []*record
 	}
 	for i := range l.ticks {
 		g.up[i] = len(l.quorate(g, i)) > 0 && !slices.ContainsFunc(members, func(n string) bool { return l.slowed[n][i] })
-		g.down[i] = 2*len(where(members, func(n string) bool { return l.stopped[n][i] })) > len(members)
+		g.down[i] = 2*len(where(members, func(n string) bool { return l.still[n][i] })) > len(members)
 	}
 	l.groups = append(l.groups, g)
 	return g

@@ -74,8 +74,11 @@ func addressed(r *request, s *step) bool {
 func activeInstancesAnswer(h *history, t *tally) {
 	for _, r := range h.requestsOf(record.Send, record.Cancel) {
 		in := h.byKey[r.Target]
+		if in == nil || r.Op == record.Cancel && in.isChild() {
+			continue
+		}
 		for _, c := range r.calls {
-			if in != nil && c.Conclusive() && c.Status != http.StatusUnprocessableEntity && c.Done < openUntil(in.end()) {
+			if c.Conclusive() && c.Status != http.StatusUnprocessableEntity && c.Done < openUntil(in.end()) {
 				t.expect(c.OK(), c.Done, "%s got %s while the instance was active", r, &c.Exchange)
 			}
 		}

@@ -148,9 +148,14 @@ func clean() script {
 	s.flood()
 	s.deployments()
 	s.backOff()
+	s.calls()
+	s.cycles()
+	s.signalStarts()
+	s.surveys()
 	s.fault(100_000, 101_000, record.Wipe, "a")
 	s.read(102_000, 10, record.FromJournal, 6)
 	s.Recoveries = []*record.Recovery{{Exchange: exchange(110_000, 200), Since: at(109_000)}}
+	s.feed()
 	return s.finish()
 }
 

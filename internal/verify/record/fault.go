@@ -32,6 +32,8 @@ const (
 	LostReplies Kind = "lost-replies"
 	LateReplies Kind = "late-replies"
 	Flood       Kind = "flood"
+	StallView   Kind = "stall-view"
+	RebuildView Kind = "rebuild-view"
 	Join        Kind = "join"
 	Drain       Kind = "drain"
 	Replace     Kind = "replace"
@@ -41,7 +43,7 @@ const (
 var Kinds = []Kind{
 	Kill, Exit, Reboot, Pause, Partition, OneWay, Flap, Delay,
 	Wipe, Rollback, Tear, Corrupt, SlowDisk, Clock, LostReplies, LateReplies, Flood,
-	Join, Drain, Replace,
+	StallView, RebuildView, Join, Drain, Replace,
 }
 
 // BadDisk reports whether the nodes return from k with less than they had stored.
@@ -50,8 +52,10 @@ func (k Kind) BadDisk() bool { return k == Wipe || k == Rollback || k == Tear ||
 // OfLinks reports whether k is a fault of the network between nodes.
 func (k Kind) OfLinks() bool { return k == Partition || k == OneWay || k == Flap || k == Delay }
 
-// OfClients reports whether k is done by the clients, leaving the nodes alone.
-func (k Kind) OfClients() bool { return k == LostReplies || k == LateReplies || k == Flood }
+// OfClients reports whether k is done by the clients, and so excuses nothing.
+func (k Kind) OfClients() bool {
+	return k == LostReplies || k == LateReplies || k == Flood || k == StallView || k == RebuildView
+}
 
 // Reshapes reports whether k has shards split and move. That harms no node, and excuses nothing.
 func (k Kind) Reshapes() bool { return k == Join || k == Drain || k == Replace }

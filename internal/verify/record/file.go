@@ -19,6 +19,9 @@ type Entry struct {
 	Run      *Run      `json:",omitempty"`
 	Call     *Call     `json:",omitempty"`
 	Read     *Read     `json:",omitempty"`
+	Search   *Search   `json:",omitempty"`
+	Count    *Count    `json:",omitempty"`
+	Feed     *FeedPage `json:",omitempty"`
 	Lease    *Lease    `json:",omitempty"`
 	Layout   *Layout   `json:",omitempty"`
 	Fault    *Fault    `json:",omitempty"`
@@ -63,6 +66,9 @@ type Record struct {
 	Run        Run
 	Calls      []*Call
 	Reads      []*Read
+	Searches   []*Search
+	Counts     []*Count
+	Feed       []*FeedPage
 	Leases     []*Lease
 	Layouts    []*Layout
 	Faults     []*Fault
@@ -133,6 +139,12 @@ func (r *Record) add(e Entry) {
 	case e.Read != nil:
 		share(&e.Read.Node, &e.Read.State, (*string)(&e.Read.Source))
 		r.Reads = append(r.Reads, e.Read)
+	case e.Search != nil:
+		r.Searches = append(r.Searches, e.Search)
+	case e.Count != nil:
+		r.Counts = append(r.Counts, e.Count)
+	case e.Feed != nil:
+		r.Feed = append(r.Feed, e.Feed)
 	case e.Lease != nil:
 		r.Leases = append(r.Leases, e.Lease)
 	case e.Layout != nil:

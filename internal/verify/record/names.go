@@ -2,6 +2,11 @@ package record
 
 // The journal's event types that the workload or the checks act on.
 const (
+	CallReceived       = "CALL_RECEIVED"
+	ChildRequested     = "CHILD_REQUESTED"
+	ChildStarted       = "CHILD_STARTED"
+	ChildCompleted     = "CHILD_COMPLETED"
+	ErrorCaught        = "ERROR_CAUGHT"
 	InstanceStarted    = "INSTANCE_STARTED"
 	InstanceCompleted  = "INSTANCE_COMPLETED"
 	InstanceTerminated = "INSTANCE_TERMINATED"
@@ -15,6 +20,8 @@ const (
 	MessageConsumed    = "MESSAGE_CONSUMED"
 	SignalWaitOpened   = "SIGNAL_WAIT_OPENED"
 	SignalReceived     = "SIGNAL_RECEIVED"
+	SignalThrown       = "SIGNAL_THROWN"
+	ThrownToParent     = "THROWN_TO_PARENT"
 	TimerScheduled     = "TIMER_SCHEDULED"
 	TimerFired         = "TIMER_FIRED"
 )

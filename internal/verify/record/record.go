@@ -129,7 +129,7 @@ type Request struct {
 	Process    string `json:",omitempty"`
 	BusinessID string `json:",omitempty"`
 	// Name is the name of a message or signal, or the signal or job type that a
-	// started instance will use.
+	// started instance will use, or the signal that starts a deployed process.
 	Name string `json:",omitempty"`
 	// Box is the correlation key of a message, or of a started instance's catches.
 	Box string `json:",omitempty"`
@@ -141,6 +141,10 @@ type Request struct {
 	// Delay and Due are the duration and the date for a started instance's timer.
 	Delay time.Duration `json:",omitempty"`
 	Due   Time          `json:",omitempty"`
+	// Turns is how often a deployed process starts, every Delay from Due on.
+	Turns int `json:",omitempty"`
+	// Callee is the process of a started instance's innermost call.
+	Callee string `json:",omitempty"`
 	// Retries is what a failed job has left.
 	Retries int `json:",omitempty"`
 	// Revision tells the deployments of one process apart.
@@ -333,4 +337,6 @@ type Status struct {
 // An Audit ends a record. Without it the record is incomplete.
 type Audit struct {
 	Began, Ended Time
+	// FeedRead says that the change feed was followed to its end, after the journals were read.
+	FeedRead bool `json:",omitempty"`
 }

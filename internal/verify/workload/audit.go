@@ -93,10 +93,12 @@ func (a *actor) audit() error {
 			a.auditStatus(s)
 		}
 	})
+	a.auditViews()
+	a.consume(&a.feed)
 	if err := a.ctx.Err(); err != nil {
 		return err
 	}
-	a.log.Write(record.Entry{Audit: &record.Audit{Began: began, Ended: record.Now()}})
+	a.log.Write(record.Entry{Audit: &record.Audit{Began: began, Ended: record.Now(), FeedRead: true}})
 	return nil
 }
 

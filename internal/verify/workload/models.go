@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
@@ -25,7 +26,23 @@ const (
 	herald    = "herald"
 	relay     = "relay"
 	revised   = "revised"
+
+	patron      = "patron"
+	grandPatron = "grand-patron"
+	agent       = "agent"
+	helper      = "helper"
+	bungler     = "bungler"
+	idler       = "idler"
+
+	chime     = "chime"
+	riser     = "riser"
+	copyRiser = "copy-riser"
+	trumpeter = "trumpeter"
+	marcher   = "marcher"
 )
+
+// The signals that start instances: clients send the first, and instances throw the second.
+const reveille, fanfare = "reveille", "fanfare"
 
 // The two message names: one for every catch, one for the message start.
 const (
@@ -47,6 +64,9 @@ const (
 	atDue      = `<timerEventDefinition><timeDate xsi:type="tFormalExpression">=date and time(due)</timeDate></timerEventDefinition>`
 	onMail     = `<messageEventDefinition messageRef="mail"/>`
 	onEncore   = `<signalEventDefinition signalRef="encore-signal"/>`
+	onReveille = `<signalEventDefinition signalRef="reveille"/>`
+	onFanfare  = `<signalEventDefinition signalRef="fanfare"/>`
+	onError    = `<errorEventDefinition errorRef="blunder"/>`
 	onSignal   = `<signalEventDefinition signalRef="signal"/>`
 
 	// mailLoop takes messages until one says that it is the last.
@@ -62,6 +82,25 @@ func catch(id, definition string) string {
 func boundary(id, definition string) string {
 	return fmt.Sprintf(`<boundaryEvent id=%q attachedToRef="receive" cancelActivity="%t">%s</boundaryEvent>`,
 		id, id != record.Aside, definition)
+}
+
+func startOn(definition string) string {
+	return `<startEvent id="start">` + definition + `</startEvent>`
+}
+
+// callActivity calls the process that a variable names.
+func callActivity(id, variable string) string {
+	return fmt.Sprintf(`<callActivity id=%q><extensionElements><zeebe:calledElement processId="=%s"/></extensionElements></callActivity>`, id, variable)
+}
+
+// caller calls once, and again if a timer interrupts that. It catches the errors of both.
+func caller(variable string) string {
+	body := start + end + `<boundaryEvent id="delay" attachedToRef="call">` + afterDelay + `</boundaryEvent>` + path("start", "call") + path("delay", "recall")
+	for _, id := range []string{"call", "recall"} {
+		body += callActivity(id, variable) + fmt.Sprintf(`<boundaryEvent id="%s-failed" attachedToRef=%[1]q>%s</boundaryEvent>`, id, onError) +
+			path(id, "end") + path(id+"-failed", "end")
+	}
+	return body
 }
 
 // path joins the given elements by sequence flows.
@@ -84,23 +123,39 @@ var bodies = map[string]string{
 	inbox:     start + mailLoop + path("start", "again", "receive", "done", "again"),
 	copyInbox: start + mailLoop + path("start", "again", "receive", "done", "again"),
 	lateInbox: start + catch("delay", afterDelay) + mailLoop + path("start", "delay", "again", "receive", "done", "again"),
-	summoned: `<startEvent id="start"><messageEventDefinition messageRef="summons"/></startEvent>` + work + end +
-		path("start", "work", "end"),
-	echo:   start + again + catch("listen", onSignal) + path("start", "again", "listen", "again"),
-	detour: start + again + catch("listen", onSignal) + strings.Replace(work, "=name", "=chore", 1) + path("start", "again", "listen", "work", "again"),
-	porter: start + again + catch("listen", onSignal) + receive + path("start", "again", "listen", "receive", "again"),
+	summoned:  startOn(`<messageEventDefinition messageRef="summons"/>`) + work + end + path("start", "work", "end"),
+	echo:      start + again + catch("listen", onSignal) + path("start", "again", "listen", "again"),
+	detour:    start + again + catch("listen", onSignal) + strings.Replace(work, "=name", "=chore", 1) + path("start", "again", "listen", "work", "again"),
+	porter:    start + again + catch("listen", onSignal) + receive + path("start", "again", "listen", "receive", "again"),
 	bystander: start + receive + boundary(record.Aside, onSignal) + end + `<endEvent id="noted"/>` +
 		path("start", "receive", "end") + path(record.Aside, "noted"),
 	herald: start + receive + catch("listen", onSignal) + end + path("start", "receive", "listen", "end"),
 	relay:  start + catch("listen", onSignal) + catch(record.Encore, onEncore) + end + path("start", "listen", record.Encore, "end"),
+
+	patron:      caller("callee"),
+	grandPatron: caller("agent"),
+	agent:       start + callActivity("call", "callee") + end + path("start", "call", "end"),
+	helper:      start + work + end + path("start", "work", "end"),
+	bungler:     start + work + `<endEvent id="end">` + onError + `</endEvent>` + path("start", "work", "end"),
+	idler:       start + receive + end + path("start", "receive", "end"),
+
+	riser:     startOn(onReveille) + end + path("start", "end"),
+	copyRiser: startOn(onReveille) + catch("listen", onReveille) + end + path("start", "listen", "end"),
+	trumpeter: start + `<endEvent id="end">` + onFanfare + `</endEvent>` + path("start", "end"),
+	marcher:   startOn(onFanfare) + end + path("start", "end"),
 }
 
 // revisedBody waits before it shows its revision, which gives a later
-// deployment the chance to take the instance over.
-func revisedBody(revision int) string {
-	id := fmt.Sprint(record.RevisionElement, revision)
+// deployment the chance to take the instance over. One that has turns starts by a cycle instead.
+func revisedBody(r record.Request) string {
+	id := fmt.Sprint(record.RevisionElement, r.Revision)
 	script := fmt.Sprintf(`<scriptTask id=%q><extensionElements><zeebe:script expression="=%d" resultVariable="revision"/></extensionElements></scriptTask>`,
-		id, revision)
+		id, r.Revision)
+	if r.Turns > 0 {
+		cycle := fmt.Sprintf(`<timerEventDefinition><timeCycle xsi:type="tFormalExpression">R%d/%s/PT%.3fS</timeCycle></timerEventDefinition>`,
+			r.Turns, r.Due.UTC().Format(time.RFC3339Nano), r.Delay.Seconds())
+		return startOn(cycle) + script + end + path("start", id, "end")
+	}
 	return start + catch("delay", afterDelay) + script + end + path("start", "delay", id, "end")
 }
 
@@ -108,7 +163,7 @@ func revisedBody(revision int) string {
 func model(prefix string, request record.Request) string {
 	body, fixed := bodies[strings.TrimPrefix(request.Process, prefix)]
 	if !fixed {
-		body = revisedBody(request.Revision)
+		body = revisedBody(request)
 	}
 	return fmt.Sprintf(`<?xml version="1.0" encoding="UTF-8"?>
 <definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
@@ -118,5 +173,8 @@ func model(prefix string, request record.Request) string {
 <message id="summons" name=%q/>
 <signal id="signal" name="=name"/>
 <signal id="encore-signal" name="=encore"/>
-</definitions>`, request.Process, body, prefix+mail, prefix+summons)
+<signal id="reveille" name=%q/>
+<signal id="fanfare" name=%q/>
+<error id="blunder" errorCode="blunder"/>
+</definitions>`, request.Process, body, prefix+mail, prefix+summons, prefix+reveille, prefix+fanfare)
 }

@@ -16,23 +16,31 @@ import (
 type event record.Event
 
 func (e *event) UnmarshalJSON(raw []byte) error {
-	var wire struct {
-		Version                    int
-		Type, ElementID, RequestID string
-		Time, DueAt                time.Time
-		Variables                  json.RawMessage
-		Local                      bool
-		Key                        record.Key
-	}
+	var wire wireEvent
 	err := json.Unmarshal(raw, &wire)
-	*e = event{
-		Version: wire.Version, Type: wire.Type, Time: record.At(wire.Time), Element: wire.ElementID, RequestID: wire.RequestID,
-		Variables: wire.Variables, Local: wire.Local, Key: wire.Key, Digest: xxhash.Sum64(raw),
-	}
-	if !wire.DueAt.IsZero() {
-		e.DueAt = record.At(wire.DueAt)
-	}
+	*e = event(wire.event())
+	e.Digest = xxhash.Sum64(raw)
 	return err
+}
+
+type wireEvent struct {
+	Version                    int
+	Type, ElementID, RequestID string
+	Time, DueAt                time.Time
+	Variables                  json.RawMessage
+	Local                      bool
+	Key                        record.Key
+}
+
+func (w wireEvent) event() record.Event {
+	e := record.Event{
+		Version: w.Version, Type: w.Type, Time: record.At(w.Time), Element: w.ElementID, RequestID: w.RequestID,
+		Variables: w.Variables, Local: w.Local, Key: w.Key,
+	}
+	if !w.DueAt.IsZero() {
+		e.DueAt = record.At(w.DueAt)
+	}
+	return e
 }
 
 // readJournal reads and records one page.

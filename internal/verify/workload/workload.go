@@ -35,19 +35,20 @@ type Workload struct {
 	http   *http.Client
 	// prefix begins every name, which keeps runs on one cluster apart.
 	prefix string
-	// director forks every other actor.
+	// director forks every actor but those of a troupe.
 	director *actor
-	// crier forks the actors of signalStories, which leaves the others' choices alone.
-	crier *actor
+	seed     uint64
 	// abort ends ctx and so everything, when an answer cannot even be recorded.
 	ctx   context.Context
 	abort context.CancelCauseFunc
 	// giveUp ends the director's context, and so all but the audit.
 	giveUp context.CancelFunc
-	// running holds the stories, and working the workers and the layout's watcher.
+	// running holds the stories, and working the workers, the feed's consumer and the layout's watcher.
 	running, working sync.WaitGroup
 
-	layout atomic.Pointer[record.Layout]
+	layout   atomic.Pointer[record.Layout]
+	position atomic.Pointer[position]
+	feed     consumer
 	// foreign holds the instances that were there before the run.
 	foreign map[record.Key][]int
 
@@ -64,6 +65,7 @@ type Workload struct {
 // New returns a workload for the nodes at addresses, which lives no longer than ctx.
 func New(ctx context.Context, addresses []string, seed uint64, log *record.Writer) *Workload {
 	w := &Workload{
+		seed: seed, feed: consumer{parked: []string{""}},
 		log: log, http: newHTTPClient(), acknowledged: map[subject]struct{}{},
 		prefix: "v" + strconv.FormatInt(time.Now().UnixMilli(), 36) + "-",
 	}
@@ -73,8 +75,12 @@ func New(ctx context.Context, addresses []string, seed uint64, log *record.Write
 	w.ctx, w.abort = context.WithCancelCause(ctx)
 	ctx, w.giveUp = context.WithCancel(w.ctx)
 	w.director = &actor{w, ctx, rand.New(rand.NewPCG(seed, 1))}
-	w.crier = &actor{w, ctx, rand.New(rand.NewPCG(seed, 2))}
 	return w
+}
+
+// troupe returns an actor with a numbered stream of choices, which leaves the others' alone.
+func (w *Workload) troupe(stream uint64) *actor {
+	return &actor{w, w.director.ctx, rand.New(rand.NewPCG(w.seed, stream))}
 }
 
 // Close stops whatever still runs.
@@ -100,8 +106,11 @@ func (w *Workload) Prepare() (err error) {
 		return err
 	}
 	for _, process := range slices.Sorted(maps.Keys(bodies)) {
-		call := a.insist(record.Request{Op: record.Deploy, Token: w.fresh("t"), Process: w.prefix + process})
-		if !call.OK() {
+		r := record.Request{Op: record.Deploy, Token: w.fresh("t"), Process: w.prefix + process}
+		if process == riser || process == copyRiser {
+			r.Name = w.prefix + reveille
+		}
+		if call := a.insist(r); !call.OK() {
 			return fmt.Errorf("deploy %s: %s", process, call.Exchange)
 		}
 	}
@@ -129,7 +138,12 @@ func (w *Workload) Run(ctx context.Context, rate float64) {
 			deployer.redeploy(revision)
 		}
 	})
-	w.running.Go(func() { w.crier.tell(ctx, rate*signalShare, signalStories) })
+	w.running.Go(func() { w.troupe(2).tell(ctx, rate*signalShare, signalStories) })
+	w.running.Go(func() { w.troupe(3).tell(ctx, rate*callShare, callStories) })
+	w.running.Go(func() { w.troupe(4).tell(ctx, startRate, startStories) })
+	w.running.Go(func() { w.troupe(5).tell(ctx, surveyRate, surveys) })
+	w.running.Go(func() { w.troupe(6).meddleWithViews(ctx) })
+	w.working.Go(func() { w.troupe(7).consume(&w.feed) })
 	w.director.tell(ctx, rate, stories)
 }
 

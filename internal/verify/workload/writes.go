@@ -32,6 +32,9 @@ func (w *Workload) variables(r record.Request) object {
 		if r.Process == w.prefix+relay {
 			variables["encore"] = r.Name + record.Encore
 		}
+		if r.Callee != "" {
+			variables["callee"], variables["agent"] = r.Callee, w.prefix+agent
+		}
 		if r.Due != 0 {
 			variables["due"] = r.Due.UTC().Format(time.RFC3339Nano)
 		}
