@@ -47,12 +47,12 @@ var tickers = []string{"ticker-a", "ticker-b", "ticker-c"}
 
 // TestFamilies runs child instances, throws and timer starts under the faults of the
 // seeds. The rules of `millrace verify` know none of these models, so judgeFamilies does.
-func TestFamilies(t *testing.T) { runFamilies(t, drawPlan) }
+func TestFamilies(t *testing.T) { runFamilies(t, drawPlan, max(1, *seedCount/5)) }
 
-func TestFamiliesWithMoves(t *testing.T) { runFamilies(t, drawMovingPlan) }
+func TestFamiliesWithMoves(t *testing.T) { runFamilies(t, drawMovingPlan, max(1, *seedCount/10)) }
 
-func runFamilies(t *testing.T, draw func(seed uint64) plan) {
-	first, count, name := *firstSeed, max(1, *seedCount/10), t.Name()
+func runFamilies(t *testing.T, draw func(seed uint64) plan, count uint64) {
+	first, name := *firstSeed, t.Name()
 	if *onlySeed != 0 {
 		first, count = *onlySeed, 1
 	}
