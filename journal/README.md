@@ -21,6 +21,8 @@ One file for each decision: the problem, what was tried, and what failed.
 | [lost-disks](lost-disks.md) | A replica that has forgotten |
 | [admission](admission.md) | Refusing starts |
 | [slow-requests](slow-requests.md) | Where the slow requests came from |
+| [security](security.md) | Doors that are closed by default, and what TLS costs |
+| [backup](backup.md) | A backup whose shards fit together |
 | [client-stream](client-stream.md) | Batching between clients and nodes |
 | [stock-clients](stock-clients.md) | Serving clients that we cannot change, and job streams that take too much |
 | [metrics](metrics.md) | Metrics and traces that cost next to nothing |

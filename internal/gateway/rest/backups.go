@@ -2,6 +2,8 @@ package rest
 
 import "github.com/millrace-io/millrace/internal/api"
 
+const backupPath = "/api/v1/backups/{id}"
+
 // The states of a Backup.
 const (
 	BackupRunning  = "RUNNING"

@@ -69,8 +69,11 @@ func (s schemas) operation(r route) dict {
 	} else {
 		responses["200"] = dict{"description": "OK.", "content": s.content(jsonType, r.reply.body)}
 	}
-	if r.path == feedPath {
+	switch r.path {
+	case feedPath:
 		responses["409"] = s.problem("Refused: events after the cursor are no longer kept.")
+	case backupPath:
+		responses["409"] = s.problem("Refused: a later backup has taken its place.")
 	}
 	if r.request.body == nil {
 		return op

@@ -45,7 +45,7 @@ var routes = []route{
 	{"GET", "/api/v1/signals/{key}", api.RoleRead, "Read the status of a signal", withQuery(getSignal), replyOf(signalStatusOf)},
 	{"GET", "/api/v1/shards/{id}/instances", api.RoleRead, "List the instances of a shard", withQuery(listInstances, "after"), replyOf(keysOf)},
 	{"POST", "/api/v1/backups", api.RoleAdmin, "Begin a backup", withBody(beginBackup), replyOf(backupOf)},
-	{"GET", "/api/v1/backups/{id}", api.RoleRead, "Read the state of a backup", withQuery(getBackup), replyOf(backupOf)},
+	{"GET", backupPath, api.RoleRead, "Read the state of a backup", withQuery(getBackup), replyOf(backupOf)},
 	{"GET", "/api/v1/cluster", api.RoleRead, "Read the nodes and shards", withQuery(getCluster), replyOf(clusterOf)},
 	{"POST", "/api/v1/nodes/{id}/drain", api.RoleAdmin, "Move all replicas off a node", withBody(drain), noContent},
 
