@@ -66,7 +66,9 @@ func (g *group) dormant() bool {
 	if g.apprentice() || g.decision.sealed {
 		return true
 	}
-	return g.unborn() && g.Origin.Pending && !g.forking && g.waited == 0 && g.proof.floor.Index == 0
+	// An heir that has not heard from the others cannot tell whether it is in charge already.
+	return g.unborn() && g.Origin.Pending && g.log.Proven() && !g.forking && g.waited == 0 && g.proof.floor.Index == 0 &&
+		!slices.ContainsFunc(g.host.groups, func(parent *group) bool { return parent.decision.sealed && parent.decision.move == g.Origin.Move })
 }
 
 func (g *group) heirs(move uint64) []*group {

@@ -116,7 +116,10 @@ func TestAReusedSignalIDIsRefusedAfterADetour(t *testing.T) {
 			dead := w.groups()[1].nodes[:2]
 			for _, n := range dead {
 				restart := w.stop(record.Kill, n)
-				w.meanwhile(2*time.Second, restart)
+				w.meanwhile(0, func() {
+					w.sleep(2 * time.Second)
+					restart()
+				})
 			}
 			all(w, impostors, func(signal record.Request) {
 				c := w.call(w.others(dead...)[0], signal)

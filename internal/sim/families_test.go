@@ -96,6 +96,8 @@ func (f *families) run(w *world) {
 	w.awaitReady()
 	w.must(w.eventually(2*time.Minute, w.tellers.idle), "requests are still under way two minutes after all nodes were ready")
 
+	// A shard that has only just come back has 5 s to take a ticker up, and its first turn is a second later.
+	w.sleep(6 * time.Second)
 	for _, key := range f.tickerKeys {
 		w.command(&api.Request{Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: key}}})
 	}

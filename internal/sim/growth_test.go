@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/replica"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -56,6 +58,42 @@ func TestAClusterGrows(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An operator takes the next node down on this one's word.
+func TestAWipedNodeCountsTheHeirsOfASealedShard(t *testing.T) {
+	eachSeed(t, "3-to-4", func(t *testing.T, seed uint64) {
+		mustHold(t, movingPlan(seed, 3), func(w *world) {
+			w.startWaiters()
+			w.join(1)
+			w.must(w.eventually(10*time.Second, func() bool { return len(w.catalog().Moves) > 0 }), "nothing moves")
+			move := w.catalog().Moves[0]
+			n, witness := w.nodes[0], w.nodes[1]
+			lists := func(health engine.Health, group uint64) bool {
+				return slices.ContainsFunc(health.Replicas, func(r replica.Status) bool { return r.Group == group })
+			}
+			for health, _ := witness.health(); lists(health, move.From); health, _ = witness.health() {
+				w.sleep(time.Millisecond)
+			}
+			// The parent is sealed. The catalog does not hear of that while the newcomer is away.
+			restartNewcomer, restart := w.stop(record.Kill, w.nodes[3]), w.stop(record.Kill, n)
+			endLoss := w.logFault(record.Wipe, "", []*node{n}, nil)
+			n.disk.replace(dataDir, nil)
+			endLoss()
+			restart()
+			for range 3000 {
+				health, ok := n.health()
+				for _, heir := range move.To {
+					if ok && len(health.Replicas) > 0 && slices.Contains(heir.Replicas, w.catalog().MemberAt(n.address).Id) {
+						w.must(lists(health, heir.Id), "the readiness of %s leaves out group %d, which is in charge", n, heir.Id)
+					}
+				}
+				w.sleep(time.Millisecond)
+			}
+			restartNewcomer()
+			w.settle(time.Minute)
+		})
+	})
 }
 
 // The catalog's nodes are drained one after another, so it ends up on none of its first disks.
