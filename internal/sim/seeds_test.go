@@ -79,8 +79,8 @@ func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 // makes sure of them: TestLiveShardsDeliverASignalPastADeadOne.
 var scriptedRules = []string{"live-shards-deliver", "live-shards-keep-pace", "dead-shard-refuses-nothing", "dead-shard-means-unknown"}
 
-// The simulation's clients record nothing for these. It judges the same promises by
-// rules of its own: judgeFamilies, and those of the onlooker.
+// The simulation's clients record nothing for these. It has rules of its own for most
+// of the same promises: judgeFamilies, and those of the onlooker.
 var rulesOutOfReach = []string{
 	"signal-starts-once", "throw-broadcast-once",
 	"timer-start-once", "timer-start-never-early", "timer-start-within-5s", "timer-start-replaced",

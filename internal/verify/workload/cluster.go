@@ -79,9 +79,19 @@ func (w *Workload) AwaitReady(ctx context.Context) bool {
 	return len(w.readyNodes(ctx, all)) == len(all)
 }
 
-// Welcome has AwaitReady wait for a node that has joined, too. The two must not be called at once.
+// Welcome has the clients use a node that has joined, and AwaitReady wait for it too.
+// The two must not be called at once.
 func (w *Workload) Welcome(address string) {
-	w.joined = append(w.joined, node{dial: address, name: address})
+	n, ctx := node{dial: address, name: address}, w.director.ctx
+	w.joined = append(w.joined, n)
+	w.working.Go(func() {
+		for !w.exchange(ctx, n, get("/readyz"), nil).OK() && sleep(ctx, layoutInterval) {
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		doors := append(slices.Clone(*w.doors.Load()), n)
+		w.doors.Store(&doors)
+	})
 }
 
 // awaitRest waits for the shards to stop moving, so that each can be asked for its instances.

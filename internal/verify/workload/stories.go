@@ -287,7 +287,7 @@ func (a *actor) redeploy(revision int) {
 	if !a.insist(record.Request{Op: record.Deploy, Token: a.fresh("t"), Process: process, Revision: revision}).OK() {
 		return
 	}
-	for _, to := range a.nodes {
+	for _, to := range *a.doors.Load() {
 		starter := a.fork()
 		a.running.Go(func() {
 			starter.call(to, starter.identify(record.Request{Op: record.Start, Process: process, Delay: 3 * time.Second}))

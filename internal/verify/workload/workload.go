@@ -29,8 +29,10 @@ const (
 // A Workload is used once: New, Prepare, Run, Finish.
 type Workload struct {
 	nodes []node
-	// joined are the nodes that came later. Only the audit sends them requests.
+	// joined are the nodes that came later. Each gets requests once it has been ready.
 	joined []node
+	// doors are the nodes that the clients choose from.
+	doors atomic.Pointer[[]node]
 	log    *record.Writer
 	http   *http.Client
 	// prefix begins every name, which keeps runs on one cluster apart.
@@ -72,6 +74,7 @@ func New(ctx context.Context, addresses []string, seed uint64, log *record.Write
 	for _, address := range addresses {
 		w.nodes = append(w.nodes, node{dial: address, name: address})
 	}
+	w.doors.Store(&w.nodes)
 	w.ctx, w.abort = context.WithCancelCause(ctx)
 	ctx, w.giveUp = context.WithCancel(w.ctx)
 	w.director = &actor{w, ctx, rand.New(rand.NewPCG(seed, 1))}
@@ -180,7 +183,8 @@ func (w *Workload) Finish() error {
 		return cmp.Or(context.Cause(w.ctx), fmt.Errorf("no node was ready %s after the last fault: see their logs", recoveryLimit))
 	}
 	// A sick node must not make data look lost that the others can read.
-	a.ctx, w.nodes = w.ctx, ready
+	a.ctx = w.ctx
+	w.doors.Store(&ready)
 	w.awaitRest(a.ctx, ready)
 	err := a.audit()
 	return cmp.Or(context.Cause(w.ctx), err)
