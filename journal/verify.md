@@ -28,3 +28,39 @@ run only while a replica can reach its fellows, a table is easier to get right t
 
 **Cost.** Six minutes at `--rate 300`, as many stories as an hour at the default rate, left 180,349 instances
 and a record of 918 MB. On eight shared cores, reading the cluster back took 77 s, and the check 16 s and 3.2 GB.
+
+## Children, start events and views
+
+**The feed is the witness.** Nobody knows the key of a child, or of an instance that a timer starts, so nobody
+reads it in time. A consumer of the change feed sees every event within about 250 ms, which bounds all of
+them from the outside, and tightens the older rules too.
+
+**Views are stalled by the clients,** not by the injector. That works on any cluster, overlaps every other fault, and
+leaves each seed's order of faults as it was. It excuses no deadline.
+
+**What was wrong at first.** An id that begins with `~` was taken for a throw's, but nodes make up such ids too.
+And the stalling client once addressed the leader of a shard that had none, and waited for it until the run gave up (seed 102).
+
+## Reviews of changed tests
+
+Each was judged by someone who had not written the change.
+
+| change | verdict |
+|---|---|
+| A skipped sync always loses its writes (`6cfd888`). | As strict. Only the sabotaged run skips syncs, no random draw moves, and it must still be caught. |
+| `dead-shard-refuses-nothing` and `live-shards-keep-pace` need their cases in a script, not in the seeds. | As strict. A violation still fails any seed. The 500 seeds gave them no case, and the script must have some in each run. |
+| That script sleeps 5 s before its kills (`b4fa3bf`). | Stricter. Without the sleep the engine passes too, but the first of those rules has no case. |
+| The shard's observer keeps holds by shard (`8cf8748`). | Stricter: one shard's release no longer hides another's hold. |
+| The scripts show only releases of replies that were held (`8cf8748`). | As strict. The five lines that went were about replies never held; an early or missing release still shows. |
+| `verify` judges a key by the replicas that held it at the time (`6b87bf3`). | The same without moves. With them it is stricter than before, and both groups must be live only around the hand-over. Nodes that joined got no requests; now they do. |
+| `TestFamilies` gave half of its 100 seeds to a twin with moves (`84b019f`). | **Laxer.** Seeds 51 to 100 passed, and are back. |
+| A lone founder gets a longer `--join` list once others join (`06370c0`). | **Laxer than the contract,** which says that the same line restarts a wiped node. The engine only warns, and [growth.md](../docs/growth.md) says so. |
+| A hand-over's disks are harmed only when all groups have three replicas (`06370c0`). | Sound: otherwise one disk need not be a minority. |
+| Only one replica skips at a time, now for each group (`4aac69a`). | Sound: the limit is one of each shard, and the workload grew. |
+| Random models also send messages early (`83b77ff`). | Stricter. It adds to the workload and keeps the check of coverage. |
+| "No row left" exempts the view's new table, and two tables of a moved shard (`5a82966`, `b7dc3dd`). | As strict. The first replaces the old exemption, and the others apply only with moves. |
+
+Two failing seeds went away only because later commits shifted them. Seed 388 was the checker's fault: it took a node for
+stopped through a gap of 51 ms between two pauses. A shard now counts as down only in ticks that faults cover wholly, and a
+script keeps the case. Seed 131 with moves, at `b7dc3dd`, was the engine's: a wiped node said that it was ready
+between the end of a shard and the fork of its heir.
