@@ -68,6 +68,11 @@ Pebble takes a damaged manifest record for the end of the manifest. The store ma
 an error at an older checkpoint, or blank. Its rows are right for the position it reports, so the
 replica must treat a position before the start of its log as a bad disk.
 
+That was not the whole truth. If only the first record survives, Pebble knows the files and not the last sequence
+number. The store looked blank, the log was replayed into it, and the old rows then became visible beside the new: one seed in
+5,000 ended with a replica that differed. Our test of every flipped byte had read the store once and never written to it again.
+Opening now refuses a file that is newer than Pebble's own count.
+
 ## Later: deleted rows kept their room
 
 With `--retention 30s` and 3,000 shipments a second, a node's stores grew steadily, to 700 MB in five minutes.

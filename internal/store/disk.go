@@ -104,10 +104,31 @@ func (d *disk) open(cache *Cache) error {
 		return d.failure()
 	case err != nil && exists && !environmental(err):
 		return corrupt(err)
-	case err != nil || exists:
+	case err != nil:
 		return err
+	case exists:
+		return d.checkSequence()
 	}
 	return writeFormat(d.fs, d.dir)
+}
+
+// checkSequence finds a manifest that has lost all after its first record. That one lists
+// the files, but not the last sequence number, so Pebble would count from the start again:
+// their rows would be invisible for now, and then come back over newer ones.
+func (d *disk) checkSequence() error {
+	levels, err := d.db.SSTables()
+	if err != nil {
+		return err
+	}
+	now := d.db.NewSnapshot()
+	defer now.Close()
+	visible := d.db.Metrics().Snapshots.EarliestSeqNum
+	for _, file := range slices.Concat(levels...) {
+		if file.LargestSeqNum >= visible {
+			return corrupt(fmt.Errorf("its manifest has forgotten the checkpoint in file %s", file.FileNum))
+		}
+	}
+	return nil
 }
 
 // syncManifests finishes a checkpoint whose process was killed before its last fsync.

@@ -308,6 +308,28 @@ func TestDamageIsNeverAWrongAnswer(t *testing.T) {
 	require.NotZero(t, atRead)
 }
 
+// A manifest that was begun on a store with files names them in its first record.
+func TestADamagedManifestLeavesNoRowToComeBack(t *testing.T) {
+	old := generation("old", 8, 4)
+	start := storeWith(t, old)
+	require.NoError(t, open(t, start).Close())
+	manifests := names(t, start, testDir, "MANIFEST-")
+	name := slices.MaxFunc(slices.DeleteFunc(manifests, func(name string) bool { return strings.HasPrefix(name, "marker") }), strings.Compare)
+	for at := range fileBytes(t, start, name) {
+		fs := start.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+		fileBytes(t, fs, name)[at]++
+		s, err := Open(testDir, Options{FS: fs})
+		if err != nil {
+			require.ErrorIs(t, err, ErrCorrupt)
+			continue
+		}
+		before := contents(s)
+		checkpoint(t, s)
+		require.Equal(t, before, contents(s), "byte %d", at)
+		require.NoError(t, s.Close())
+	}
+}
+
 func TestDamageFoundByCompactionFailsTheStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := storeWith(t, generation("old", 500, 100))
