@@ -3055,7 +3055,9 @@ type GetInstance struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	InstanceKey uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
 	// If set, waits for the instance to end, and answers as it is once time is up.
-	Await         *Await `protobuf:"bytes,2,opt,name=await,proto3" json:"await,omitempty"`
+	Await *Await `protobuf:"bytes,2,opt,name=await,proto3" json:"await,omitempty"`
+	// If set, answers with the instance as it was at this journal version.
+	Version       uint64 `protobuf:"varint,90,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3102,6 +3104,13 @@ func (x *GetInstance) GetAwait() *Await {
 		return x.Await
 	}
 	return nil
+}
+
+func (x *GetInstance) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type GetJournal struct {
@@ -5302,10 +5311,12 @@ func (x *FeedStep) GetEvents() []*Event {
 }
 
 type Instance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Summary       *View                  `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
-	Variables     []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
-	Waits         []*Wait                `protobuf:"bytes,3,rep,name=waits,proto3" json:"waits,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Summary   *View                  `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
+	Variables []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	Waits     []*Wait                `protobuf:"bytes,3,rep,name=waits,proto3" json:"waits,omitempty"`
+	// In the order in which they were first activated.
+	Elements      []*ElementCount `protobuf:"bytes,90,rep,name=elements,proto3" json:"elements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5357,6 +5368,13 @@ func (x *Instance) GetVariables() []byte {
 func (x *Instance) GetWaits() []*Wait {
 	if x != nil {
 		return x.Waits
+	}
+	return nil
+}
+
+func (x *Instance) GetElements() []*ElementCount {
+	if x != nil {
+		return x.Elements
 	}
 	return nil
 }
@@ -6222,8 +6240,10 @@ type Node struct {
 	// The latest behaviour that it can and may run.
 	Behaviour uint32 `protobuf:"varint,80,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
 	// It is to hold no replicas: an operator has said so, or it has long been silent.
-	Draining      bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
-	Gone          bool `protobuf:"varint,10,opt,name=gone,proto3" json:"gone,omitempty"`
+	Draining bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
+	Gone     bool `protobuf:"varint,10,opt,name=gone,proto3" json:"gone,omitempty"`
+	// Not set while it is unreachable.
+	Activity      *Activity `protobuf:"bytes,90,opt,name=activity,proto3" json:"activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6335,21 +6355,125 @@ func (x *Node) GetGone() bool {
 	return false
 }
 
+func (x *Node) GetActivity() *Activity {
+	if x != nil {
+		return x.Activity
+	}
+	return nil
+}
+
+// Activity counts from a node's start. The activities of all nodes add up to the cluster's.
+type Activity struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Uptime int64                  `protobuf:"varint,1,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	// What shards did while the node led them.
+	Started       uint64 `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
+	Completed     uint64 `protobuf:"varint,3,opt,name=completed,proto3" json:"completed,omitempty"`
+	JobsCompleted uint64 `protobuf:"varint,4,opt,name=jobs_completed,json=jobsCompleted,proto3" json:"jobs_completed,omitempty"`
+	TimersFired   uint64 `protobuf:"varint,5,opt,name=timers_fired,json=timersFired,proto3" json:"timers_fired,omitempty"`
+	// Its answers of RESOURCE_EXHAUSTED or UNAVAILABLE, and of UNKNOWN.
+	Refused       uint64 `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
+	Unknown       uint64 `protobuf:"varint,7,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *Activity) GetUptime() int64 {
+	if x != nil {
+		return x.Uptime
+	}
+	return 0
+}
+
+func (x *Activity) GetStarted() uint64 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+func (x *Activity) GetCompleted() uint64 {
+	if x != nil {
+		return x.Completed
+	}
+	return 0
+}
+
+func (x *Activity) GetJobsCompleted() uint64 {
+	if x != nil {
+		return x.JobsCompleted
+	}
+	return 0
+}
+
+func (x *Activity) GetTimersFired() uint64 {
+	if x != nil {
+		return x.TimersFired
+	}
+	return 0
+}
+
+func (x *Activity) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *Activity) GetUnknown() uint64 {
+	if x != nil {
+		return x.Unknown
+	}
+	return 0
+}
+
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Zero while it has none.
-	Leader        uint64   `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	Replicas      []uint64 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
-	FirstKey      uint64   `protobuf:"varint,4,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
-	LastKey       uint64   `protobuf:"varint,5,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	Leader   uint64   `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Replicas []uint64 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	FirstKey uint64   `protobuf:"varint,4,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	LastKey  uint64   `protobuf:"varint,5,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// How far its timers are behind, by the word of its leader.
+	TimerLateness int64 `protobuf:"varint,90,opt,name=timer_lateness,json=timerLateness,proto3" json:"timer_lateness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6361,7 +6485,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6374,7 +6498,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -6408,6 +6532,13 @@ func (x *Shard) GetFirstKey() uint64 {
 func (x *Shard) GetLastKey() uint64 {
 	if x != nil {
 		return x.LastKey
+	}
+	return 0
+}
+
+func (x *Shard) GetTimerLateness() int64 {
+	if x != nil {
+		return x.TimerLateness
 	}
 	return 0
 }
@@ -6618,10 +6749,11 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\aGetView\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12\x1f\n" +
 	"\vmin_version\x18\x02 \x01(\x04R\n" +
-	"minVersion\"Z\n" +
+	"minVersion\"t\n" +
 	"\vGetInstance\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12(\n" +
-	"\x05await\x18\x02 \x01(\v2\x12.millrace.v1.AwaitR\x05await\"Y\n" +
+	"\x05await\x18\x02 \x01(\v2\x12.millrace.v1.AwaitR\x05await\x12\x18\n" +
+	"\aversion\x18Z \x01(\x04R\aversion\"Y\n" +
 	"\n" +
 	"GetJournal\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12\x12\n" +
@@ -6830,11 +6962,12 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"definition\x12\x1f\n" +
 	"\vbusiness_id\x18\x03 \x01(\tR\n" +
 	"businessId\x12*\n" +
-	"\x06events\x18\x04 \x03(\v2\x12.millrace.v1.EventR\x06events\"~\n" +
+	"\x06events\x18\x04 \x03(\v2\x12.millrace.v1.EventR\x06events\"\xb5\x01\n" +
 	"\bInstance\x12+\n" +
 	"\asummary\x18\x01 \x01(\v2\x11.millrace.v1.ViewR\asummary\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x12'\n" +
-	"\x05waits\x18\x03 \x03(\v2\x11.millrace.v1.WaitR\x05waits\"\xa6\x02\n" +
+	"\x05waits\x18\x03 \x03(\v2\x11.millrace.v1.WaitR\x05waits\x125\n" +
+	"\belements\x18Z \x03(\v2\x19.millrace.v1.ElementCountR\belements\"\xa6\x02\n" +
 	"\x04Wait\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -6917,7 +7050,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x04Move\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.millrace.v1.ShardR\x04from\x12\"\n" +
 	"\x02to\x18\x02 \x03(\v2\x12.millrace.v1.ShardR\x02to\x12\x18\n" +
-	"\acatalog\x18\x03 \x01(\bR\acatalog\"\xa0\x02\n" +
+	"\acatalog\x18\x03 \x01(\bR\acatalog\"\xd3\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -6930,13 +7063,23 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tbehaviour\x18P \x01(\rR\tbehaviour\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\n" +
-	" \x01(\bR\x04gone\"\x83\x01\n" +
+	" \x01(\bR\x04gone\x121\n" +
+	"\bactivity\x18Z \x01(\v2\x15.millrace.v1.ActivityR\bactivity\"\xd8\x01\n" +
+	"\bActivity\x12\x16\n" +
+	"\x06uptime\x18\x01 \x01(\x03R\x06uptime\x12\x18\n" +
+	"\astarted\x18\x02 \x01(\x04R\astarted\x12\x1c\n" +
+	"\tcompleted\x18\x03 \x01(\x04R\tcompleted\x12%\n" +
+	"\x0ejobs_completed\x18\x04 \x01(\x04R\rjobsCompleted\x12!\n" +
+	"\ftimers_fired\x18\x05 \x01(\x04R\vtimersFired\x12\x18\n" +
+	"\arefused\x18\x06 \x01(\x04R\arefused\x12\x18\n" +
+	"\aunknown\x18\a \x01(\x04R\aunknown\"\xaa\x01\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\x04R\breplicas\x12\x1b\n" +
 	"\tfirst_key\x18\x04 \x01(\x04R\bfirstKey\x12\x19\n" +
-	"\blast_key\x18\x05 \x01(\x04R\alastKey*\xe2\x01\n" +
+	"\blast_key\x18\x05 \x01(\x04R\alastKey\x12%\n" +
+	"\x0etimer_lateness\x18Z \x01(\x03R\rtimerLateness*\xe2\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\v\n" +
 	"\aUNKNOWN\x10\x01\x12\x14\n" +
@@ -6972,7 +7115,7 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(State)(0),                // 1: millrace.v1.State
@@ -7054,18 +7197,19 @@ var file_millrace_v1_api_proto_goTypes = []any{
 	(*Cluster)(nil),           // 77: millrace.v1.Cluster
 	(*Move)(nil),              // 78: millrace.v1.Move
 	(*Node)(nil),              // 79: millrace.v1.Node
-	(*Shard)(nil),             // 80: millrace.v1.Shard
-	(*Search)(nil),            // 81: millrace.v1.Search
-	(*Count)(nil),             // 82: millrace.v1.Count
-	(*GetDefinition)(nil),     // 83: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 84: millrace.v1.ReadFeed
-	(*Place)(nil),             // 85: millrace.v1.Place
-	(*Coverage)(nil),          // 86: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 87: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 88: millrace.v1.Variable
-	(*HourCount)(nil),         // 89: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 90: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 91: millrace.v1.FeedCursor
+	(*Activity)(nil),          // 80: millrace.v1.Activity
+	(*Shard)(nil),             // 81: millrace.v1.Shard
+	(*Search)(nil),            // 82: millrace.v1.Search
+	(*Count)(nil),             // 83: millrace.v1.Count
+	(*GetDefinition)(nil),     // 84: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 85: millrace.v1.ReadFeed
+	(*Place)(nil),             // 86: millrace.v1.Place
+	(*Coverage)(nil),          // 87: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 88: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 89: millrace.v1.Variable
+	(*HourCount)(nil),         // 90: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 91: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 92: millrace.v1.FeedCursor
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	7,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -7075,10 +7219,10 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	16,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
 	15,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
 	36,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	81,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	82,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	83,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	84,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	82,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	83,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	84,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	85,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
 	12,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
 	13,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
 	14,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
@@ -7152,41 +7296,43 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	1,   // 81: millrace.v1.View.state:type_name -> millrace.v1.State
 	46,  // 82: millrace.v1.View.definition:type_name -> millrace.v1.Definition
 	63,  // 83: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	85,  // 84: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	86,  // 85: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	85,  // 86: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	86,  // 84: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	87,  // 85: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	86,  // 86: millrace.v1.Item.place:type_name -> millrace.v1.Place
 	61,  // 87: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	87,  // 88: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	88,  // 89: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	88,  // 88: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	89,  // 89: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
 	60,  // 90: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
 	65,  // 91: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	89,  // 92: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	86,  // 93: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	90,  // 92: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	87,  // 93: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
 	46,  // 94: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	90,  // 95: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	91,  // 95: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
 	67,  // 96: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	91,  // 97: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	91,  // 98: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	92,  // 97: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	92,  // 98: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
 	46,  // 99: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
 	71,  // 100: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
 	61,  // 101: millrace.v1.Instance.summary:type_name -> millrace.v1.View
 	69,  // 102: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	71,  // 103: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	60,  // 104: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	4,   // 105: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	73,  // 106: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	79,  // 107: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	80,  // 108: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	78,  // 109: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	80,  // 110: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	80,  // 111: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	5,   // 112: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	6,   // 113: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	113, // [113:114] is the sub-list for method output_type
-	112, // [112:113] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	91,  // 103: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	71,  // 104: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	60,  // 105: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	4,   // 106: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	73,  // 107: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	79,  // 108: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	81,  // 109: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	78,  // 110: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	81,  // 111: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	81,  // 112: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	80,  // 113: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	5,   // 114: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	6,   // 115: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	115, // [115:116] is the sub-list for method output_type
+	114, // [114:115] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -7260,7 +7406,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   76,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

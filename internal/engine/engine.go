@@ -85,6 +85,8 @@ var DefaultSizes = Sizes{
 type Engine struct {
 	Config
 	Meter steward.Meter
+	// Failures is for the doors to fill in.
+	Failures Failures
 
 	loop    loop.Loop
 	rand    *rand.Rand

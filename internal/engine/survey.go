@@ -55,10 +55,10 @@ func (e *Engine) beginSurvey() {
 
 func (e *Engine) report(survey uint64) *wire.Report {
 	replicas := e.host.Status()
-	report := &wire.Report{Survey: survey, Answer: true, Trouble: e.trouble(replicas)}
+	report := &wire.Report{Survey: survey, Answer: true, Trouble: e.trouble(replicas), Activity: e.activity()}
 	for _, r := range replicas {
 		if r.Leading {
-			report.Leads = append(report.Leads, &wire.Leadership{Group: r.Group, Term: r.Term})
+			report.Leads = append(report.Leads, &wire.Leadership{Group: r.Group, Term: r.Term, TimerLateness: r.Lateness.Milliseconds()})
 		}
 	}
 	return report
@@ -88,6 +88,7 @@ func (e *Engine) receiveReport(from uint64, report *wire.Report) {
 
 func (e *Engine) endSurvey() {
 	cluster := e.describeCluster(e.copy.Map())
+	addActivity(cluster, e.reports)
 	for _, done := range e.asking {
 		done(&api.Response{Result: &api.Response_Cluster{Cluster: cluster}})
 	}

@@ -155,6 +155,10 @@ func (c *check) op() {
 	case *api.Request_GetInstance:
 		c.key("instance key", op.GetInstance.InstanceKey)
 		c.await(op.GetInstance.Await)
+		c.position("version", op.GetInstance.Version)
+		if op.GetInstance.Await != nil && op.GetInstance.Version != 0 {
+			c.invalid("an earlier version cannot be awaited: give only one of the two")
+		}
 	case *api.Request_GetJournal:
 		c.key("instance key", op.GetJournal.InstanceKey)
 		c.position("first version", op.GetJournal.From)

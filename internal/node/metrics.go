@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/engine"
 )
 
 // metrics counts requests as they pass, and has a collector read the rest when scraped.
@@ -24,19 +25,22 @@ type metrics struct {
 	seconds    map[string]prometheus.Observer
 	failures   *prometheus.CounterVec
 	rejections prometheus.Counter
+	// surveyed are the failures that the engine reports in /api/v1/cluster.
+	surveyed *engine.Failures
 }
 
 // alarming are the codes that alerts watch. Their series must exist before the first
 // failure, or Prometheus would not see that as an increase.
 var alarming = []api.Code{api.Code_UNKNOWN, api.Code_UNAVAILABLE, api.Code_RESOURCE_EXHAUSTED}
 
-func newMetrics(rest prometheus.Collector) *metrics {
+func newMetrics(rest prometheus.Collector, surveyed *engine.Failures) *metrics {
 	seconds := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "millrace_request_seconds", Help: "Time to answer the requests of this node's clients.",
 		Buckets: []float64{.002, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5},
 	}, []string{"operation"})
 	m := &metrics{
 		registry: prometheus.NewRegistry(),
+		surveyed: surveyed,
 		seconds:  map[string]prometheus.Observer{},
 		failures: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "millrace_request_failures_total", Help: "Requests that were refused, or whose outcome is unknown.",
@@ -73,6 +77,7 @@ func (m measured) Submit(ctx context.Context, req *api.Request, done func(*api.R
 		m.seconds[operation].Observe(time.Since(began).Seconds())
 		if response.Code != api.Code_OK {
 			m.failures.WithLabelValues(operation, response.Code.String()).Inc()
+			m.surveyed.Note(response.Code)
 		}
 		done(response)
 	})

@@ -106,7 +106,7 @@ func run(ctx context.Context, c Config, opened func(*doors)) error {
 	}
 	inbox.open(e)
 
-	doors.open(e, newMetrics(collector{e, network, c.Data}), tracer, rules, stop)
+	doors.open(e, newMetrics(collector{e, network, c.Data}, &e.Failures), tracer, rules, stop)
 	opened(doors)
 
 	<-ctx.Done()

@@ -87,7 +87,7 @@ func (s Summary) View(key uint64) *api.View {
 // A job that cannot be activated shows its key and retries in its back-off,
 // which is a timer, or its retries in its incident.
 func (inst *Instance) Describe() *api.Instance {
-	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.root.visible()}
+	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.root.visible(), Elements: inst.countElements()}
 	for _, w := range inst.waits {
 		if w.Pending {
 			continue // A reader would take it for open, and send a signal that it misses.
@@ -115,4 +115,18 @@ func (inst *Instance) Describe() *api.Instance {
 		}
 	}
 	return described
+}
+
+func (inst *Instance) countElements() (counts []*api.ElementCount) {
+	byID := map[string]*api.ElementCount{}
+	for _, t := range inst.tokens {
+		count := byID[t.element.ID]
+		if count == nil {
+			count = &api.ElementCount{ElementId: t.element.ID}
+			byID[t.element.ID], counts = count, append(counts, count)
+		}
+		count.Active++
+		count.Incidents += bit(t.incident != nil)
+	}
+	return counts
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/bpmn"
@@ -116,9 +117,12 @@ func (c *cursor) corrupt() error {
 
 // Replay folds the steps that follow the instance's version. After an error the
 // instance is of no use.
-func (inst *Instance) Replay(steps []byte) error {
+func (inst *Instance) Replay(steps []byte) error { return inst.ReplayUntil(steps, math.MaxUint64) }
+
+// ReplayUntil stops at a version. If that is inside a step, the instance is only fit to be described.
+func (inst *Instance) ReplayUntil(steps []byte, version uint64) error {
 	c := inst.cursor(steps, inst.Version+1)
-	for c.more() {
+	for inst.Version < version && c.more() {
 		if err := c.advance(); err != nil {
 			return err
 		}

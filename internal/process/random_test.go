@@ -149,6 +149,12 @@ func FuzzRandomModels(f *testing.F) {
 		whole := h.blank()
 		require.NoError(t, whole.Replay(h.journal))
 		require.Equal(t, h.live.Snapshot(), whole.Snapshot())
+		// A reader may ask for any version, and most lie inside a step.
+		for version := range min(h.live.Version, 100) {
+			part := h.blank()
+			require.NoError(t, part.ReplayUntil(h.journal, version+1))
+			require.Equal(t, version+1, part.Describe().Summary.JournalVersion)
+		}
 	})
 }
 

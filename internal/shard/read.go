@@ -25,10 +25,7 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 	switch op := req.Op.(type) {
 	case *api.Request_GetInstance:
 		if i := s.instance(op.GetInstance.InstanceKey); i != nil {
-			described := i.Describe()
-			described.Variables = bytes.Clone(i.Variables(op.GetInstance.Await.GetFetchVariables()))
-			described.Summary.Definition = s.Definition(i.DefinitionKey)
-			res.Result = &api.Response_Instance{Instance: described}
+			return s.describe(i, op.GetInstance)
 		}
 	case *api.Request_GetJournal:
 		if i := s.instance(op.GetJournal.InstanceKey); i != nil {
@@ -62,6 +59,20 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 		return api.Failure(api.Code_NOT_FOUND, "%s", notFound(noun, key).Detail)
 	}
 	return &res
+}
+
+func (s *Shard) describe(i *instance, req *api.GetInstance) *api.Response {
+	inst := i.Instance
+	if req.Version != 0 && req.Version != i.Version {
+		var refusal *api.Response
+		if inst, refusal = s.past(i, req.Version); refusal != nil {
+			return refusal
+		}
+	}
+	described := inst.Describe()
+	described.Variables = bytes.Clone(inst.Variables(req.Await.GetFetchVariables()))
+	described.Summary.Definition = s.Definition(inst.DefinitionKey)
+	return &api.Response{Result: &api.Response_Instance{Instance: described}}
 }
 
 // Active reports whether an instance is kept and has not ended.

@@ -1300,6 +1300,7 @@ type Report struct {
 	// Empty if it is ready.
 	Trouble       string        `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	Leads         []*Leadership `protobuf:"bytes,4,rep,name=leads,proto3" json:"leads,omitempty"`
+	Activity      *api.Activity `protobuf:"bytes,90,opt,name=activity,proto3" json:"activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1362,10 +1363,19 @@ func (x *Report) GetLeads() []*Leadership {
 	return nil
 }
 
+func (x *Report) GetActivity() *api.Activity {
+	if x != nil {
+		return x.Activity
+	}
+	return nil
+}
+
 type Leadership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// As in millrace.v1.Shard.
+	TimerLateness int64 `protobuf:"varint,90,opt,name=timer_lateness,json=timerLateness,proto3" json:"timer_lateness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1420,13 @@ func (x *Leadership) GetGroup() uint64 {
 func (x *Leadership) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Leadership) GetTimerLateness() int64 {
+	if x != nil {
+		return x.TimerLateness
 	}
 	return 0
 }
@@ -1527,16 +1544,18 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06Supply\x12\x19\n" +
 	"\bjob_type\x18\x01 \x01(\tR\ajobType\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\x04R\x05shard\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\x04R\x04node\"\x86\x01\n" +
+	"\x04node\x18\x03 \x01(\x04R\x04node\"\xb9\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x122\n" +
-	"\x05leads\x18\x04 \x03(\v2\x1c.millrace.wire.v1.LeadershipR\x05leads\"6\n" +
+	"\x05leads\x18\x04 \x03(\v2\x1c.millrace.wire.v1.LeadershipR\x05leads\x121\n" +
+	"\bactivity\x18Z \x01(\v2\x15.millrace.v1.ActivityR\bactivity\"]\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04termB/Z-github.com/millrace-io/millrace/internal/wireb\x06proto3"
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
+	"\x0etimer_lateness\x18Z \x01(\x03R\rtimerLatenessB/Z-github.com/millrace-io/millrace/internal/wireb\x06proto3"
 
 var (
 	file_millrace_wire_v1_wire_proto_rawDescOnce sync.Once
@@ -1578,6 +1597,7 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*api.ActivateJobs)(nil), // 22: millrace.v1.ActivateJobs
 	(*record.Change)(nil),    // 23: millrace.record.v1.Change
 	(*record.Member)(nil),    // 24: millrace.record.v1.Member
+	(*api.Activity)(nil),     // 25: millrace.v1.Activity
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
@@ -1594,11 +1614,12 @@ var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	12, // 11: millrace.wire.v1.Greeting.news:type_name -> millrace.wire.v1.News
 	15, // 12: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
 	18, // 13: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	25, // 14: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }

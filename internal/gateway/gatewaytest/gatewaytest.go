@@ -110,9 +110,12 @@ func Sample(req *api.Request) *api.Response {
 	case *api.Request_GetCluster:
 		resp.Result = &api.Response_Cluster{Cluster: &api.Cluster{
 			Id: "c1", Self: 1,
-			Nodes: []*api.Node{{Id: 1, Address: "n1:8080", GrpcAddress: "n1:26500", PeerAddress: "n1:7000", State: "READY", Machine: "m1"}},
+			Nodes: []*api.Node{{
+				Id: 1, Address: "n1:8080", GrpcAddress: "n1:26500", PeerAddress: "n1:7000", State: "READY", Machine: "m1",
+				Activity: &api.Activity{Uptime: 9000, Started: 6, Completed: 5, JobsCompleted: 4, TimersFired: 3, Refused: 2, Unknown: 1},
+			}},
 			Shards: []*api.Shard{
-				{Id: 1, Leader: 1, Replicas: []uint64{1}, FirstKey: 1, LastKey: 99},
+				{Id: 1, Leader: 1, Replicas: []uint64{1}, FirstKey: 1, LastKey: 99, TimerLateness: 40},
 				{Id: 2, Replicas: []uint64{1}, FirstKey: 100, LastKey: Key + 1},
 			},
 			Moves: []*api.Move{{

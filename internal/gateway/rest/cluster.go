@@ -47,6 +47,26 @@ type Node struct {
 	Draining    bool   `json:"draining,omitempty" doc:"An operator has said that it is to hold no replicas."`
 	Gone        bool   `json:"gone,omitempty" doc:"It has been silent for so long that its replicas are made again on others."`
 	Behaviour   uint32 `json:"behaviour,omitempty" doc:"The latest that it can and may run."`
+
+	Activity Activity `json:"activity,omitzero" doc:"Left out while it is unreachable."`
+}
+
+// Activity counts from a node's start. The activities of all nodes add up to the cluster's.
+type Activity struct {
+	Uptime        int64  `json:"uptime" doc:"Milliseconds. A rate is the growth of a count over the growth of this."`
+	Started       uint64 `json:"started" doc:"Instances. This and the next three count what shards did while the node led them."`
+	Completed     uint64 `json:"completed"`
+	JobsCompleted uint64 `json:"jobsCompleted"`
+	TimersFired   uint64 `json:"timersFired"`
+	Refused       uint64 `json:"refused" doc:"Requests of its clients that got RESOURCE_EXHAUSTED or UNAVAILABLE."`
+	Unknown       uint64 `json:"unknown" doc:"Those that got UNKNOWN."`
+}
+
+func activityOf(a *api.Activity) Activity {
+	if a == nil {
+		return Activity{}
+	}
+	return Activity{a.Uptime, a.Started, a.Completed, a.JobsCompleted, a.TimersFired, a.Refused, a.Unknown}
 }
 
 // A Shard owns the instances in a range of keys.
@@ -56,6 +76,8 @@ type Shard struct {
 	Replicas []uint64 `json:"replicas"`
 	FirstKey Key      `json:"firstKey"`
 	LastKey  Key      `json:"lastKey" doc:"Inclusive."`
+
+	TimerLateness int64 `json:"timerLateness" doc:"Milliseconds that its timers are behind. Zero while it has no leader."`
 }
 
 func clusterOf(resp *api.Response) Cluster {
@@ -63,7 +85,7 @@ func clusterOf(resp *api.Response) Cluster {
 	return Cluster{
 		ID: c.GetId(), Self: c.GetSelf(), CatalogReplicas: ids(c.GetCatalogReplicas()), Shards: list(c.GetShards(), shardOf),
 		Nodes: list(c.GetNodes(), func(n *api.Node) Node {
-			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.Behaviour}
+			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.Behaviour, activityOf(n.Activity)}
 		}),
 		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), Behaviour: c.GetBehaviour(),
 		Moves: list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
@@ -73,7 +95,7 @@ func clusterOf(resp *api.Response) Cluster {
 func shardOf(s *api.Shard) Shard {
 	shard := Shard{ID: s.Id, Replicas: ids(s.Replicas), FirstKey: Key(s.FirstKey), LastKey: Key(s.LastKey)}
 	if s.Leader != 0 {
-		shard.Leader = &s.Leader
+		shard.Leader, shard.TimerLateness = &s.Leader, s.TimerLateness
 	}
 	return shard
 }

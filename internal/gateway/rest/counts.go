@@ -78,11 +78,14 @@ type ElementCount struct {
 	Incidents uint64 `json:"incidents" doc:"These count as active too."`
 }
 
+func elementCountOf(e *api.ElementCount) ElementCount {
+	return ElementCount{e.ElementId, e.Active, e.Incidents}
+}
+
 func countsOf(resp *api.Response) Counts {
 	counts := resp.GetCounts()
 	return Counts{list(counts.GetDefinitions(), func(d *api.DefinitionCount) DefinitionCount {
-		elements := list(d.Elements, func(e *api.ElementCount) ElementCount { return ElementCount{e.ElementId, e.Active, e.Incidents} })
-		return DefinitionCount{definitionOf(d.Definition), d.Active, d.Completed, d.Terminated, d.WithIncident, elements}
+		return DefinitionCount{definitionOf(d.Definition), d.Active, d.Completed, d.Terminated, d.WithIncident, list(d.Elements, elementCountOf)}
 	}), coverageOf(counts.GetCoverage())}
 }
 

@@ -122,14 +122,15 @@ func viewOf(v *api.View) View {
 }
 
 func getInstance(c *call) *api.Request {
-	return &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: c.path("key")}}}
+	return &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: c.path("key"), Version: c.query("version")}}}
 }
 
-// An Instance is the present state of an instance.
+// An Instance is the state of an instance at a journal version.
 type Instance struct {
 	View
 	Variables json.RawMessage `json:"variables"`
 	Waits     []Wait          `json:"waits"`
+	Elements  []ElementCount  `json:"elements" doc:"Those that are active."`
 }
 
 // A Wait is something that must happen before an instance can move on.
@@ -158,7 +159,7 @@ func instanceOf(resp *api.Response) Instance {
 			w.Kind, w.ElementId, Key(w.ElementInstanceKey), optionalTime(w.Since),
 			Subject{Key(w.Key), w.Name, w.CorrelationKey, optionalTime(w.DueAt), w.Retries, w.ErrorMessage},
 		}
-	})}
+	}), list(i.GetElements(), elementCountOf)}
 }
 
 func getJournal(c *call) *api.Request {

@@ -38,7 +38,7 @@ var routes = []route{
 	{"POST", "/v2/user-tasks/{key}/completion", api.RoleWrite, "Complete a user task", withBody(completeUserTask), noContent},
 	{"GET", "/v2/topology", api.RoleRead, "Read the topology", withQuery(getCluster), replyOf(camunda.TopologyOf)},
 
-	{"GET", "/api/v1/instances/{key}", api.RoleRead, "Read an instance from its shard", withQuery(getInstance), replyOf(instanceOf)},
+	{"GET", "/api/v1/instances/{key}", api.RoleRead, "Read an instance from its shard", withQuery(getInstance, "version"), replyOf(instanceOf)},
 	{"GET", "/api/v1/instances/{key}/journal", api.RoleRead, "Read a journal", withQuery(getJournal, "from", "limit"), replyOf(journalOf)},
 	{"POST", "/api/v1/instances/{key}/messages", api.RoleWrite, "Send a message to an instance", withBody(sendMessage), noContent},
 	{"GET", "/api/v1/messages/{key}", api.RoleRead, "Read the status of a message", withQuery(getMessage), replyOf(messageStatusOf)},

@@ -1,0 +1,38 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/process"
+)
+
+// maxPastBytes is where folding a journal from its start for an earlier version stops, since
+// the shard's writes wait meanwhile.
+const maxPastBytes = 1 << 20
+
+// past folds an instance's journal up to a version, which may lie inside a step.
+func (s *Shard) past(i *instance, version uint64) (*process.Instance, *api.Response) {
+	if version > i.Version {
+		return nil, api.Failure(api.Code_NOT_FOUND, "instance %d has no version %d: its last is %d", i.Key, version, i.Version)
+	}
+	then, room := process.New(i.Key, i.ModelAt(1)), maxPastBytes
+	if i.head.snapshot != 0 && version >= i.head.snapshot {
+		// What follows the snapshot is folded by every load, so it needs no bound here.
+		var err error
+		then, err = process.Restore(i.Key, s.processOf(i.head.definition), bytes.Clone(s.rows.Get(annex(i.Key, annexSnapshot))))
+		check(err)
+	}
+	then.Models = s.processOf
+	s.chunks(i.Key, then.Version+1, func(_ uint64, steps []byte) bool {
+		check(then.ReplayUntil(steps, version))
+		room -= len(steps)
+		return then.Version < version && (room > 0 || version >= i.head.snapshot)
+	})
+	if then.Version < min(version, i.head.chunked) {
+		return nil, api.Failure(api.Code_TOO_LARGE,
+			"version %d lies too deep in a long journal: ask for one up to %d or from %d on, or read the journal", version, then.Version, i.head.snapshot)
+	}
+	check(then.ReplayUntil(bytes.Clone(i.tail()), version))
+	return then, nil
+}
