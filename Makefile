@@ -1,4 +1,4 @@
-# All but test-clients, test-openapi, test-postgres, test-feel and test-alerts needs only Go. The tools are fetched by `go run`.
+# All but test-clients, test-openapi, test-postgres, test-console, console, test-feel and test-alerts needs only Go. The tools are fetched by `go run`.
 STATICCHECK := go run honnef.co/go/tools/cmd/staticcheck@v0.8.2
 BUF         := go run github.com/bufbuild/buf/cmd/buf@v1.76.0
 MODULE      := github.com/millrace-io/millrace
@@ -15,7 +15,7 @@ RACE_E2E      := KillingEachNode|Drained|Snapshot|EveryRoute
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
-.PHONY: build demo test test-unit test-race test-cluster test-disk test-clients test-openapi test-postgres lint generate soak test-feel test-alerts fuzz bench
+.PHONY: build demo test test-unit test-race test-cluster test-disk test-clients test-openapi test-postgres test-console console lint generate soak test-feel test-alerts fuzz bench
 .NOTPARALLEL:
 
 build:
@@ -24,7 +24,7 @@ build:
 demo: build
 	bin/millrace demo
 
-test: lint test-unit test-race test-cluster test-disk test-clients test-openapi test-postgres
+test: lint test-unit test-race test-cluster test-disk test-clients test-openapi test-postgres test-console
 
 test-unit:
 	go test $(UNIT_TESTS)
@@ -53,10 +53,23 @@ test-postgres:
 	@command -v initdb >/dev/null || ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || { set -x; apt-get update -q && apt-get install -qy postgresql; }
 	go test -count 1 -tags postgres -run Postgres ./e2e
 
+# The bundle is committed. Rebuild it after a change to console/src.
+console: console/node_modules
+	cd console && npm run --silent format && npm run --silent build
+
+test-console: console/node_modules
+	@[ -n "$$CHROMIUM" ] || command -v chromium >/dev/null || { set -x; apt-get update -q && apt-get install -qy --no-install-recommends chromium fonts-dejavu-core; }
+	cd console && npm run --silent check
+	go test -count 1 -tags console -run Console ./e2e
+
+console/node_modules: console/package-lock.json
+	cd console && npm ci --ignore-scripts --no-audit --no-fund --loglevel error
+	touch $@
+
 lint:
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l .) && [ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags mount,clients,postgres,oracle ./...
-	$(STATICCHECK) -tags mount,clients,postgres,oracle ./...
+	go vet -tags mount,clients,postgres,console,oracle ./...
+	$(STATICCHECK) -tags mount,clients,postgres,console,oracle ./...
 
 generate:
 	$(BUF) generate

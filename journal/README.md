@@ -26,5 +26,6 @@ One file for each decision: the problem, what was tried, and what failed.
 | [client-stream](client-stream.md) | Batching between clients and nodes |
 | [stock-clients](stock-clients.md) | Serving clients that we cannot change, and job streams that take too much |
 | [metrics](metrics.md) | Metrics and traces that cost next to nothing |
+| [console](console.md) | Rates and the past of an instance, without a database |
 | [load-generator](load-generator.md) | Checking millions of shipments without remembering them |
 | [verify](verify.md), [simulation](simulation.md) | Judging the promises |

@@ -22,7 +22,7 @@ const module = "github.com/millrace-io/millrace/"
 // layers lists the packages from the bottom up, without "internal/". A package
 // may import those on earlier lines only.
 var layers = [][]string{
-	{"folder", "reload", "auth/authtest"},
+	{"console", "folder", "reload", "auth/authtest"},
 	{"api", "certs", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest", "dmn/dmntest"},
 	{"cycle", "tracing"},
 	{"record", "auth", "gateway/serve", "bpmn", "dmn", "index", "search", "mesh", "loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},

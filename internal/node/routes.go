@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/console"
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/steward"
@@ -19,9 +20,7 @@ func routes(e *engine.Engine, backend api.Backend, meter *metrics) *rest.Mux {
 	mux := rest.New(backend)
 	rest.HandleSelf(mux, self{e})
 	mux.Handle("GET", "/metrics", api.RoleRead, meter.handler().ServeHTTP)
-	mux.Handle("GET", "/{$}", api.RoleRead, func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintln(w, "This is a Millrace node. See /api/v1/cluster, /openapi.json, /readyz and /metrics.")
-	})
+	console.Mount(func(pattern string, serve http.HandlerFunc) { mux.Handle("GET", pattern, api.RoleRead, serve) })
 	mux.Handle("GET", "/debug/pprof/", api.RoleAdmin, pprof.Index)
 	mux.Handle("GET", "/debug/pprof/profile", api.RoleAdmin, pprof.Profile)
 	mux.Handle("GET", "/debug/pprof/trace", api.RoleAdmin, pprof.Trace)

@@ -1,0 +1,80 @@
+import type { Definition, Found } from "./replies";
+
+/** patience is longer than a node takes to give up on a shard, so its own answer comes first. */
+const patience = 20_000;
+
+/** A Problem is a call that failed. Its status is zero if no reply came. */
+export class Problem extends Error {
+  constructor(
+    readonly status: number,
+    detail: string,
+  ) {
+    super(detail);
+  }
+
+  /** A write that failed like this may take effect all the same. A proxy's 502 is as doubtful as a node's 504. */
+  get outcomeUnknown() {
+    return this.status === 0 || (this.status >= 500 && this.status !== 503);
+  }
+}
+
+/** parseJSON keeps the digits of numbers that a float would round, such as a variable's 64-bit id. */
+export function parseJSON(text: string) {
+  return JSON.parse(text, (_, value, context?: { source: string }) =>
+    typeof value === "number" && context && JSON.rawJSON && String(value) !== context.source
+      ? JSON.rawJSON(context.source)
+      : value,
+  );
+}
+
+async function call(method: string, path: string, body?: object, requestId?: string): Promise<string> {
+  const headers = new Headers(requestId ? { "Idempotency-Key": requestId } : {});
+  const isForm = body instanceof FormData;
+  if (body && !isForm) headers.set("Content-Type", "application/json");
+  // Paths are relative, so that the console also works under a proxy's prefix. The
+  // base leaves out any token in the page's address, which fetch would refuse.
+  const url = new URL(path, location.origin + location.pathname);
+  let reply: Response, text: string;
+  try {
+    reply = await fetch(url, {
+      method,
+      headers,
+      body: isForm ? body : JSON.stringify(body),
+      signal: AbortSignal.timeout(patience),
+    });
+    text = await reply.text();
+  } catch {
+    throw new Problem(0, `the node at ${location.host} does not answer`);
+  }
+  if (reply.ok) return text;
+  const isProblem = reply.headers.get("Content-Type") === "application/problem+json";
+  throw new Problem(reply.status, isProblem ? JSON.parse(text).detail : `the reply was ${reply.status} ${reply.statusText}`);
+}
+
+export const getText = (path: string) => call("GET", path);
+
+export const get = async <Reply>(path: string): Promise<Reply> => parseJSON(await getText(path));
+
+export const search = async <Item>(what: string, query: object): Promise<Found<Item>> =>
+  parseJSON(await call("POST", `v2/${what}/search`, query));
+
+export async function write<Reply>(method: string, path: string, body: object, requestId: string): Promise<Reply> {
+  return parseJSON((await call(method, path, body, requestId)) || "null");
+}
+
+/** definitions returns all that match, newest first. */
+export async function definitions(filter: object): Promise<Definition[]> {
+  const all: Definition[] = [];
+  for (let after: string | undefined; ;) {
+    const { items, page } = await search<Definition>("process-definitions", { filter, page: { limit: 1000, after } });
+    all.push(...items);
+    if (!page.hasMore) return all.reverse();
+    after = page.endCursor;
+  }
+}
+
+export const latestDefinitions = async () =>
+  (await definitions({ isLatestVersion: true })).sort((a, b) => a.processDefinitionId.localeCompare(b.processDefinitionId));
+
+/** newRequestId avoids crypto.randomUUID, which a page served without TLS does not have. */
+export const newRequestId = () => "console-" + crypto.getRandomValues(new BigUint64Array(1))[0]!.toString(36);

@@ -1,0 +1,59 @@
+import { write } from "../api";
+import type { Instance } from "../replies";
+import { Dialog, Field, Form, VariablesField } from "./form";
+
+/** InstanceActions are what can be done to an active instance. */
+export function InstanceActions({ of: { processInstanceKey: key, businessId, waits } }: { of: Instance }) {
+  const awaited = waits.find((wait) => wait.kind === "MESSAGE")?.name;
+  return (
+    <>
+      <Dialog button="Send message" title="Send a message to this instance">
+        {(close) => (
+          <Form
+            verb="Send"
+            submit={(e, id) =>
+              write("POST", `api/v1/instances/${key}/messages`, { name: e.text("name"), variables: e.variables() }, id).then(
+                close,
+              )
+            }
+          >
+            <Field
+              label="Message name"
+              name="name"
+              defaultValue={awaited}
+              required
+              hint="If nothing waits for it yet, it is kept until something does."
+            />
+            <VariablesField />
+          </Form>
+        )}
+      </Dialog>
+      <Dialog button="Set variables" title="Set variables">
+        {(close) => (
+          <Form
+            verb="Set"
+            submit={(e, id) =>
+              write("PUT", `v2/element-instances/${key}/variables`, { variables: e.variables() }, id).then(close)
+            }
+          >
+            <p>Those that you name are added or replaced. The others stay.</p>
+            <VariablesField required />
+          </Form>
+        )}
+      </Dialog>
+      <Dialog button="Cancel instance" title={`Cancel ${businessId ?? key}?`}>
+        {(close) => (
+          <Form
+            verb="Cancel it"
+            dangerous
+            submit={(_, id) => write("POST", `v2/process-instances/${key}/cancellation`, {}, id).then(close)}
+          >
+            <p tabindex={-1} autofocus>
+              It ends at once, with its jobs, timers and waits. Its journal is kept. This cannot be undone.
+            </p>
+          </Form>
+        )}
+      </Dialog>
+    </>
+  );
+}

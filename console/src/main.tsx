@@ -1,0 +1,130 @@
+import { render } from "preact";
+import { useEffect, useRef } from "preact/hooks";
+import type { Reading } from "./hooks";
+import { ClusterPage } from "./pages/cluster";
+import { IncidentsPage } from "./pages/incidents";
+import { InstancePage } from "./pages/instance";
+import { InstancesPage } from "./pages/instances";
+import { ProcessPage } from "./pages/process";
+import { ProcessesPage } from "./pages/processes";
+import { MessagePage, SendPage, SignalPage } from "./pages/send";
+import { TimersPage } from "./pages/timers";
+import { Page } from "./parts/layout";
+import { Empty } from "./parts/states";
+import { go, isKey, link, usePlace, type Place } from "./place";
+import { usePulse, verdict, type Pulse } from "./pulse";
+import { search } from "./api";
+
+const sections = {
+  "": "Cluster",
+  processes: "Processes",
+  instances: "Instances",
+  incidents: "Incidents",
+  timers: "Timers",
+  send: "Send",
+};
+
+function App() {
+  const place = usePlace();
+  const pulse = usePulse();
+  const section = ["signals", "messages"].includes(place.section) ? "send" : place.section;
+  return (
+    <>
+      <header class="top">
+        <a class="brand" href="#/">
+          <img src="console/icon.svg" alt="" width="26" height="26" />
+          Millrace
+        </a>
+        <nav aria-label="Sections">
+          {Object.entries(sections).map(([path, name]) => (
+            <a href={link(path)} aria-current={path === section ? "page" : undefined}>
+              {name}
+            </a>
+          ))}
+        </nav>
+        <Finder />
+        <Health pulse={pulse} />
+      </header>
+      <Screen key={`${place.section}/${place.key}`} place={place} pulse={pulse} />
+    </>
+  );
+}
+
+function Screen({ place: { section, key, query }, pulse }: { place: Place; pulse: Reading<Pulse> }) {
+  switch (key === "" ? section : `${section}/${isKey(key) ? "KEY" : key}`) {
+    case "":
+      return <ClusterPage pulse={pulse} />;
+    case "processes":
+      return <ProcessesPage />;
+    case "processes/KEY":
+      return <ProcessPage definitionKey={key} />;
+    case "instances":
+      return <InstancesPage query={query} />;
+    case "instances/KEY":
+      return <InstancePage instanceKey={key} version={query.version} />;
+    case "incidents":
+      return <IncidentsPage query={query} />;
+    case "timers":
+      return <TimersPage />;
+    case "send":
+      return <SendPage />;
+    case "signals/KEY":
+      return <SignalPage signalKey={key} />;
+    case "messages/KEY":
+      return <MessagePage messageKey={key} />;
+  }
+  return (
+    <Page title="No such page">
+      <Empty title="The console has nothing at this address">
+        Go to the <a href="#/">cluster</a>.
+      </Empty>
+    </Page>
+  );
+}
+
+/** find takes a text for a key only if an instance has it, since a business id may be all digits too. */
+async function find(text: string) {
+  const byKey =
+    isKey(text) && (await search("process-instances", { filter: { processInstanceKey: text } }).catch(() => undefined));
+  if (byKey && byKey.items.length + byKey.missingShards.length > 0) go(`instances/${text}`);
+  else go("instances", { businessId: text });
+}
+
+function Finder() {
+  const input = useRef<HTMLInputElement>(null);
+  useEffect(() => {
+    const focus = (event: KeyboardEvent) => {
+      if (event.key !== "/" || (event.target as Element).closest("input, textarea, select")) return;
+      event.preventDefault();
+      input.current?.focus();
+    };
+    addEventListener("keydown", focus);
+    return () => removeEventListener("keydown", focus);
+  }, []);
+  const submit = (event: Event) => {
+    event.preventDefault();
+    find(input.current!.value.trim());
+    input.current!.value = "";
+  };
+  return (
+    <form role="search" onSubmit={submit}>
+      <input ref={input} aria-label="Find an instance" placeholder="Business id or instance key" aria-keyshortcuts="/" />
+      <kbd>/</kbd>
+    </form>
+  );
+}
+
+function Health({ pulse: { value, error } }: { pulse: Reading<Pulse> }) {
+  const { tone, text } = error
+    ? { tone: "bad", text: "No answer" }
+    : value
+      ? verdict(value.cluster)
+      : { tone: "", text: "Connecting" };
+  return (
+    <a class={`health ${tone}`} href="#/" aria-live="polite">
+      {text}
+    </a>
+  );
+}
+
+render(<App />, document.body);

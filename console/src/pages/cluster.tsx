@@ -1,0 +1,209 @@
+import { get } from "../api";
+import { brief, duration, plural, rate, sum, words } from "../format";
+import { often, useRead, type Reading } from "../hooks";
+import { Card, Page, Table, Tile, type Column, type Tone } from "../parts/layout";
+import { atLeast, isWhole, Loaded, MissingShards, Notice } from "../parts/states";
+import { Nothing, Pill } from "../parts/values";
+import { link } from "../place";
+import { clusterRate, nodeRate, promisedLateness, type Beat, type Counter, type Pulse } from "../pulse";
+import type { Cluster, Counts, Move, Node, Shard } from "../replies";
+
+export function ClusterPage({ pulse }: { pulse: Reading<Pulse> }) {
+  const counts = useRead(() => get<Counts>("api/v1/counts"), [], often);
+  const seen = pulse.value?.cluster;
+  const lead =
+    seen && `${plural(seen.nodes.length, "node")} and ${plural(seen.shards.length, "shard")}, as node ${seen.self} sees them`;
+  return (
+    <Page title="Cluster" lead={lead}>
+      <Loaded reading={pulse}>
+        {({ cluster, beats }) => (
+          <>
+            <MissingShards of={counts.value} />
+            <Tiles cluster={cluster} beats={beats} counts={counts.error ? undefined : counts.value} />
+            {counts.value?.definitions.length === 0 && isWhole(counts.value) && (
+              <Notice tone="live">
+                Nothing runs here yet. <a href={link("processes")}>Deploy a process and start an instance.</a>
+              </Notice>
+            )}
+            {cluster.moves.length > 0 && <Moves moves={cluster.moves} />}
+            <Nodes cluster={cluster} beat={beats.at(-1)} />
+            <Shards shards={cluster.shards} />
+          </>
+        )}
+      </Loaded>
+    </Page>
+  );
+}
+
+const latenessTone = (ms: number): Tone => (ms > promisedLateness ? "bad" : ms > promisedLateness / 5 ? "warn" : "");
+
+function Tiles({ cluster, beats, counts }: Pulse & { counts?: Counts }) {
+  const total = (member: "active" | "withIncident") => counts && sum(counts.definitions, (d) => d[member]);
+  const [active, stuck] = [total("active"), total("withIncident")];
+  // A shard without a leader fires no timers, and cannot say how late they are.
+  const lateness = cluster.shards.every((shard) => shard.leader !== null) ? beats.at(-1)?.lateness : undefined;
+  const rateTile = (label: string, counter: Counter, alarming?: Tone) => {
+    const series = beats.map((beat) => clusterRate(beat, counter));
+    const now = series.at(-1);
+    return (
+      <Tile label={label} value={now === undefined ? "–" : rate(now)} unit="/s" tone={now ? alarming : ""}>
+        <Sparkline series={series} />
+      </Tile>
+    );
+  };
+  return (
+    <div class="tiles">
+      <Tile
+        label="Active instances"
+        value={active === undefined ? "–" : atLeast(active, counts)}
+        href={link("instances", { state: "ACTIVE" })}
+      >
+        {!!stuck && (
+          <a class="alarm" href={link("incidents")}>
+            {brief(stuck)} with an incident
+          </a>
+        )}
+        {stuck === 0 && isWhole(counts) && <span>None with an incident</span>}
+      </Tile>
+      {rateTile("Started", "started")}
+      {rateTile("Completed", "completed")}
+      {rateTile("Jobs done", "jobsCompleted")}
+      {rateTile("Timers fired", "timersFired")}
+      <Tile label="Timer lateness" value={lateness === undefined ? "–" : duration(lateness)} tone={latenessTone(lateness ?? 0)}>
+        <Sparkline series={beats.map((beat) => beat.lateness)} />
+      </Tile>
+      {rateTile("Refused", "refused", "warn")}
+      {rateTile("Outcome unknown", "unknown", "warn")}
+    </div>
+  );
+}
+
+function Sparkline({ series }: { series: number[] }) {
+  const [top, steps] = [Math.max(1, ...series), Math.max(1, series.length - 1)];
+  const line = series.map((value, i) => `${i},${1 - value / top}`).join(" ");
+  return (
+    <svg class="sparkline" viewBox={`0 -0.1 ${steps} 1.2`} preserveAspectRatio="none" aria-hidden="true">
+      {series.length > 1 && <polygon points={`0,1.1 ${line} ${steps},1.1`} />}
+      <polyline points={line} />
+    </svg>
+  );
+}
+
+const nodeTones = { READY: "good", RECOVERING: "warn", UNREACHABLE: "bad" } as const;
+
+function Nodes({ cluster, beat }: { cluster: Cluster; beat?: Beat }) {
+  const rateColumn = (name: string, counter: Counter): Column<Node> => ({
+    name,
+    numeric: true,
+    cell(node) {
+      const perSecond = nodeRate(beat, node.id, counter);
+      return perSecond === undefined ? <Nothing /> : rate(perSecond);
+    },
+  });
+  const state = (node: Node) => (
+    <>
+      <Pill tone={nodeTones[node.state]}>{words(node.state)}</Pill> {node.draining && <Pill tone="warn">Draining</Pill>}
+      {node.gone && <small>Silent for so long that its replicas are made again on others.</small>}
+      {node.detail && <small>{node.detail}</small>}
+    </>
+  );
+  const shardsWhere = (holds: (shard: Shard) => boolean) => cluster.shards.filter(holds).length;
+  return (
+    <Card title="Nodes">
+      <Table
+        rows={cluster.nodes}
+        id={(node) => node.id}
+        columns={[
+          { name: "Node", cell: (node) => <strong>{node.id}</strong> },
+          { name: "State", cell: state },
+          { name: "Address", cell: (node) => node.address },
+          { name: "Machine", cell: (node) => (node.zone ? `${node.machine} (${node.zone})` : node.machine) },
+          { name: "Up for", numeric: true, cell: (node) => (node.activity ? duration(node.activity.uptime) : <Nothing />) },
+          {
+            name: "Leads",
+            numeric: true,
+            cell: (node) => `${shardsWhere((s) => s.leader === node.id)} of ${shardsWhere((s) => s.replicas.includes(node.id))}`,
+          },
+          rateColumn("Started /s", "started"),
+          rateColumn("Completed /s", "completed"),
+          rateColumn("Refused /s", "refused"),
+        ]}
+      />
+    </Card>
+  );
+}
+
+const percentOfKeys = (key: string) => (100 * Number(key)) / 2 ** 63;
+
+function Keys({ of }: { of: Shard }) {
+  const [from, to] = [percentOfKeys(of.firstKey), percentOfKeys(of.lastKey)];
+  return (
+    <span class="row" title={`${of.firstKey} to ${of.lastKey}`}>
+      <span class="range">
+        <span style={{ left: `${from}%`, width: `${to - from}%` }} />
+      </span>
+      {(to - from).toFixed(1)}%
+    </span>
+  );
+}
+
+const Replicas = ({ of }: { of: Shard }) => (
+  <span class="replicas">
+    {of.replicas.map((node) => (
+      <span class={node === of.leader ? "leader" : undefined}>{node}</span>
+    ))}
+  </span>
+);
+
+function Shards({ shards }: { shards: Shard[] }) {
+  function lateness({ leader, timerLateness }: Shard) {
+    const tone = latenessTone(timerLateness);
+    if (leader === null) return <Nothing />;
+    return tone ? <Pill tone={tone}>{duration(timerLateness)}</Pill> : duration(timerLateness);
+  }
+  return (
+    <Card title="Shards">
+      <Table
+        rows={shards}
+        id={(shard) => shard.id}
+        columns={[
+          { name: "Shard", cell: (shard) => <strong>{shard.id}</strong> },
+          {
+            name: "Leader",
+            cell: (shard) => (shard.leader === null ? <Pill tone="bad">No leader</Pill> : `Node ${shard.leader}`),
+          },
+          { name: "Replicas on nodes", cell: (shard) => <Replicas of={shard} /> },
+          { name: "Share of keys", cell: (shard) => <Keys of={shard} /> },
+          {
+            name: "Timer lateness",
+            numeric: true,
+            cell: lateness,
+          },
+        ]}
+      />
+    </Card>
+  );
+}
+
+function Moves({ moves }: { moves: Move[] }) {
+  const heirs = ({ to, catalog }: Move) =>
+    to.map((heir) => (
+      <div class="row">
+        <Replicas of={heir} /> {!catalog && <span class="muted">as shard {heir.id}</span>}
+      </div>
+    ));
+  return (
+    <Card title="Moves in progress">
+      <Table
+        rows={moves}
+        id={(move) => move.from.id}
+        columns={[
+          { name: "What", cell: (move) => <strong>{move.catalog ? "The catalog" : `Shard ${move.from.id}`}</strong> },
+          { name: "Change", cell: (move) => <Pill tone="live">{move.to.length > 1 ? "Splitting" : "Moving"}</Pill> },
+          { name: "From nodes", cell: (move) => <Replicas of={move.from} /> },
+          { name: "To nodes", cell: heirs },
+        ]}
+      />
+    </Card>
+  );
+}

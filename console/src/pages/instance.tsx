@@ -1,0 +1,191 @@
+import { useEffect, useState } from "preact/hooks";
+import { get, search } from "../api";
+import type { Mark } from "../drawing";
+import { moment, plural, words } from "../format";
+import { InstanceActions } from "../forms/instance";
+import { Retry } from "../forms/retry";
+import { often, useRead, useSettled } from "../hooks";
+import { nameOf, useModel, type Model } from "../model";
+import { Diagram, marksOf } from "../parts/diagram";
+import { Card, Page } from "../parts/layout";
+import { Empty, Loaded, Notice } from "../parts/states";
+import { InstanceLink, Json, Pill, ProcessLink, State, When } from "../parts/values";
+import { bookmark } from "../place";
+import type { Incident, Instance, Journal, JournalEvent, Key, Wait } from "../replies";
+import { Events, eventsPerPage, Stepper } from "./journal";
+
+/** present is the version that follows an instance as it goes on. */
+const present = Infinity;
+
+export function InstancePage({ instanceKey, version }: { instanceKey: Key; version?: string }) {
+  const reading = useRead(() => get<Instance>(`api/v1/instances/${instanceKey}`), [], often);
+  const now = reading.value;
+  return (
+    <Page
+      title={now?.businessId ?? `Instance ${instanceKey}`}
+      beside={now && <State of={now} />}
+      lead={now && <Origin of={now} />}
+      aside={now?.state === "ACTIVE" && <InstanceActions of={now} />}
+    >
+      <Loaded reading={reading}>
+        {(now) => <History key={version} now={now} asked={Number.parseInt(version ?? "") || present} />}
+      </Loaded>
+    </Page>
+  );
+}
+
+const Origin = ({ of }: { of: Instance }) => (
+  <>
+    <ProcessLink to={of} /> · key <code>{of.processInstanceKey}</code> · started {moment(of.startDate)}
+    {of.endDate && ` · ended ${moment(of.endDate)}`}
+    {of.parentProcessInstanceKey && [" · called by ", <InstanceLink to={{ processInstanceKey: of.parentProcessInstanceKey }} />]}
+  </>
+);
+
+/** History shows an instance as of a version. The shard folds the journal, so the past is exactly what it was. */
+function History({ now, asked }: { now: Instance; asked: number }) {
+  const path = `api/v1/instances/${now.processInstanceKey}`;
+  const [chosen, choose] = useState(Math.max(1, asked));
+  const step = (to: number) => choose(to < now.journalVersion ? to : present);
+  const version = Math.min(chosen, now.journalVersion);
+
+  const settled = useSettled(chosen);
+  const isPast = settled < now.journalVersion;
+  useEffect(() => bookmark(`instances/${now.processInstanceKey}`, isPast ? { version: String(settled) } : {}), [settled]);
+  const past = useRead(async () => (isPast ? get<Instance>(`${path}?version=${settled}`) : null), [isPast && settled]);
+  const shown = (isPast && past.value) || now;
+
+  const from = 1 + eventsPerPage * Math.floor((Math.min(settled, now.journalVersion) - 1) / eventsPerPage);
+  const until = Math.min(from + eventsPerPage - 1, now.journalVersion);
+  const journal = useRead(() => get<Journal>(`${path}/journal?from=${from}&limit=${eventsPerPage}`), [from, until]);
+  const events = journal.value?.events ?? [];
+
+  const model = useModel(shown);
+  return (
+    <>
+      {now.hasIncident && <Incidents of={now} model={model.value} />}
+      <Loaded reading={model}>
+        {(model) => <Diagram key={model.xml} model={model} marks={instanceMarks(shown, events, isPast)} />}
+      </Loaded>
+      <Stepper
+        version={version}
+        last={now.journalVersion}
+        event={events.find((e) => e.version === version)}
+        model={model.value}
+        step={step}
+      />
+      <div class="columns">
+        <Card title="Journal" aside={<span class="muted">{plural(now.journalVersion, "event")}</span>}>
+          <Loaded reading={journal}>
+            {({ events }) => (
+              <Events events={events} version={version} last={now.journalVersion} model={model.value} step={step} />
+            )}
+          </Loaded>
+        </Card>
+        <div class="stack">
+          {isPast && past.error ? (
+            <Loaded reading={past}>{() => null}</Loaded>
+          ) : (
+            <Standing of={shown} model={model.value} isPast={shown !== now} />
+          )}
+        </div>
+      </div>
+    </>
+  );
+}
+
+/** instanceMarks shows where an instance is, and by the events at hand where it has been. */
+function instanceMarks(shown: Instance, events: JournalEvent[], isPast: boolean): Mark[] {
+  const left = events.filter((e) => e.version <= shown.journalVersion && /^ELEMENT_(COMPLETED|TERMINATED)$/.test(e.type));
+  const lastLeaving = new Map(left.map((e) => [e.elementId ?? "", e.type === "ELEMENT_COMPLETED" ? "passed" : "cut"]));
+  const concerned = isPast && events.find((e) => e.version === shown.journalVersion)?.elementId;
+  return [
+    ...[...lastLeaving].map(([id, how]) => ({ id, classes: [how] })),
+    ...marksOf(shown.elements),
+    ...(concerned ? [{ id: concerned, classes: ["concerned"] }] : []),
+  ];
+}
+
+/** mostListed keeps a multi-instance of thousands from filling the page. */
+const mostListed = 50;
+const mostIncidents = 3;
+
+function Incidents({ of, model }: { of: Instance; model?: Model }) {
+  const query = { filter: { processInstanceKey: of.processInstanceKey }, page: { limit: mostListed } };
+  const incidents = useRead(() => search<Incident>("incidents", query), [of.journalVersion]).value?.items ?? [];
+  if (incidents.length === 0) return null;
+  return (
+    <Notice tone="bad">
+      <div class="row spread">
+        <div>
+          {incidents.slice(0, mostIncidents).map((incident) => (
+            <p>
+              <strong>{`${words(incident.errorType)} at ${nameOf(model, incident.elementId)}:`}</strong> {incident.errorMessage}
+            </p>
+          ))}
+        </div>
+        <Retry label={incidents.length > 1 ? `Retry ${incidents.length} incidents` : "Retry"} incidents={incidents} />
+      </div>
+    </Notice>
+  );
+}
+
+function Standing({ of, model, isPast }: { of: Instance; model?: Model; isPast: boolean }) {
+  const asOf = isPast && <Pill tone="warn">As of version {of.journalVersion}</Pill>;
+  const variables = Object.entries(of.variables).sort(([a], [b]) => a.localeCompare(b));
+  return (
+    <>
+      <Card title="Variables" aside={asOf}>
+        {variables.length === 0 && <Empty title="No variables" />}
+        <dl>
+          {variables.map(([name, value]) => (
+            <div key={name}>
+              <dt>{name}</dt>
+              <dd>
+                <Json value={value} />
+              </dd>
+            </div>
+          ))}
+        </dl>
+      </Card>
+      <Card title="Waits for" aside={asOf}>
+        {of.waits.length === 0 && <Empty title={of.state === "ACTIVE" ? "Nothing at this moment" : "Nothing: it has ended"} />}
+        <dl>
+          {of.waits.slice(0, mostListed).map((wait) => (
+            <div>
+              <dt>
+                <Pill tone={wait.kind === "INCIDENT" ? "bad" : "live"}>{words(wait.kind)}</Pill>
+              </dt>
+              <dd>
+                <Awaited wait={wait} />
+                <small>
+                  at {nameOf(model, wait.elementId)}
+                  {wait.since && [", opened ", <When time={wait.since} />]}
+                </small>
+              </dd>
+            </div>
+          ))}
+        </dl>
+        {of.waits.length > mostListed && <footer class="muted">And {plural(of.waits.length - mostListed, "other")}.</footer>}
+      </Card>
+    </>
+  );
+}
+
+function Awaited({ wait }: { wait: Wait }) {
+  if (wait.dueAt)
+    return (
+      <>
+        Due {moment(wait.dueAt)} (<When time={wait.dueAt} />)
+      </>
+    );
+  if (wait.kind === "CHILD" && wait.key) return <InstanceLink to={{ processInstanceKey: wait.key }} />;
+  if (wait.errorMessage) return <>{wait.errorMessage}</>;
+  return (
+    <>
+      <code>{wait.name ?? wait.key}</code>
+      {wait.correlationKey && [" with the key ", <code>{wait.correlationKey}</code>]}
+      {wait.kind === "JOB" && <span class="muted"> · retries: {wait.retries ?? 0}</span>}
+    </>
+  );
+}

@@ -1,0 +1,83 @@
+import { parseJSON } from "../api";
+import { duration, moment } from "../format";
+import { Choice, Field } from "../forms/form";
+import { Filters, sharedFilter } from "../parts/filters";
+import { Page, Table, type Column } from "../parts/layout";
+import { Results } from "../parts/results";
+import { Empty } from "../parts/states";
+import { InstanceLink, Nothing, ProcessLink, State } from "../parts/values";
+import { link, type Query } from "../place";
+import type { View } from "../replies";
+import { standings } from "./processes";
+
+/** variableFilter reads name=value. A value that is not JSON is a string, so that port=Oslo needs no quotes. */
+function variableFilter(text: string) {
+  const [name = "", ...rest] = text.split("=");
+  const value = rest.join("=").trim();
+  try {
+    return { name: name.trim(), value: JSON.stringify(parseJSON(value)) };
+  } catch {
+    return { name: name.trim(), value: JSON.stringify(value) };
+  }
+}
+
+const instant = (local?: string) => (local ? (new Date(local).toJSON() ?? local) : undefined);
+
+const filterOf = ({ businessId, state, variable, from, until, ...query }: Query) => ({
+  ...sharedFilter(query),
+  ...(state === "INCIDENT" ? { hasIncident: true } : { state }),
+  businessId: businessId?.includes("*") ? { $like: businessId } : businessId,
+  variables: variable && [variableFilter(variable)],
+  startDate: from || until ? { $gte: instant(from), $lte: instant(until) } : undefined,
+});
+
+const columns: Column<View>[] = [
+  { name: "Instance", cell: (view) => <InstanceLink to={view} /> },
+  { name: "State", cell: (view) => <State of={view} /> },
+  { name: "Process", cell: (view) => <ProcessLink to={view} /> },
+  { name: "Started", cell: (view) => moment(view.startDate) },
+  {
+    name: "Took",
+    numeric: true,
+    cell: (view) => (view.endDate ? duration(Date.parse(view.endDate) - Date.parse(view.startDate)) : <Nothing />),
+  },
+  { name: "Key", numeric: true, cell: (view) => <code class="muted">{view.processInstanceKey}</code> },
+];
+
+export function InstancesPage({ query }: { query: Query }) {
+  const none =
+    Object.keys(query).length > 0 ? (
+      <Empty title="No instance matches">Those that ended longer ago than the cluster's retention are no longer kept.</Empty>
+    ) : (
+      <Empty title="No instances yet">
+        Start one from its <a href={link("processes")}>process</a>.
+      </Empty>
+    );
+  return (
+    <Page title="Instances" lead="Newest first, from all shards.">
+      <Filters section="instances" query={query}>
+        <Choice
+          label="State"
+          name="state"
+          chosen={query.state}
+          options={[["", "Any"], ...standings.map((s) => [s.state, s.label])]}
+        />
+        <Field label="Business id" name="businessId" defaultValue={query.businessId} placeholder="Exact, or with *" />
+        <Field
+          label="Variable"
+          name="variable"
+          defaultValue={query.variable}
+          pattern=".+=.*"
+          title="name=value"
+          placeholder="name=value"
+        />
+        <Field label="Started from" name="from" type="datetime-local" defaultValue={query.from} />
+        <Field label="Started until" name="until" type="datetime-local" defaultValue={query.until} />
+      </Filters>
+
+      <Results<View> what="process-instances" filter={filterOf(query)} newestBy="startDate" none={none}>
+        {(views) => <Table rows={views} id={(view) => view.processInstanceKey} columns={columns} />}
+      </Results>
+    </Page>
+  );
+}

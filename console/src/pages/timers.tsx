@@ -1,0 +1,111 @@
+import { get } from "../api";
+import { brief, count, day, dayAndHour, hour, plural, relative, sum } from "../format";
+import { seldom, useRead } from "../hooks";
+import { Card, Page, Table } from "../parts/layout";
+import { Empty, isWhole, Loaded, MissingShards, Notice } from "../parts/states";
+import { Pill } from "../parts/values";
+import type { Timers } from "../replies";
+import { stormFactor, storms, stormTimers } from "../storms";
+
+const hoursAhead = 7 * 24;
+const busiestListed = 10;
+
+interface Hour {
+  begins: number;
+  timers: number;
+  storm: boolean;
+}
+
+/** week lists every hour from the present one, which also gets the timers that are overdue. */
+function week({ hours }: Timers): Hour[] {
+  const first = Math.floor(Date.now() / hour) * hour;
+  const timers = Array<number>(hoursAhead).fill(0);
+  for (const due of hours) {
+    const i = Math.max(0, (Date.parse(due.hour) - first) / hour);
+    if (i < hoursAhead) timers[i]! += due.timers;
+  }
+  const stormy = storms(timers);
+  return timers.map((timers, i) => ({ begins: first + i * hour, timers, storm: stormy.includes(i) }));
+}
+
+const ahead = ({ begins }: Hour) => (begins <= Date.now() ? "this hour" : relative(new Date(begins).toJSON()));
+
+export function TimersPage() {
+  const timers = useRead(() => get<Timers>(`api/v1/timers?hours=${hoursAhead}`), [], seldom);
+  return (
+    <Page
+      title="Timers"
+      lead={`Those already set that fall due in the next seven days. Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`}
+    >
+      <MissingShards of={timers.value} />
+      <Loaded reading={timers}>
+        {(timers) => (isWhole(timers) || timers.hours.length > 0) && <Forecast hours={week(timers)} />}
+      </Loaded>
+    </Page>
+  );
+}
+
+function Forecast({ hours }: { hours: Hour[] }) {
+  const total = sum(hours, (h) => h.timers);
+  if (total === 0) {
+    return (
+      <div class="card">
+        <Empty title="No timer is due in the next seven days">
+          A timer is counted from the moment that an instance reaches it.
+        </Empty>
+      </div>
+    );
+  }
+  const storm = hours.find((h) => h.storm);
+  const busiest = hours.filter((h) => h.timers > 0).sort((a, b) => b.timers - a.timers);
+  return (
+    <>
+      {storm ? (
+        <Notice tone="warn">
+          <strong>A storm is coming:</strong> {plural(storm.timers, "timer")} fall due in the hour from {dayAndHour(storm.begins)}{" "}
+          ({ahead(storm)}).
+        </Notice>
+      ) : (
+        <Notice tone="good">No storm in sight.</Notice>
+      )}
+      <Card title="Due by hour" aside={<span class="muted">{plural(total, "timer")}</span>}>
+        <Chart hours={hours} most={busiest[0]!.timers} />
+      </Card>
+      <Card title="Busiest hours">
+        <Table
+          rows={busiest.slice(0, busiestListed)}
+          id={(h) => h.begins}
+          columns={[
+            { name: "Hour from", cell: (h) => [dayAndHour(h.begins), " ", h.storm && <Pill tone="warn">Storm</Pill>] },
+            { name: "When", cell: ahead },
+            { name: "Timers", numeric: true, cell: (h) => count(h.timers) },
+            { name: "Of the week's", numeric: true, cell: (h) => `${((100 * h.timers) / total).toFixed(1)}%` },
+          ]}
+        />
+        <footer class="muted">
+          A storm is an hour with {count(stormTimers)} timers or more, and {stormFactor} times the mean of the other hours.
+        </footer>
+      </Card>
+    </>
+  );
+}
+
+function Chart({ hours, most }: { hours: Hour[]; most: number }) {
+  // The last day gets no label if too little of it is left to hold one.
+  const labelled = (h: Hour, i: number) => new Date(h.begins).getHours() === 0 && i < hoursAhead - 12;
+  return (
+    <div class="scroll">
+      <div class="chart" role="img" aria-label="Timers due in each hour. The table below lists the busiest.">
+        <span class="most">{brief(most)}</span>
+        {hours.map((h, i) => (
+          <div
+            title={`${dayAndHour(h.begins)}: ${plural(h.timers, "timer")}`}
+            data-day={labelled(h, i) ? day(h.begins) : undefined}
+          >
+            {h.timers > 0 && <span class={h.storm ? "storm" : undefined} style={{ height: `${(100 * h.timers) / most}%` }} />}
+          </div>
+        ))}
+      </div>
+    </div>
+  );
+}

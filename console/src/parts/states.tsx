@@ -1,0 +1,76 @@
+import type { ComponentChildren as Children } from "preact";
+import { Problem } from "../api";
+import { capital, count, plural } from "../format";
+import type { Reading } from "../hooks";
+import type { Gathered } from "../replies";
+import type { Tone } from "./layout";
+
+export function Empty({ title, children }: { title: string; children?: Children }) {
+  return (
+    <div class="empty">
+      <strong>{title}</strong>
+      {children && <div>{children}</div>}
+    </div>
+  );
+}
+
+export function Notice({ tone, children }: { tone: Tone; children: Children }) {
+  return (
+    <div class={`notice ${tone}`} role={tone === "bad" ? "alert" : "status"}>
+      {children}
+    </div>
+  );
+}
+
+export const Loading = () => (
+  <div class="empty loading" role="status">
+    Loading…
+  </div>
+);
+
+/** Loaded shows a reading, or why it cannot. What could not be renewed stays, and says so. */
+export function Loaded<T>({ reading: { value, error }, children }: { reading: Reading<T>; children: (value: T) => Children }) {
+  if (value === undefined && !error) return <Loading />;
+  const passing = error instanceof Problem && (error.status === 0 || error.status >= 500);
+  return (
+    <>
+      {error && (
+        <Notice tone="bad">
+          {capital(error.message)}. {value !== undefined && "This is what was last seen. "}
+          {passing && "The console keeps trying."}
+        </Notice>
+      )}
+      {value !== undefined && children(value)}
+    </>
+  );
+}
+
+export const isWhole = (answer?: Gathered) => answer?.missingShards.length === 0;
+
+/** atLeast shows a count that may lack some shards. */
+export const atLeast = (n: number, of?: Gathered) => (isWhole(of) ? "" : "≥ ") + count(n);
+
+const mostNamed = 4;
+
+export function MissingShards({ of }: { of?: Gathered }) {
+  const shards = of?.missingShards ?? [];
+  if (shards.length === 0) return null;
+  const which = shards.length > mostNamed ? plural(shards.length, "shard") : shards.map((id) => `shard ${id}`).join(", ");
+  return <Notice tone="warn">This is incomplete: {which} did not answer. The instances there are left out.</Notice>;
+}
+
+export function WriteFailure({ error }: { error?: Error }) {
+  if (!error) return null;
+  if (error instanceof Problem && error.outcomeUnknown) {
+    return (
+      <Notice tone="warn">
+        <strong>This may have taken effect:</strong> {error.message}. Sending it again unchanged is safe: it counts once.
+      </Notice>
+    );
+  }
+  return (
+    <Notice tone="bad">
+      <strong>Refused:</strong> {error.message}
+    </Notice>
+  );
+}

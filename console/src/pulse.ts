@@ -1,0 +1,68 @@
+// Nodes report counters. Rates are the differences between two surveys of the cluster,
+// so no node keeps a history, and the console's begins when it is opened.
+import { useRef } from "preact/hooks";
+import { get } from "./api";
+import { sum } from "./format";
+import { often, useRead } from "./hooks";
+import type { Activity, Cluster } from "./replies";
+
+export type Counter = Exclude<keyof Activity, "uptime">;
+
+/** A Beat is what happened between two surveys. */
+export interface Beat {
+  /** nodes has the reports of the nodes that ran throughout, by id. */
+  nodes: Map<number, { before: Activity; after: Activity }>;
+  lateness: number;
+}
+
+export interface Pulse {
+  cluster: Cluster;
+  beats: Beat[];
+}
+
+/** keptBeats make about two minutes. */
+const keptBeats = 60;
+
+function beatBetween(earlier: Cluster, later: Cluster): Beat {
+  const reported = new Map(earlier.nodes.map((node) => [node.id, node.activity]));
+  const beat: Beat = { nodes: new Map(), lateness: Math.max(0, ...later.shards.map((shard) => shard.timerLateness)) };
+  for (const { id, activity: after } of later.nodes) {
+    const before = reported.get(id);
+    if (before && after && after.uptime > before.uptime) beat.nodes.set(id, { before, after });
+  }
+  return beat;
+}
+
+export function nodeRate(beat: Beat | undefined, node: number, counter: Counter) {
+  const reports = beat?.nodes.get(node);
+  if (!reports) return undefined;
+  const { before, after } = reports;
+  // A counter falls if the node was restarted while the tab was hidden.
+  return (1000 * Math.max(0, after[counter] - before[counter])) / (after.uptime - before.uptime);
+}
+
+export const clusterRate = (beat: Beat, counter: Counter) =>
+  sum([...beat.nodes.keys()], (node) => nodeRate(beat, node, counter) ?? 0);
+
+export function usePulse() {
+  const last = useRef<Pulse | undefined>(undefined);
+  async function survey() {
+    const cluster = await get<Cluster>("api/v1/cluster");
+    const beats = last.current ? [...last.current.beats, beatBetween(last.current.cluster, cluster)] : [];
+    return (last.current = { cluster, beats: beats.slice(-keptBeats) });
+  }
+  return useRead(survey, [], often);
+}
+
+/** promisedLateness is the contract's bound on a timer, in milliseconds. */
+export const promisedLateness = 5000;
+
+/** verdict is the worst thing that can be said of a cluster. */
+export function verdict({ nodes, shards }: Cluster): { tone: "good" | "warn" | "bad"; text: string } {
+  const leaderless = shards.filter((shard) => shard.leader === null).length;
+  const unready = nodes.filter((node) => node.state !== "READY").length;
+  if (leaderless > 0) return { tone: "bad", text: `${leaderless} of ${shards.length} shards without a leader` };
+  if (shards.some((shard) => shard.timerLateness > promisedLateness)) return { tone: "bad", text: "Timers are late" };
+  if (unready > 0) return { tone: "warn", text: `${unready} of ${nodes.length} nodes not ready` };
+  return { tone: "good", text: "Healthy" };
+}

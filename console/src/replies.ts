@@ -1,0 +1,181 @@
+// The members of the API's replies that the console uses. /openapi.json has them all.
+
+/** Keys have 63 bits, so they are never numbers. */
+export type Key = string;
+export type Time = string;
+export type Variables = Record<string, unknown>;
+
+export interface Cluster {
+  id: string;
+  self: number;
+  nodes: Node[];
+  shards: Shard[];
+  moves: Move[];
+}
+
+export interface Node {
+  id: number;
+  address: string;
+  state: "READY" | "RECOVERING" | "UNREACHABLE";
+  detail?: string;
+  machine: string;
+  zone?: string;
+  draining?: boolean;
+  gone?: boolean;
+  activity?: Activity;
+}
+
+export interface Activity {
+  uptime: number;
+  started: number;
+  completed: number;
+  jobsCompleted: number;
+  timersFired: number;
+  refused: number;
+  unknown: number;
+}
+
+export interface Shard {
+  id: number;
+  leader: number | null;
+  replicas: number[];
+  firstKey: Key;
+  lastKey: Key;
+  timerLateness: number;
+}
+
+export interface Move {
+  from: Shard;
+  to: Shard[];
+  catalog?: boolean;
+}
+
+/** An answer that was gathered from all shards. */
+export interface Gathered {
+  missingShards: number[];
+}
+
+export interface Found<Item> extends Gathered {
+  items: Item[];
+  page: { totalItems: number; hasMoreTotalItems: boolean; hasMore: boolean; endCursor?: string };
+}
+
+export interface Definition {
+  processDefinitionKey: Key;
+  processDefinitionId: string;
+  name: string;
+  version: number;
+  resourceName: string;
+}
+
+export interface OfDefinition {
+  processDefinitionKey: Key;
+  processDefinitionId: string;
+  processDefinitionVersion: number;
+}
+
+export interface Counts extends Gathered {
+  definitions: DefinitionCounts[];
+}
+
+export interface DefinitionCounts extends OfDefinition {
+  active: number;
+  completed: number;
+  terminated: number;
+  withIncident: number;
+  elements: ElementCounts[];
+}
+
+export interface ElementCounts {
+  elementId: string;
+  active: number;
+  incidents: number;
+}
+
+export interface Timers extends Gathered {
+  hours: { hour: Time; timers: number }[];
+}
+
+export interface OfInstance extends OfDefinition {
+  processInstanceKey: Key;
+  businessId?: string;
+}
+
+export interface View extends OfInstance {
+  state: "ACTIVE" | "COMPLETED" | "TERMINATED";
+  journalVersion: number;
+  startDate: Time;
+  endDate?: Time;
+  hasIncident: boolean;
+  parentProcessInstanceKey?: Key;
+}
+
+export interface Instance extends View {
+  variables: Variables;
+  waits: Wait[];
+  elements: ElementCounts[];
+}
+
+export interface Subject {
+  key?: Key;
+  name?: string;
+  correlationKey?: string;
+  dueAt?: Time;
+  retries?: number;
+  errorMessage?: string;
+}
+
+export interface Wait extends Subject {
+  kind: string;
+  elementId: string;
+  since?: Time;
+}
+
+export interface Journal {
+  events: JournalEvent[];
+}
+
+export interface JournalEvent extends Subject {
+  version: number;
+  type: string;
+  time: Time;
+  elementId?: string;
+  requestId?: string;
+  variables?: Variables;
+}
+
+export interface Incident extends OfInstance {
+  incidentKey: Key;
+  errorType: string;
+  errorMessage: string;
+  creationTime: Time;
+  elementId: string;
+  jobKey?: Key;
+}
+
+export interface Signal {
+  signalName: string;
+  broadcastAt: Time;
+  complete: boolean;
+  delivered: number;
+  shards: number;
+  shardsDone: number;
+}
+
+export interface Message {
+  name: string;
+  correlationKey: string;
+  state: "BUFFERED" | "DELIVERED" | "EXPIRED";
+  publishedAt: Time;
+  expiresAt: Time;
+  deliveries: { processDefinitionId: string; processInstanceKey: Key }[];
+}
+
+export interface Deployment {
+  deployments: {
+    processDefinition?: OfDefinition;
+    decisionDefinition?: { decisionDefinitionId: string; version: number };
+    form?: { formId: string; version: number };
+  }[];
+  unreachedNodes: number[];
+}

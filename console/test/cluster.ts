@@ -1,0 +1,77 @@
+import { test as base, expect, type APIRequestContext, type Page } from "@playwright/test";
+import { readFileSync } from "node:fs";
+import { basename } from "node:path";
+
+interface Node {
+  url: string;
+  pid: number;
+}
+
+export const cluster: { nodes: [Node, Node, Node, ...Node[]]; adminToken: string; readToken: string } = JSON.parse(
+  process.env.CLUSTER!,
+);
+
+export const shipment = "../examples/models/shipment.bpmn";
+
+export const order = { port: "Oslo", hold: "PT48H", returnWindow: "P7D" };
+
+/** Programs do what a company's own would, beside the person at the console. */
+class Programs {
+  constructor(private readonly request: APIRequestContext) {}
+
+  private async post(path: string, options: object) {
+    const reply = await this.request.post(path, { ...options, headers: { Authorization: `Bearer ${cluster.adminToken}` } });
+    expect(reply.ok(), await reply.text()).toBe(true);
+    return reply.status() === 204 ? undefined : reply.json();
+  }
+
+  call = (path: string, data: object) => this.post(path, { data });
+
+  deploy = (file: string) =>
+    this.post("/v2/deployments", {
+      multipart: { resources: { name: basename(file), mimeType: "text/xml", buffer: readFileSync(file) } },
+    });
+
+  async start(processDefinitionId: string, businessId: string, variables: object): Promise<string> {
+    return (await this.call("/v2/process-instances", { processDefinitionId, businessId, variables })).processInstanceKey;
+  }
+
+  /** work gives so many jobs of a type the same outcome. */
+  async work(type: string, count: number, outcome: "completion" | "failure", body: object = {}) {
+    while (count > 0) {
+      const { jobs } = await this.call("/v2/jobs/activation", { type, timeout: 60_000, maxJobsToActivate: count });
+      await Promise.all(jobs.map((job: { jobKey: string }) => this.call(`/v2/jobs/${job.jobKey}/${outcome}`, body)));
+      count -= jobs.length;
+    }
+  }
+}
+
+/** Every test also fails if the page throws, breaks its content policy, or calls anywhere but its node. */
+export const test = base.extend<{ programs: Programs }>({
+  baseURL: cluster.nodes[0].url,
+  programs: ({ request }, use) => use(new Programs(request)),
+  page: async ({ page, baseURL }, use) => {
+    const faults: string[] = [];
+    page.on("pageerror", (error) => faults.push(String(error.stack)));
+    page.on("console", (line) => /Content Security Policy/.test(line.text()) && faults.push(line.text()));
+    page.on("request", (request) => request.url().startsWith(baseURL!) || faults.push(`called ${request.url()}`));
+    await use(page);
+    expect(faults).toEqual([]);
+  },
+});
+
+export const button = (page: Page, name: string) => page.getByRole("button", { name, exact: true });
+export const card = (page: Page, name: string) => page.getByRole("region", { name });
+export const rows = (page: Page, name: string) => card(page, name).locator("tbody tr");
+export const tile = (page: Page, name: string) => page.getByRole("group", { name, exact: true }).locator("strong");
+export const shape = (page: Page, id: string) => page.locator(`.djs-shape[data-element-id="${id}"]`);
+export const badge = (page: Page, id: string, kind = "active") => page.locator(`[data-container-id="${id}"] .badge.${kind}`);
+export const heading = (page: Page) => page.locator("main > header");
+
+/** submit fills in the dialog that a button opens, and sends it. */
+export async function submit(page: Page, opener: string, fields: Record<string, string>, verb: string) {
+  await button(page, opener).click();
+  const dialog = page.getByRole("dialog");
+  for (const [label, text] of Object.entries(fields)) await dialog.getByLabel(label, { exact: true }).fill(text);
+  await dialog.getByRole("button", { name: verb, exact: true }).click();
+}

@@ -1,0 +1,57 @@
+//go:build console
+
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/auth"
+	"github.com/millrace-io/millrace/internal/localcluster"
+)
+
+// TestTheConsoleInABrowser gives each file of console/test a new cluster.
+func TestTheConsoleInABrowser(t *testing.T) {
+	configs := map[string]localcluster.Config{
+		"walk.spec.ts": {Nodes: 3}, "faults.spec.ts": {Nodes: 3}, "moves.spec.ts": {Nodes: 4}, "roles.spec.ts": {Nodes: 3, Secure: true},
+	}
+	specs, err := filepath.Glob("../console/test/*.spec.ts")
+	require.NoError(t, err)
+	require.Len(t, specs, len(configs))
+	for _, spec := range specs {
+		name := filepath.Base(spec)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel() // These clusters are nearly idle: the time goes in waiting for a page to look again.
+			c := launch(t, configs[name])
+			browser := exec.CommandContext(patiently(t), "npx", "playwright", "test", name, "--output", "test-results/"+name)
+			browser.Dir, browser.Env = "../console", append(os.Environ(), "no_proxy=*", "CLUSTER="+c.forBrowser())
+			output, err := browser.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			t.Logf("%s", output)
+		})
+	}
+}
+
+// forBrowser describes the cluster as console/test/cluster.ts reads it.
+func (c *cluster) forBrowser() string {
+	var nodes []object
+	for _, n := range c.Nodes {
+		nodes = append(nodes, object{"url": c.Login.URL(n.HTTP), "pid": n.PID()})
+	}
+	described := object{"nodes": nodes, "adminToken": c.Admin.Token}
+	if c.Admin.Token != "" {
+		token, err := auth.AddToken(c.TokensFile(), "viewer", api.RoleRead, time.Time{})
+		require.NoError(c.t, err)
+		described["readToken"] = token
+	}
+	text, err := json.Marshal(described)
+	require.NoError(c.t, err)
+	return string(text)
+}
