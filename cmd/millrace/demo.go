@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/millrace-io/millrace/internal/demo"
 	"github.com/millrace-io/millrace/internal/localcluster"
@@ -17,9 +19,14 @@ func init() {
 		Use:   "demo",
 		Short: "Watch three nodes carry shipments through a port closure and a crash",
 		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return runDemo(cmd, keep, asJSON) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("keep") {
+				keep = !asJSON && term.IsTerminal(int(os.Stdin.Fd())) && term.IsTerminal(int(os.Stdout.Fd()))
+			}
+			return runDemo(cmd, keep, asJSON)
+		},
 	}
-	cmd.Flags().BoolVar(&keep, "keep", false, "keep the cluster running afterwards, until Ctrl-C")
+	cmd.Flags().BoolVar(&keep, "keep", false, "go on afterwards until Ctrl-C, for a look at the console (default: at a terminal)")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "write the final account as JSON, and narrate on standard error")
 	root.AddCommand(cmd)
 }
@@ -52,6 +59,11 @@ func runDemo(cmd *cobra.Command, keep, asJSON bool) (err error) {
 	case len(account.Problems) > 0:
 		return fmt.Errorf("the journals show %d problems, which is a bug in Millrace: please report it", len(account.Problems))
 	case keep:
+		stop, err := demo.CarryOn(ctx, cluster, narration)
+		if err != nil {
+			return err
+		}
+		defer stop()
 		return keepCluster(ctx, cluster, narration)
 	}
 	return nil

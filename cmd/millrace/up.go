@@ -65,7 +65,7 @@ func keepCluster(ctx context.Context, cluster *localcluster.Cluster, out io.Writ
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "\nReady. The API is at http://%s/. Ctrl-C stops the cluster.\n", cluster.Nodes[0].HTTP)
+	fmt.Fprintf(out, "\nReady. The console and the API are at http://%s/. Ctrl-C stops the cluster.\n", cluster.Nodes[0].HTTP)
 	for range cluster.Nodes {
 		select {
 		case n := <-ended:

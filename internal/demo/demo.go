@@ -42,12 +42,29 @@ func Run(ctx context.Context, cluster *localcluster.Cluster, out io.Writer) (Acc
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 
-	d := &demo{cluster: cluster, client: c, kestrel: newKestrel(ctx, c, fail), out: out, began: time.Now()}
+	d := &demo{cluster: cluster, client: c, kestrel: newKestrel(ctx, c, rush, fail), out: out, began: time.Now()}
 	account, err := d.play(ctx)
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	return account, err
+}
+
+// CarryOn keeps Kestrel in business after the story, so that the console has something to show.
+func CarryOn(ctx context.Context, cluster *localcluster.Cluster, out io.Writer) (stop func(), err error) {
+	c, err := client.Dial(cluster.GRPCAddresses())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	// The viewer may now break whatever they like, so no failure ends this.
+	newKestrel(ctx, c, everyday, func(error) {}).open()
+	fmt.Fprintf(out, "\nKestrel goes on with %d shipments a second, some with holds of 48 hours. In the console you can\n"+
+		"broadcast port-closed-Hamburg, mend and retry the shipments whose hold is mistyped, or kill a node and watch.\n", time.Second/everyday.gap)
+	return func() {
+		cancel()
+		c.Close()
+	}, nil
 }
 
 func (d *demo) play(ctx context.Context) (Account, error) {
@@ -69,14 +86,14 @@ func (d *demo) play(ctx context.Context) (Account, error) {
 }
 
 func (d *demo) openForBusiness(ctx context.Context) error {
-	d.narrate("%d nodes are up, each a process with a disk of its own. See them at http://%s/api/v1/cluster",
+	d.narrate("%d nodes are up, each a process with a disk of its own. Watch them in the console:\n\n    http://%s/",
 		len(d.cluster.Nodes), d.cluster.Nodes[0].HTTP)
 	resources := []client.Resource{{Name: "shipment.bpmn", Content: models.Shipment}}
 	if _, err := d.client.Deploy(ctx, client.DeployRequest{Resources: resources}); err != nil {
 		return err
 	}
 	d.narrate("Kestrel Parcel deploys shipment.bpmn and starts %d shipments a second.\n"+
-		"A worker books a carrier for each; then it waits for customs, and sits out two timers.", time.Second/shipmentGap)
+		"A worker books a carrier for each; then it waits for customs, and sits out two timers.", time.Second/rush.gap)
 	d.kestrel.open()
 	return nil
 }

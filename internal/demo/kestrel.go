@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	shipmentGap  = 10 * time.Millisecond
 	customsDelay = 3 * time.Second
 	// lease is short, so that jobs handed out by the node that crashes soon come back.
 	lease = 3 * time.Second
@@ -21,6 +20,34 @@ const (
 )
 
 var ports = []string{closedPort, "Hamburg", sparePort, "Valencia"}
+
+// A trade says which shipments Kestrel starts, and how fast.
+type trade struct {
+	gap          time.Duration
+	first, last  int
+	hold         func(number int) string
+	returnWindow string
+}
+
+var (
+	// rush is the story's, whose shipments must end while the viewer watches.
+	rush = trade{gap: 10 * time.Millisecond, first: 1, last: 99_999, hold: func(int) string { return "PT1S" }, returnWindow: "PT1S"}
+	// everyday ends after three hours, so that a forgotten demo does not fill the disk.
+	everyday = trade{gap: 50 * time.Millisecond, first: 100_000, last: 316_000, hold: everydayHold, returnWindow: "PT20S"}
+)
+
+// everydayHold gives the console some of everything: incidents, a storm to come, and timers that fire.
+func everydayHold(number int) string {
+	switch {
+	case number%500 == 0:
+		return "48 hours"
+	case number%3 == 0:
+		return "PT48H"
+	case number%5 == 0:
+		return fmt.Sprintf("PT%dH", 1+number%149)
+	}
+	return "PT5S"
+}
 
 // A shipment is a start that was acknowledged.
 type shipment struct {
@@ -33,6 +60,7 @@ type shipment struct {
 type kestrel struct {
 	ctx    context.Context
 	client *client.Client
+	trade  trade
 	fail   context.CancelCauseFunc
 
 	started, booked, rerouted, cleared atomic.Int64
@@ -48,8 +76,8 @@ type kestrel struct {
 	slowest   time.Duration
 }
 
-func newKestrel(ctx context.Context, c *client.Client, fail context.CancelCauseFunc) *kestrel {
-	return &kestrel{ctx: ctx, client: c, fail: fail, stop: make(chan struct{})}
+func newKestrel(ctx context.Context, c *client.Client, t trade, fail context.CancelCauseFunc) *kestrel {
+	return &kestrel{ctx: ctx, client: c, trade: t, fail: fail, stop: make(chan struct{})}
 }
 
 func (k *kestrel) check(err error) bool {
@@ -65,9 +93,9 @@ func (k *kestrel) open() {
 	go func() { k.check(k.client.Work(k.ctx, "book-carrier", k.bookCarrier, options)) }()
 	go func() { k.check(k.client.Work(k.ctx, "reroute", k.reroute, options)) }()
 	k.shipping.Go(func() {
-		ticker := time.NewTicker(shipmentGap)
+		ticker := time.NewTicker(k.trade.gap)
 		defer ticker.Stop()
-		for number := 1; ; number++ {
+		for number := k.trade.first; number <= k.trade.last; number++ {
 			select {
 			case <-ticker.C:
 				k.shipping.Go(func() { k.ship(number) })
@@ -88,7 +116,7 @@ func (k *kestrel) ship(number int) {
 	sent := time.Now()
 	started, err := k.client.Start(k.ctx, client.StartRequest{
 		ProcessID: "shipment", BusinessID: trackingNumber,
-		Variables: map[string]string{"port": port, "hold": "PT1S", "returnWindow": "PT1S"},
+		Variables: map[string]string{"port": port, "hold": k.trade.hold(number), "returnWindow": k.trade.returnWindow},
 	})
 	if !k.check(err) {
 		return
