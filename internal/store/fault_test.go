@@ -312,7 +312,9 @@ func TestDamageIsNeverAWrongAnswer(t *testing.T) {
 func TestADamagedManifestLeavesNoRowToComeBack(t *testing.T) {
 	old := generation("old", 8, 4)
 	start := storeWith(t, old)
-	require.NoError(t, open(t, start).Close())
+	reopened := open(t, start)
+	checkpoint(t, reopened)
+	require.NoError(t, reopened.Close())
 	manifests := names(t, start, testDir, "MANIFEST-")
 	name := slices.MaxFunc(slices.DeleteFunc(manifests, func(name string) bool { return strings.HasPrefix(name, "marker") }), strings.Compare)
 	for at := range fileBytes(t, start, name) {
