@@ -33,8 +33,8 @@ type Workload struct {
 	joined []node
 	// doors are the nodes that the clients choose from.
 	doors atomic.Pointer[[]node]
-	log    *record.Writer
-	http   *http.Client
+	log   *record.Writer
+	http  *http.Client
 	// prefix begins every name, which keeps runs on one cluster apart.
 	prefix string
 	// director forks every actor but those of a troupe.
