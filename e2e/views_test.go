@@ -108,3 +108,14 @@ func TestAStalledViewIsNamedAndHoldsNothingUp(t *testing.T) {
 	steer("resume")
 	require.EqualValues(t, 1, read[rest.Counts](d, "/api/v1/counts").Definitions[0].Completed)
 }
+
+func TestAPageIsFullEvenIfOneShardHasAllOfIt(t *testing.T) {
+	d, variables := found(t, 3).door(0), object{}
+	for i := range 150 {
+		variables[fmt.Sprint("v", i)] = i
+	}
+	d.must(write("PUT", object{"variables": variables}, "/v2/element-instances/%d/variables", d.startNamed("wide")))
+	page := search[rest.VariablePage](d, "variables", object{"name": object{"$like": "v*"}})
+	require.Len(t, page.Items, 100)
+	require.True(t, page.Page.HasMore)
+}

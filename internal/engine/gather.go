@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/router"
@@ -68,21 +70,41 @@ func (g *gathering) close() {
 	}
 }
 
-func (e *Engine) search(req *api.Request, done func(*api.Response)) {
-	op := req.GetSearch()
+func (e *Engine) search(op *api.Search, done func(*api.Response)) {
+	m := e.copy.Map()
 	if op.Kind == api.Search_DEFINITIONS {
-		done(found(searchDefinitions(e.copy.Map(), op)))
+		done(found(searchDefinitions(m, op)))
 		return
 	}
-	all := &api.Found{Exact: true, Coverage: new(api.Coverage)}
-	e.gather(req, slotsOf(search.NewFilter(op.Conditions), e.copy.Map().Salt), &gathering{
+	slots, share := slotsOf(search.NewFilter(op.Conditions), m.Salt), op.Limit
+	if slots == allSlots {
+		// Instances are spread evenly, so a shard seldom has more of a page than this.
+		share = min(share, 2*op.Limit/uint32(len(m.Shards))+8)
+	}
+	e.searchShards(op, slots, share, done)
+}
+
+// searchShards asks each shard for a share of the page, and again for a whole one if that was too little.
+func (e *Engine) searchShards(op *api.Search, slots keys.Range, share uint32, done func(*api.Response)) {
+	asked := proto.CloneOf(op)
+	asked.Limit = share
+	all, shortOfShare := &api.Found{Exact: true, Coverage: new(api.Coverage)}, false
+	e.gather(&api.Request{Op: &api.Request_Search{Search: asked}}, slots, &gathering{
 		coverage: all.Coverage,
 		absorb: func(response *api.Response) *api.Coverage {
-			search.MergeFound(op, all, response.GetFound())
-			return response.GetFound().Coverage
+			part, end := response.GetFound(), all.Next
+			if search.MergeFound(op, all, part); all.Next != end {
+				shortOfShare = all.Next == part.Next && len(part.Items) == int(share)
+			}
+			return part.Coverage
 		},
 		done: func() {
-			all.Exact = all.Exact && len(all.Coverage.MissingShards) == 0
+			whole := len(all.Coverage.MissingShards) == 0
+			if whole && shortOfShare && len(all.Items) < int(op.Limit) {
+				e.searchShards(op, slots, op.Limit, done)
+				return
+			}
+			all.Exact = all.Exact && whole
 			done(found(all))
 		},
 	})

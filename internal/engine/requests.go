@@ -74,7 +74,7 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 			e.send(router.Shard(id), wire.Call_READ, marshal(req), deadline, done)
 		}
 	case *api.Request_Search:
-		e.search(req, done)
+		e.search(op.Search, done)
 	case *api.Request_Count:
 		e.count(req, done)
 	case *api.Request_GetDefinition:
