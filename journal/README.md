@@ -17,6 +17,7 @@ One file for each decision: the problem, what was tried, and what failed.
 | [signal-detour](signal-detour.md) | A signal whose own shard is down, and waits that a message opens |
 | [scopes](scopes.md) | Subprocesses, 10,000 items in one instance, and a journal with two models |
 | [calls](calls.md) | Child instances and timer starts across shards |
+| [views](views.md) | An index that only says where to look, and a feed without rows |
 | [shard-time](shard-time.md) | Time that one wrong clock cannot move |
 | [lost-disks](lost-disks.md) | A replica that has forgotten |
 | [admission](admission.md) | Refusing starts |
