@@ -59,8 +59,9 @@ Each was judged by someone who had not written the change.
 | Only one replica skips at a time, now for each group (`4aac69a`). | Sound: the limit is one of each shard, and the workload grew. |
 | Random models also send messages early (`83b77ff`). | Stricter. It adds to the workload and keeps the check of coverage. |
 | "No row left" exempts the view's new table, and two tables of a moved shard (`5a82966`, `b7dc3dd`). | As strict. The first replaces the old exemption, and the others apply only with moves. |
+| The families wait 6 s before their tickers are deleted (`c49ae9e`). | Sound: the old rule demanded a turn that was not yet owed. A ticker must still fire, and stop within 5 s. |
 
 Two failing seeds went away only because later commits shifted them. Seed 388 was the checker's fault: it took a node for
 stopped through a gap of 51 ms between two pauses. A shard now counts as down only in ticks that faults cover wholly, and a
 script keeps the case. Seed 131 with moves, at `b7dc3dd`, was the engine's: a wiped node said that it was ready
-between the end of a shard and the fork of its heir.
+between the end of a shard and the fork of its heir. With `c49ae9e` applied there, that seed meets the same wipe and holds.
