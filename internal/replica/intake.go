@@ -15,8 +15,9 @@ const (
 	maxEntryBytes = 512 << 10
 	// stuckTicks is how long commands wait for a time or for a hand-over to end.
 	stuckTicks = 10
-	// sharpStamp is the doubt, in milliseconds, that comes of rounding alone.
-	sharpStamp = 2
+	// sharpStamp is the doubt, in milliseconds, that comes of rounding alone. A stamp leads
+	// the true time by no more.
+	sharpStamp = 1
 )
 
 // intake holds a leader's calls from their arrival until they reach the apply loop.
