@@ -297,13 +297,21 @@ func (g *group) staged(f *fetching, c *wire.Chunk, err error) {
 
 // install reopens the replica on other rows. They forget no promise, and proving anew
 // would cost the group an election.
+//
+// It is tried once, since the rows may be half moved after a failure, or gone with their
+// parent. The replica then opens as it was, and comes by its rows again.
 func (g *group) install(rows *store.Import) {
 	proof, a := g.proof, g.applier
 	g.open(func() error {
-		if err := a.setFlag(flagInstalling, true); err != nil {
-			return err
+		err := a.setFlag(flagInstalling, true)
+		if err == nil {
+			err = rows.Install()
 		}
-		return rows.Install()
+		if err != nil {
+			g.logger.Error("cannot install this replica's new rows; starting over", "error", err)
+			g.host.Loop.Post(func() { g.forked = false })
+		}
+		return nil
 	})
 	if g.proof.lost = proof.lost; proof.bound {
 		g.proof = proof

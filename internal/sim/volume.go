@@ -45,6 +45,8 @@ type space struct {
 	// Once the disk is filling, only so many more claims for room succeed.
 	filling bool
 	claims  int
+	// jammed is how many more folders cannot be renamed, for want of room in the one that lists them.
+	jammed int
 }
 
 func (s *space) claim() error {
@@ -149,6 +151,9 @@ func (v *volume) rename(from, to, unlink string) error {
 			return syscall.ENOENT
 		case old != nil && (unlink == "" || len(old.entries) > 0):
 			return syscall.EEXIST
+		case len(moved.entries) > 0 && v.space.jammed > 0:
+			v.space.jammed--
+			return syscall.ENOSPC
 		}
 		dir.edit(renaming{unlink, base, moved})
 		return nil
