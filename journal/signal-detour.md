@@ -42,6 +42,18 @@ closure's acknowledgement behind 500,000 deliveries. Instead the model says whic
 within a step. Only for those is the reply to the offer or the signal held, which keeps the mail unconfirmed, which holds the
 request. Kestrel's shipment has none.
 
+## Decisions, long steps and calls
+
+The same paths can pass a called decision, the rest of a step that was cut short, a child's start or a child's end. The model now
+marks three goals for each element: a signal wait, a call, and the instance's end. Which of them count is decided for each instance.
+A call counts once the catalog has a callable process that waits for a signal as it starts; nodes say so in their commands, and shards
+in their mail. The end counts if the call said that the parent goes on to such a wait. A cluster without these paths holds nothing.
+
+A row counts the mail in the outbox that holds an instance, so finding out whether it is held no longer looks at each of its waits.
+
+Two things would deadlock, and are left out. A child's throw is not held while the call is, since each would wait for the other.
+And held mail keeps its place among the 2,048 that may be under way to a shard, so a parent with over 256 open calls holds none.
+
 ## A wrong guess
 
 We first meant the node to ask each taker afterwards whether its waits were open. That needs a list of takers, which for a signal

@@ -2,7 +2,23 @@ package bpmn
 
 import "slices"
 
-// A moment is the activation or the end of an element, or the review of a scope's joins.
+// Goals is a set of things that an instance can come to without anything from outside.
+type Goals uint8
+
+// The goals. The last two matter because another instance may then wait for a signal.
+const (
+	// ToSignal is the opening of a wait for a signal.
+	ToSignal Goals = 1 << iota
+	// ToChild is a call.
+	ToChild
+	// ToParent is the instance's end, or a throw that may leave it.
+	ToParent
+
+	GoalCount = iota
+)
+
+// A moment is the activation or the end of an element, the review of a scope's joins,
+// or news from a child of the element or of one inside it.
 type moment struct {
 	element *Element
 	what    string
@@ -11,32 +27,62 @@ type moment struct {
 func entering(e *Element) moment { return moment{e, "enter"} }
 func ending(e *Element) moment   { return moment{e, "end"} }
 func joining(e *Element) moment  { return moment{e, "join"} }
+func hearing(e *Element) moment  { return moment{e, "hear"} }
 
-// markChains sets LeadsToSignal. It may say so wrongly, which costs time, but never fails to.
+// markChains sets EntryLeads and Leads. It may name a goal wrongly, which costs time, but never fails to.
 func markChains(p *Process) {
-	if !slices.ContainsFunc(p.Elements, awaitsSignal) {
-		return
-	}
-	// opening has the moments whose step may open a signal wait, and grows backwards.
-	var opening []moment
 	causes := map[moment][]moment{}
+	goals := map[Goals][]moment{ToParent: {ending(p.Elements[0])}}
+	// What catches a throw, or follows a compensation, is not worked out.
+	var jumps []moment
+	leads := func(cause, effect moment) { causes[effect] = append(causes[effect], cause) }
+	p.Elements[0].handlings(leads)
 	for _, e := range p.Elements[1:] {
-		e.consequences(func(cause, effect moment) { causes[effect] = append(causes[effect], cause) })
-		// What catches a throw, or follows a compensation, is not worked out.
-		if awaitsSignal(e) || e.Kind == Throw || e.Kind == Compensate {
-			opening = append(opening, entering(e))
+		e.consequences(leads)
+		if awaitsSignal(e) {
+			goals[ToSignal] = append(goals[ToSignal], entering(e))
+		}
+		if e.Kind == CallActivity {
+			goals[ToChild] = append(goals[ToChild], entering(e))
+		}
+		if e.Kind == Throw || e.Kind == Compensate {
+			jumps = append(jumps, entering(e))
 		}
 		if e.Entry != nil && e.Kind != InclusiveGateway && e.Scope.Kind != MultiInstance {
-			opening = append(opening, ending(e))
+			jumps = append(jumps, entering(e), ending(e))
 		}
 	}
+	for _, goal := range []Goals{ToSignal, ToChild, ToParent} {
+		if len(goals[goal]) > 0 {
+			p.Leads |= goal
+			markBackwards(goal, append(goals[goal], jumps...), causes)
+		}
+	}
+}
+
+func markBackwards(goal Goals, moments []moment, causes map[moment][]moment) {
 	seen := map[moment]bool{}
-	for n := 0; n < len(opening); n++ {
-		if m := opening[n]; !seen[m] {
-			seen[m], opening = true, append(opening, causes[m]...)
-			m.element.LeadsToSignal = m.element.LeadsToSignal || m == ending(m.element)
+	for n := 0; n < len(moments); n++ {
+		m := moments[n]
+		if seen[m] {
+			continue
+		}
+		seen[m], moments = true, append(moments, causes[m]...)
+		switch e := m.element; m {
+		case entering(e):
+			e.EntryLeads |= goal
+		case ending(e), hearing(e):
+			e.Leads |= goal
 		}
 	}
+}
+
+// ListensAtStart reports whether a call of the process may open a wait for a signal in
+// its child, without anything from outside.
+func (p *Process) ListensAtStart() bool {
+	root := p.Elements[0]
+	return p.NoneStart != nil && (p.NoneStart.Leads&ToSignal != 0 || awaitsSignal(root) ||
+		slices.ContainsFunc(root.Catches, func(c *Element) bool { return c.Trigger.Kind == Message && c.Leads&ToSignal != 0 }))
 }
 
 func awaitsSignal(e *Element) bool {
@@ -52,8 +98,15 @@ func (e *Element) consequences(leads func(cause, effect moment)) {
 		leads(entering(e), entering(e.Loop.Activity))
 		leads(ending(e.Loop.Activity), entering(e.Loop.Activity))
 		leads(entering(e), ending(e))
-	case !slices.Contains([]Kind{JobTask, HumanTask, CallActivity, DecisionTask, ReceiveTask, CatchEvent, EventGateway}, e.Kind):
+	case e.Kind == CallActivity: // Its child may end, or throw, as it starts.
+		leads(entering(e), hearing(e))
+		leads(hearing(e), ending(e))
+	case !slices.Contains([]Kind{JobTask, HumanTask, ReceiveTask, CatchEvent, EventGateway}, e.Kind):
 		leads(entering(e), ending(e))
+	}
+	if e.Kind == CallActivity || e.IsScope() {
+		leads(hearing(e), hearing(e.Scope))
+		e.handlings(leads)
 	}
 	for _, catch := range e.Catches {
 		if catch.Trigger.Kind == Message { // It may be in the inbox already.
@@ -73,5 +126,11 @@ func (e *Element) consequences(leads func(cause, effect moment)) {
 	leads(ending(e), joining(e.Scope))
 	if e.Kind == InclusiveGateway && e.Entry != nil {
 		leads(joining(e.Scope), entering(e))
+	}
+}
+
+func (e *Element) handlings(leads func(cause, effect moment)) {
+	for _, handler := range e.Handlers {
+		leads(hearing(e), ending(handler))
 	}
 }

@@ -22,6 +22,8 @@ type Process struct {
 	MessageStarts, SignalStarts []string
 	TimerStarts                 []*Element
 	VersionTag                  string
+	// Leads has the goals that any of its elements leads to.
+	Leads Goals
 
 	namedStarts map[namedStart]*Element
 	elements    map[string]*Element
@@ -108,8 +110,8 @@ type Element struct {
 	// NonInterrupting marks a boundary or start event that leaves its activity or
 	// scope running.
 	NonInterrupting bool
-	// LeadsToSignal marks a catch after which the same step may open a wait for a signal.
-	LeadsToSignal bool
+	// EntryLeads is what may follow from the element's activation, and Leads from the end of its wait.
+	EntryLeads, Leads Goals
 
 	// Start is a subprocess's start event.
 	Start *Element

@@ -77,11 +77,12 @@ func (m *Map) binds(b *record.Binding, deployment *record.Change, tag string) bo
 type starts struct {
 	byMessage, bySignal map[string][]uint64
 	// timed has the ids of the processes of which any version has a timer start event.
-	timed []string
+	timed          []string
+	childrenListen bool
 }
 
 func (m *Map) indexStarts() {
-	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses()}
+	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses(), childrenListen: m.findListeningChild()}
 	for _, d := range m.definitions {
 		if m.latest(d.Definition.GetProcessId()) != d {
 			continue
@@ -94,6 +95,21 @@ func (m *Map) indexStarts() {
 		}
 	}
 }
+
+func (m *Map) findListeningChild() bool {
+	called := map[string]bool{}
+	for _, d := range m.definitions {
+		for _, id := range d.Calls {
+			called[id] = true
+		}
+	}
+	return slices.ContainsFunc(m.definitions, func(d *Definition) bool {
+		return d.ListensAtStart && (called[""] || called[d.Definition.GetProcessId()])
+	})
+}
+
+// ChildrenListen reports whether some process that can be called may wait for a signal as it starts.
+func (m *Map) ChildrenListen() bool { return m.childrenListen }
 
 // StartedBy returns the keys of the definitions that a message name starts.
 func (m *Map) StartedBy(name string) []uint64 { return m.byMessage[name] }

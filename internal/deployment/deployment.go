@@ -84,13 +84,16 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 	processes, err := bpmn.Parse(r.Name, r.Content)
 	for _, process := range processes {
 		p.define(r, "process", process.ID)
-		source.Processes = append(source.Processes, &record.Deployed{
+		deployed := &record.Deployed{
 			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, VersionTag: process.VersionTag,
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
-		})
+			ListensAtStart: process.ListensAtStart(),
+		}
+		source.Processes = append(source.Processes, deployed)
 		for _, e := range process.Elements {
 			if e.Call != nil {
 				p.need(r, e, "process", e.Call.Process)
+				deployed.Calls = append(deployed.Calls, e.Call.Process.ID.Static)
 			} else if e.Decision != nil {
 				p.need(r, e, "decision", e.Decision.Binding)
 			} else if e.UserTask != nil {

@@ -30,7 +30,7 @@ func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []b
 func (e *Engine) deliverBound(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, bool)) {
 	deliver := func(definitions ...uint64) {
 		// Two encoded messages, one after the other, decode as one.
-		body := append(command, marshal(&record.Command{Definitions: definitions})...)
+		body := append(command, marshal(&record.Command{Definitions: definitions, ChildrenListen: e.copy.Map().ChildrenListen()})...)
 		var c *call
 		c = e.send(router.Slot(slot), wire.Call_WRITE, body, e.Runtime.Now()+router.Patience, func(response *api.Response) {
 			if response.Code == api.Code_OK {

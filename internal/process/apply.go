@@ -68,7 +68,7 @@ func (inst *Instance) applyToWait(w *Wait, e *event) bool {
 		inst.closeWait(w)
 	case w.Pending:
 		w.Pending = false
-		inst.nearingSignal--
+		inst.course.pending--
 	}
 	return true
 }

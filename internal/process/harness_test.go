@@ -227,11 +227,11 @@ func (h *harness) checkChains(events []*api.Event) {
 		catch = catch.Loop.Activity
 	}
 	opens := slices.ContainsFunc(events, func(e *api.Event) bool { return strings.HasPrefix(e.Type, "SIGNAL_WAIT_") })
-	require.True(h.t, catch.LeadsToSignal || !opens, "%s has led to a signal", catch.ID)
+	require.True(h.t, catch.Leads&bpmn.ToSignal != 0 || !opens, "%s has led to a signal", catch.ID)
 }
 
 func counts(inst *Instance) []any {
-	return []any{inst.kept, inst.incidents, inst.incidentBytes, inst.waiting, inst.nearingSignal, inst.root.children}
+	return []any{inst.kept, inst.incidents, inst.incidentBytes, inst.waiting, inst.course, inst.root.children}
 }
 
 func (h *harness) checkState() {

@@ -78,7 +78,7 @@ type execution struct {
 	// These spare a step from looking at every token and wait.
 	incidents, incidentBytes int
 	waiting                  [len(waitKindNames)]int
-	nearingSignal            int
+	course                   course
 	// byKey has the IDs of tokens, once there are too many to search.
 	byKey map[uint64]uint64
 	// pause is the timer after which a step that was cut short goes on.

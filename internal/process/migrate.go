@@ -50,7 +50,7 @@ func (r *Runner) closeUnmapped(p *plan) (reopened []event) {
 	for _, w := range slices.Clone(r.inst.waits) {
 		target := p.element(w.element)
 		refiled := target != nil && (w.Kind == MessageWait || w.Kind == SignalWait) &&
-			(target.LeadsToSignal && !w.LeadsToSignal() || w.Kind == MessageWait && p.from.ID != p.to.ID)
+			(target.Leads&^w.Leads()&bpmn.ToSignal != 0 || w.Kind == MessageWait && p.from.ID != p.to.ID)
 		if refiled {
 			e := event{kind: messageWaitOpened, element: target, subject: w.token.id, name: w.Name, correlationKey: w.CorrelationKey}
 			if w.Kind == SignalWait {
@@ -110,11 +110,11 @@ func (inst *Instance) applyMigration(e *event) bool {
 		p.add(string(source), idOf(target))
 	}
 	for _, w := range inst.waits {
-		inst.nearingSignal -= w.nearsSignal()
+		inst.course.count(w, -1)
 		if w.element = p.element(w.element); w.element == nil {
 			return false
 		}
-		inst.nearingSignal += w.nearsSignal()
+		inst.course.count(w, 1)
 	}
 	if !p.move(&inst.root) || slices.ContainsFunc(inst.tokens, func(t *token) bool { return !p.move(t) }) {
 		return false

@@ -17,9 +17,6 @@ func (r *Runner) signalWait(name string) eventKind {
 	return signalWaitRequested
 }
 
-// LeadsToSignal reports whether ending the wait may open one for a signal at once.
-func (w *Wait) LeadsToSignal() bool { return w.element.LeadsToSignal }
-
 // OpenSignalWait journals that a Pending wait, which must exist, is now open.
 func (r *Runner) OpenSignalWait(inst *Instance, c Cause, waitID uint64) []byte {
 	w := inst.Wait(waitID)

@@ -115,12 +115,8 @@ func (t *token) waitFor(kind WaitKind) *Wait {
 // Awaits reports whether the instance has a wait of some kind.
 func (inst *Instance) Awaits(kind WaitKind) bool { return inst.waiting[kind] > 0 }
 
-// NearsSignal reports whether any wait is Pending, or is for a message and LeadsToSignal.
-func (inst *Instance) NearsSignal() bool { return inst.nearingSignal > 0 }
-
-func (w *Wait) nearsSignal() int {
-	return int(bit(w.Pending || w.Kind == MessageWait && w.LeadsToSignal()))
-}
+// Count returns how many waits of some kind the instance has.
+func (inst *Instance) Count(kind WaitKind) int { return inst.waiting[kind] }
 
 func (inst *Instance) waitIndex(id uint64) (int, bool) {
 	if last := len(inst.waits) - 1; last >= 0 && inst.waits[last].ID == id {
@@ -133,7 +129,7 @@ func (inst *Instance) addWait(w *Wait) {
 	w.next, w.token.waits = w.token.waits, w
 	inst.waits = append(inst.waits, w)
 	inst.waiting[w.Kind]++
-	inst.nearingSignal += w.nearsSignal()
+	inst.course.count(w, 1)
 	if w.element.Kind == bpmn.Root {
 		inst.pause = w
 	}
@@ -148,7 +144,7 @@ func (inst *Instance) closeWait(w *Wait) {
 	i, _ := inst.waitIndex(w.ID)
 	inst.waits = without(inst.waits, i)
 	inst.waiting[w.Kind]--
-	inst.nearingSignal -= w.nearsSignal()
+	inst.course.count(w, -1)
 	if w == inst.pause {
 		inst.pause = nil
 	}

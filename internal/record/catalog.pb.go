@@ -569,8 +569,12 @@ type Deployed struct {
 	SignalStarts   []string               `protobuf:"bytes,30,rep,name=signal_starts,json=signalStarts,proto3" json:"signal_starts,omitempty"`
 	HasTimerStarts bool                   `protobuf:"varint,31,opt,name=has_timer_starts,json=hasTimerStarts,proto3" json:"has_timer_starts,omitempty"`
 	VersionTag     string                 `protobuf:"bytes,32,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It may wait for a signal as it starts.
+	ListensAtStart bool `protobuf:"varint,33,opt,name=listens_at_start,json=listensAtStart,proto3" json:"listens_at_start,omitempty"`
+	// The processes that it calls, with an empty id for an expression.
+	Calls         []string `protobuf:"bytes,34,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deployed) Reset() {
@@ -636,6 +640,20 @@ func (x *Deployed) GetVersionTag() string {
 		return x.VersionTag
 	}
 	return ""
+}
+
+func (x *Deployed) GetListensAtStart() bool {
+	if x != nil {
+		return x.ListensAtStart
+	}
+	return false
+}
+
+func (x *Deployed) GetCalls() []string {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
 }
 
 // CatalogCommand asks for a change. Ids, keys and versions are left for the
@@ -969,7 +987,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\frequirements\x18\n" +
 	" \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
-	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\xda\x01\n" +
+	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\x9a\x02\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -978,7 +996,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\rsignal_starts\x18\x1e \x03(\tR\fsignalStarts\x12(\n" +
 	"\x10has_timer_starts\x18\x1f \x01(\bR\x0ehasTimerStarts\x12\x1f\n" +
 	"\vversion_tag\x18  \x01(\tR\n" +
-	"versionTag\"\x99\x03\n" +
+	"versionTag\x12(\n" +
+	"\x10listens_at_start\x18! \x01(\bR\x0elistensAtStart\x12\x14\n" +
+	"\x05calls\x18\" \x03(\tR\x05calls\"\x99\x03\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +

@@ -144,15 +144,17 @@ type Command struct {
 	// The definition that a start uses, or those that a message can start.
 	Definitions []uint64 `protobuf:"varint,4,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
 	// The definition is deleted, so only a repeat of an earlier request can succeed.
-	Deleted       bool            `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Mail          *Mail           `protobuf:"bytes,5,opt,name=mail,proto3" json:"mail,omitempty"`
-	Confirmations []*Confirmation `protobuf:"bytes,6,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
-	Work          *Work           `protobuf:"bytes,7,opt,name=work,proto3" json:"work,omitempty"`
-	Model         *Model          `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
-	Settings      *Settings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
-	Schedules     []*Schedule     `protobuf:"bytes,31,rep,name=schedules,proto3" json:"schedules,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deleted bool `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The node's catalog says what Meta.children_listen does.
+	ChildrenListen bool            `protobuf:"varint,32,opt,name=children_listen,json=childrenListen,proto3" json:"children_listen,omitempty"`
+	Mail           *Mail           `protobuf:"bytes,5,opt,name=mail,proto3" json:"mail,omitempty"`
+	Confirmations  []*Confirmation `protobuf:"bytes,6,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	Work           *Work           `protobuf:"bytes,7,opt,name=work,proto3" json:"work,omitempty"`
+	Model          *Model          `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	Settings       *Settings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	Schedules      []*Schedule     `protobuf:"bytes,31,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -216,6 +218,13 @@ func (x *Command) GetDefinitions() []uint64 {
 func (x *Command) GetDeleted() bool {
 	if x != nil {
 		return x.Deleted
+	}
+	return false
+}
+
+func (x *Command) GetChildrenListen() bool {
+	if x != nil {
+		return x.ChildrenListen
 	}
 	return false
 }
@@ -539,13 +548,18 @@ type Mail struct {
 	Before []*WaitNews `protobuf:"bytes,11,rep,name=before,proto3" json:"before,omitempty"`
 	// Asks the node that sends the mail to look a resource up in the catalog, and to
 	// put its key, if there is one, in Command.definitions.
-	Binding       *Binding   `protobuf:"bytes,30,opt,name=binding,proto3" json:"binding,omitempty"`
-	Call          *Call      `protobuf:"bytes,31,opt,name=call,proto3" json:"call,omitempty"`
-	Child         *ChildNews `protobuf:"bytes,32,opt,name=child,proto3" json:"child,omitempty"`
-	Throw         *Throw     `protobuf:"bytes,33,opt,name=throw,proto3" json:"throw,omitempty"`
-	Decide        *Decide    `protobuf:"bytes,20,opt,name=decide,proto3" json:"decide,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Binding *Binding   `protobuf:"bytes,30,opt,name=binding,proto3" json:"binding,omitempty"`
+	Call    *Call      `protobuf:"bytes,31,opt,name=call,proto3" json:"call,omitempty"`
+	Child   *ChildNews `protobuf:"bytes,32,opt,name=child,proto3" json:"child,omitempty"`
+	Throw   *Throw     `protobuf:"bytes,33,opt,name=throw,proto3" json:"throw,omitempty"`
+	Decide  *Decide    `protobuf:"bytes,20,opt,name=decide,proto3" json:"decide,omitempty"`
+	// The instance that is held until this mail is confirmed. The receiver holds its
+	// reply in turn, until the signal waits that the mail leads to are open.
+	Holds uint64 `protobuf:"fixed64,34,opt,name=holds,proto3" json:"holds,omitempty"`
+	// The sender's Meta.children_listen.
+	ChildrenListen bool `protobuf:"varint,35,opt,name=children_listen,json=childrenListen,proto3" json:"children_listen,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Mail) Reset() {
@@ -695,6 +709,20 @@ func (x *Mail) GetDecide() *Decide {
 		return x.Decide
 	}
 	return nil
+}
+
+func (x *Mail) GetHolds() uint64 {
+	if x != nil {
+		return x.Holds
+	}
+	return 0
+}
+
+func (x *Mail) GetChildrenListen() bool {
+	if x != nil {
+		return x.ChildrenListen
+	}
+	return false
 }
 
 // Binding is how a model names another resource.
@@ -900,11 +928,13 @@ func (x *Caller) GetDepth() uint32 {
 
 // Call asks for a child instance, or says that its parent no longer waits for it.
 type Call struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Caller        *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	Cancelled     bool                   `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	BusinessId    string                 `protobuf:"bytes,3,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
-	Variables     []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Caller     *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Cancelled  bool                   `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	BusinessId string                 `protobuf:"bytes,3,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
+	Variables  []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
+	// The child's end, or a throw of its, may open a wait for a signal above it.
+	Chained       bool `protobuf:"varint,5,opt,name=chained,proto3" json:"chained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +995,13 @@ func (x *Call) GetVariables() []byte {
 		return x.Variables
 	}
 	return nil
+}
+
+func (x *Call) GetChained() bool {
+	if x != nil {
+		return x.Chained
+	}
+	return false
 }
 
 // ChildNews tells a parent how its call stands.
@@ -2217,9 +2254,11 @@ type Meta struct {
 	// How often the rows have been restored from a backup.
 	Generation uint32 `protobuf:"varint,80,opt,name=generation,proto3" json:"generation,omitempty"`
 	// How many slots it has, by which it notices a split.
-	Width         uint32 `protobuf:"varint,70,opt,name=width,proto3" json:"width,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Width uint32 `protobuf:"varint,70,opt,name=width,proto3" json:"width,omitempty"`
+	// Some process that can be called may wait for a signal as it starts. It is never unset.
+	ChildrenListen bool `protobuf:"varint,30,opt,name=children_listen,json=childrenListen,proto3" json:"children_listen,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -2355,6 +2394,13 @@ func (x *Meta) GetWidth() uint32 {
 		return x.Width
 	}
 	return 0
+}
+
+func (x *Meta) GetChildrenListen() bool {
+	if x != nil {
+		return x.ChildrenListen
+	}
+	return false
 }
 
 // Answer is what a request id was first answered with.
@@ -3278,13 +3324,14 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xf6\x03\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\x9f\x04\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12 \n" +
 	"\vdefinitions\x18\x04 \x03(\x04R\vdefinitions\x12\x18\n" +
-	"\adeleted\x18\x1e \x01(\bR\adeleted\x12,\n" +
+	"\adeleted\x18\x1e \x01(\bR\adeleted\x12'\n" +
+	"\x0fchildren_listen\x18  \x01(\bR\x0echildrenListen\x12,\n" +
 	"\x04mail\x18\x05 \x01(\v2\x18.millrace.record.v1.MailR\x04mail\x12F\n" +
 	"\rconfirmations\x18\x06 \x03(\v2 .millrace.record.v1.ConfirmationR\rconfirmations\x12,\n" +
 	"\x04work\x18\a \x01(\v2\x18.millrace.record.v1.WorkR\x04work\x12/\n" +
@@ -3312,7 +3359,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\xab\x06\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\xea\x06\n" +
 	"\x04Mail\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tlast_slot\x18F \x01(\rR\blastSlot\x12\x16\n" +
@@ -3331,7 +3378,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04call\x18\x1f \x01(\v2\x18.millrace.record.v1.CallR\x04call\x123\n" +
 	"\x05child\x18  \x01(\v2\x1d.millrace.record.v1.ChildNewsR\x05child\x12/\n" +
 	"\x05throw\x18! \x01(\v2\x19.millrace.record.v1.ThrowR\x05throw\x122\n" +
-	"\x06decide\x18\x14 \x01(\v2\x1a.millrace.record.v1.DecideR\x06decide\"\xb2\x02\n" +
+	"\x06decide\x18\x14 \x01(\v2\x1a.millrace.record.v1.DecideR\x06decide\x12\x14\n" +
+	"\x05holds\x18\" \x01(\x06R\x05holds\x12'\n" +
+	"\x0fchildren_listen\x18# \x01(\bR\x0echildrenListen\"\xb2\x02\n" +
 	"\aBinding\x124\n" +
 	"\x04kind\x18\n" +
 	" \x01(\x0e2 .millrace.record.v1.Binding.KindR\x04kind\x12\x0e\n" +
@@ -3358,13 +3407,14 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x18\n" +
 	"\aelement\x18\x03 \x01(\x06R\aelement\x12\x14\n" +
-	"\x05depth\x18\x04 \x01(\rR\x05depth\"\x97\x01\n" +
+	"\x05depth\x18\x04 \x01(\rR\x05depth\"\xb1\x01\n" +
 	"\x04Call\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x1f\n" +
 	"\vbusiness_id\x18\x03 \x01(\tR\n" +
 	"businessId\x12\x1c\n" +
-	"\tvariables\x18\x04 \x01(\fR\tvariables\"\xab\x01\n" +
+	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
+	"\achained\x18\x05 \x01(\bR\achained\"\xab\x01\n" +
 	"\tChildNews\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1c\n" +
@@ -3472,7 +3522,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tinstances\x18\x03 \x01(\x04R\tinstances\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId\"\xf5\x03\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\"\x9e\x04\n" +
 	"\x04Meta\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x16\n" +
@@ -3494,7 +3544,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18P \x01(\rR\n" +
 	"generation\x12\x14\n" +
-	"\x05width\x18F \x01(\rR\x05width\"{\n" +
+	"\x05width\x18F \x01(\rR\x05width\x12'\n" +
+	"\x0fchildren_listen\x18\x1e \x01(\bR\x0echildrenListen\"{\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +

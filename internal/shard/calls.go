@@ -42,6 +42,11 @@ func (s *Shard) call(inst *process.Instance, w *process.Wait) {
 	caller, binding, variables := inst.Call(w)
 	m := s.callMail(&record.Call{Caller: callerRecord(caller), BusinessId: inst.BusinessID, Variables: bytes.Clone(variables)})
 	m.Binding = bindingOf(inst, record.Binding_PROCESS, w.Name, binding)
+	// What the child throws may pass this instance by.
+	m.Call.Chained = s.chained(inst, w) || s.instances.get(inst.Key).chained
+	if (m.Call.Chained || s.meta.ChildrenListen) && inst.Count(process.ChildWait) <= maxHeldCalls {
+		m.Holds = inst.Key
+	}
 	s.post(m)
 }
 
@@ -56,20 +61,34 @@ func (s *Shard) callOff(inst *process.Instance, w *process.Wait) {
 	}
 }
 
-// hearCall is given the definition to start, unless there is none.
-func (s *Shard) hearCall(slot uint32, call *record.Call, definitions []uint64) {
+// hearCall is given the definition to start, unless there is none. It returns the child, or zero.
+func (s *Shard) hearCall(slot uint32, call *record.Call, definitions []uint64) (child uint64) {
 	key := callKey(slot, call.Caller)
 	switch row := s.rows.Get(key); {
 	case row == nil && call.Cancelled:
 		s.rows.Insert(key, numberValue(0))
 		s.forgetCallLater(key)
 	case row == nil:
-		s.rows.Insert(key, numberValue(s.startChild(slot, call, definitions)))
-	case call.Cancelled:
-		if child := s.awake(number(row)); child != nil {
-			s.record(child, s.runner.Terminate(child.Instance, process.Cause{Time: s.meta.Now}))
+		child = s.startChild(slot, call, definitions)
+		if row = numberValue(child); call.Chained {
+			row = append(row, chainedCall)
 		}
+		s.rows.Insert(key, row)
+	case call.Cancelled:
+		if i := s.awake(number(row)); i != nil {
+			s.record(i, s.runner.Terminate(i.Instance, process.Cause{Time: s.meta.Now}))
+		}
+	default:
+		child = number(row)
 	}
+	return child
+}
+
+// chainedCall follows the child's key in the row of a call that is Chained.
+const chainedCall = 'c'
+
+func (s *Shard) calledChained(child *instance) bool {
+	return len(s.rows.Get(callKey(keys.Slot(child.Key), callerRecord(child.Caller)))) > 8
 }
 
 // awake returns an instance that has had what it is owed and is still active, or nil.
@@ -88,21 +107,22 @@ func (s *Shard) awake(key uint64) *instance {
 func (s *Shard) startChild(slot uint32, call *record.Call, definitions []uint64) uint64 {
 	news := &record.ChildNews{Caller: call.Caller, Failure: "no such version of it is deployed"}
 	if len(definitions) == 0 {
-		s.tellParent(news)
+		s.tellParent(news, 0)
 		return 0
 	}
 	m := s.model(definitions[0])
 	if m.NoneStart == nil {
 		news.Failure = "it has no none start event"
-		s.tellParent(news)
+		s.tellParent(news, 0)
 		return 0
 	}
 	c := call.Caller
 	child := s.newInstance(slot, m)
+	child.chained = call.Chained
 	s.createUnasked(child, s.runner.StartByCall(child.Instance, m.definition.Key, process.Cause{Time: s.meta.Now},
 		process.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth}, call.BusinessId, call.Variables))
 	if child.State == api.State_ACTIVE {
-		s.tellParent(&record.ChildNews{Caller: c, Child: child.Key})
+		s.tellParent(&record.ChildNews{Caller: c, Child: child.Key}, 0)
 	}
 	return child.Key
 }
@@ -114,32 +134,38 @@ func (s *Shard) childEnded(child *instance) {
 	} else {
 		news.Failure = "its instance was terminated"
 	}
-	s.tellParent(news)
+	s.tellParent(news, child.holds())
 }
 
-func (s *Shard) tellParent(news *record.ChildNews) {
-	s.post(&record.Mail{Slot: keys.Slot(news.Caller.Instance), Child: news})
+func (s *Shard) tellParent(news *record.ChildNews, holds uint64) {
+	s.post(&record.Mail{Slot: keys.Slot(news.Caller.Instance), Child: news, Holds: holds})
 }
 
-// calling returns the parent of a call that is still open, or nil. Once it has heard
-// of the child it must never send the call again, because the child's shard will forget it.
-func (s *Shard) calling(c *record.Caller, child uint64) *instance {
+// pendingCall returns a call's mail if that is unconfirmed, or nil.
+func (s *Shard) pendingCall(c *record.Caller) *record.Mail {
+	return load[record.Mail](s.rows, OutboxKey(s.callMail(&record.Call{Caller: c})))
+}
+
+// calling returns the parent of a call that is still open, or nil. After the child's last
+// news it must never send the call again, because the child's shard will forget it.
+func (s *Shard) calling(c *record.Caller, child uint64, last bool) *instance {
 	parent := s.awake(c.Instance)
 	if parent == nil || parent.Wait(c.Wait) == nil {
 		return nil
 	}
-	if key := OutboxKey(s.callMail(&record.Call{Caller: c})); s.rows.Get(key) != nil {
-		s.rows.Delete(key)
+	if m := s.pendingCall(c); m != nil && (last || m.Holds == 0) {
+		s.rows.Delete(OutboxKey(m))
+		s.countHolding(m, false)
 	}
 	if child != 0 && parent.Wait(c.Wait).Child == 0 {
 		s.record(parent, s.runner.ChildStarted(parent.Instance, process.Cause{Time: s.meta.Now}, c.Wait, child))
-		return s.calling(c, 0) // A paused parent has moved on in that step.
+		return s.calling(c, 0, last) // A paused parent has moved on in that step.
 	}
 	return parent
 }
 
 func (s *Shard) hearOfChild(news *record.ChildNews) {
-	parent, cause := s.calling(news.Caller, news.Child), process.Cause{Time: s.meta.Now}
+	parent, cause := s.calling(news.Caller, news.Child, isLast(news)), process.Cause{Time: s.meta.Now}
 	s.returning = news.Caller
 	switch {
 	case parent == nil:
@@ -151,12 +177,22 @@ func (s *Shard) hearOfChild(news *record.ChildNews) {
 	s.returning = nil
 }
 
+func isLast(news *record.ChildNews) bool { return news.Completed || news.Failure != "" }
+
 func (s *Shard) childNewsConfirmed(news *record.ChildNews) {
-	if news.Completed || news.Failure != "" {
+	if isLast(news) {
 		s.forgetCallLater(callKey(callSlot(s.Salt, news.Caller), news.Caller))
 	}
 }
 
 func (s *Shard) forgetCallLater(key rowKey) {
 	s.sweepAt(s.meta.Now+max(s.meta.Settings.DedupWindow, minHeardFor), sweepCall, key)
+}
+
+// forgetCall drops the child from the cache, which would remember more than a replica that loads it anew.
+func (s *Shard) forgetCall(key rowKey) {
+	if row := s.rows.Get(key); row != nil {
+		s.instances.drop(number(row))
+		s.rows.Delete(key)
+	}
 }

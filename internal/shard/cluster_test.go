@@ -127,8 +127,10 @@ type cluster struct {
 	// startedBy is for the names of messages and of signals alike.
 	startedBy   map[string][]uint64
 	deployments uint64
-	dmnFiles    []*record.Model
-	schedules   []*record.Schedule
+	// childrenListen is said of any process, called or not.
+	childrenListen bool
+	dmnFiles       []*record.Model
+	schedules      []*record.Schedule
 	// committed, if set, sees every commit.
 	committed func(*replica, entry, []Result, *Effects)
 }
@@ -175,6 +177,7 @@ func (c *cluster) deploy(processID, sketch string) {
 	processes, err := bpmn.Parse("sketch.bpmn", xml)
 	require.NoError(c.t, err)
 	c.definitions[processID] = key
+	c.childrenListen = c.childrenListen || processes[0].ListensAtStart()
 	for _, name := range processes[0].MessageStarts {
 		c.startedBy[name] = append(c.startedBy[name], key)
 	}
@@ -211,7 +214,7 @@ func (c *cluster) bound(m *record.Mail) *record.Command {
 
 // command wraps a request as a node does. A start goes to the slot of the name place.
 func (c *cluster) command(id, place string, req *api.Request) *record.Command {
-	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(marshal(req)) | 1}
+	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(marshal(req)) | 1, ChildrenListen: c.childrenListen}
 	req.RequestId = id
 	switch op := req.Op.(type) {
 	case *api.Request_Start:

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/bpmn"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/record"
 )
@@ -10,13 +11,22 @@ import (
 // A request is acknowledged only once the signal waits that it leads to are open, so
 // that a signal sent straight afterwards finds them. Until then its reply is held.
 //
-// An instance is held while a wait of its awaits the directory. A wait is chained if
-// the model says that ending it may open such a wait, and then the hold is passed back:
-// the instance's holds up the reply to the offer or the signal that moved it, so that
-// mail stays unconfirmed, which holds the publication or the broadcast. For that to
-// work the mailbox must know of a chained wait, so until it does the instance is held too.
+// An instance is held while a wait of its awaits the directory, or while it has work left,
+// such as a decision or the rest of a step, that may lead to such a wait.
+//
+// A wait is chained if ending it may lead there, and then the hold is passed back: the
+// instance's holds up the reply to the mail that moved it, so that stays unconfirmed, which
+// holds the publication, the broadcast, the parent or the child that sent it. The mailbox must
+// know of a chained wait for that, so until it does the instance is held too.
+//
+// Parent and child never hold each other. The child's last news withdraws the call, and a
+// throw is not held while the call is.
 //
 // Models without chained waits pay for none of this.
+
+// maxHeldCalls is the most open calls with which an instance still passes holds on. Held mail
+// stays under way, and thousands of it would leave no room for the mail that it waits for.
+const maxHeldCalls = 256
 
 // Holds reports whether a Result.Hold still stands.
 func (s *Shard) Holds(key uint64) bool {
@@ -24,9 +34,26 @@ func (s *Shard) Holds(key uint64) bool {
 	return s.held(s.instance(key)) || s.broadcastRow(key).GetUnlogged() > 0 || s.passes.chaining(key) || s.messageHeld(key)
 }
 
-// hold returns the key that a reply about this instance may have to wait for, or zero.
-func (i *instance) hold() uint64 {
-	if i != nil && i.held {
+// goals returns those by which an instance's course may open a wait for a signal.
+func (s *Shard) goals(i *instance) bpmn.Goals {
+	goals := bpmn.ToSignal
+	if s.meta.ChildrenListen {
+		goals |= bpmn.ToChild
+	}
+	if i.chained {
+		goals |= bpmn.ToParent
+	}
+	return goals
+}
+
+// chained reports whether the end of a wait of a running instance may open one for a signal.
+func (s *Shard) chained(inst *process.Instance, w *process.Wait) bool {
+	return w.Leads()&s.goals(s.instances.get(inst.Key)) != 0
+}
+
+// hold returns the key that a reply about an instance may have to wait for, or zero.
+func (s *Shard) hold(i *instance) uint64 {
+	if i != nil && (i.chained || i.nears&s.goals(i) != 0) {
 		return i.Key
 	}
 	return 0
@@ -34,16 +61,58 @@ func (i *instance) hold() uint64 {
 
 // held is only right between commits, when no local mail is under way.
 func (s *Shard) held(i *instance) bool {
-	if i.hold() == 0 {
-		return false
+	return s.hold(i) != 0 && (i.HeadsFor(s.goals(i)) || s.rows.Get(annex(i.Key, annexHolds)) != nil)
+}
+
+// countHolding notes that a mail has entered or left the outbox.
+func (s *Shard) countHolding(m *record.Mail, entered bool) {
+	if m.GetHolds() == 0 {
+		return
 	}
-	for w := range i.Waits() {
-		if w.Pending || w.Kind == process.MessageWait && w.LeadsToSignal() &&
-			opens(load[record.Mail](s.rows, OutboxKey(s.waitNews(i.Instance, w))).GetWait()) {
-			return true
+	key, count := annex(m.Holds, annexHolds), uint64(0)
+	if row := s.rows.Get(key); row != nil {
+		count = number(row)
+	}
+	switch {
+	case entered:
+		s.rows.Put(key, numberValue(count+1))
+	case count > 1:
+		s.rows.Put(key, numberValue(count-1))
+	default:
+		if count == 1 { // Otherwise it has been swept with its instance.
+			s.rows.Delete(key)
 		}
+		s.reviews = append(s.reviews, m.Holds)
 	}
-	return false
+}
+
+// stopHolding leaves a mail in the outbox, if it is there, without its hold.
+func (s *Shard) stopHolding(key rowKey) {
+	if m := load[record.Mail](s.rows, key); m.GetHolds() != 0 {
+		s.countHolding(m, false)
+		m.Holds = 0
+		s.rows.Put(key, s.encode(m))
+	}
+}
+
+// holdOfParent returns what the reply to a child's mail has to wait for.
+func (s *Shard) holdOfParent(m *record.Mail, c *record.Caller) uint64 {
+	if m.Holds == 0 {
+		return 0
+	}
+	parent := s.instance(c.Instance)
+	if parent == nil || parent.Count(process.ChildWait) > maxHeldCalls || s.pendingCall(c).GetHolds() != 0 {
+		return 0
+	}
+	return s.hold(parent)
+}
+
+// holds returns what the mail of an instance to its parent is to hold.
+func (i *instance) holds() uint64 {
+	if i.chained {
+		return i.Key
+	}
+	return 0
 }
 
 // openings begins the keys of the instances that a chained pass has left held.

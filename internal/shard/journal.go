@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/bpmn"
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/process"
 )
@@ -33,6 +34,7 @@ const (
 	annexReceipt  = 'y' // target, request id → fingerprint
 	annexTook     = 't' // wait → the last message that it took, while it stays open
 	annexThrow    = 'e' // thrower, wait
+	annexHolds    = 'h' // → how much mail in the outbox holds it
 	annexTask     = 'u' // user task → the task as it ended
 )
 
@@ -46,8 +48,9 @@ type instance struct {
 	row    []byte
 	tailAt int
 	head   head
-	// held says that a reply may be waiting for it; see holds.go.
-	held bool
+	// nears is as of its last recorded step, and chained is as its call said; see holds.go.
+	nears   bpmn.Goals
+	chained bool
 	// noted is the version that the commit order has for it.
 	noted uint64
 	// weight is what the cache has counted for it.
@@ -98,7 +101,7 @@ func (s *Shard) instance(key uint64) *instance {
 	}
 	s.fold(i, key)
 	i.noted = i.Version
-	i.held = i.NearsSignal()
+	i.nears, i.chained = i.Nears(), i.Caller.Instance != 0 && s.calledChained(i)
 	s.instances.add(i)
 	return i
 }
@@ -134,12 +137,12 @@ func (s *Shard) newInstance(slot uint32, m *model) *instance {
 	i := s.instances.blank()
 	i.Reset(s.newKey(slot), m.Process)
 	i.head.definition, i.Models = m.definition.Key, s.processOf
+	s.instances.add(i)
 	return i
 }
 
 // create stores a new instance with its first step.
 func (s *Shard) create(i *instance, step []byte) *instance {
-	s.instances.add(i)
 	i.beginRow(i.row)
 	s.record(i, step)
 	return i
@@ -159,10 +162,10 @@ func (s *Shard) record(i *instance, step []byte) {
 	}
 	s.noteStep(i)
 
-	if i.held {
+	if s.hold(i) != 0 {
 		s.reviews = append(s.reviews, i.Key)
 	}
-	i.held = i.NearsSignal()
+	i.nears = i.Nears()
 	if i.State != api.State_ACTIVE {
 		s.sweepAt(s.meta.Now+s.meta.Settings.Retention, sweepJournal, numberValue(i.Key))
 		s.vacate(i)

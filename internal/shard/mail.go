@@ -65,9 +65,13 @@ func (s *Shard) post(m *record.Mail) {
 func (s *Shard) file(m *record.Mail) {
 	variables := m.Variables
 	m.Serial, m.Variables = s.nextSerial(), nil
-	if key := outboxKey(in(tableOutbox), m); s.rows.Get(key) == nil {
+	m.ChildrenListen = s.meta.ChildrenListen
+	s.countHolding(m, true)
+	key := outboxKey(in(tableOutbox), m)
+	if replaced := load[record.Mail](s.rows, key); replaced == nil {
 		s.rows.Insert(key, s.encode(m))
 	} else {
+		s.countHolding(replaced, false)
 		s.rows.Put(key, s.encode(m))
 	}
 	m.Variables = variables
@@ -108,7 +112,7 @@ func (s *Shard) receive(m *record.Mail, definitions []uint64) (result Result) {
 		result.Provisional = result.Hold != 0
 	case m.Offer != nil:
 		if s.considerOffer(m.Offer, m.Variables); m.Offer.Taker.Chained && m.Offer.Message != 0 {
-			result.Hold = s.instance(m.Offer.Taker.Instance).hold()
+			result.Hold = s.hold(s.instance(m.Offer.Taker.Instance))
 		}
 	case m.Vacancy != nil:
 		s.hearOfVacancy(m.Slot, m.Vacancy)
@@ -131,11 +135,15 @@ func (s *Shard) receive(m *record.Mail, definitions []uint64) (result Result) {
 	case m.Decide != nil:
 		result.Provisional = s.decide(m.Decide, definitions)
 	case m.Call != nil:
-		s.hearCall(m.Slot, m.Call, definitions)
+		if child := s.hearCall(m.Slot, m.Call, definitions); m.Holds != 0 {
+			result.Hold = s.hold(s.instance(child))
+		}
 	case m.Child != nil:
 		s.hearOfChild(m.Child)
+		result.Hold = s.holdOfParent(m, m.Child.Caller)
 	case m.Throw != nil:
 		s.hearThrow(m.Throw)
+		result.Hold = s.holdOfParent(m, m.Throw.To)
 	}
 	return result
 }
@@ -143,14 +151,13 @@ func (s *Shard) receive(m *record.Mail, definitions []uint64) (result Result) {
 func (s *Shard) confirm(c *record.Confirmation) {
 	if m := load[record.Mail](s.rows, c.OutboxKey); m != nil && m.Serial == c.Serial {
 		s.rows.Delete(c.OutboxKey)
+		s.countHolding(m, false)
 		s.confirmed(m, c.Receipt)
 	}
 }
 
 func (s *Shard) confirmed(m *record.Mail, receipt *record.Receipt) {
 	switch {
-	case m.Wait != nil && m.Wait.Taker.Chained:
-		s.reviews = append(s.reviews, m.Wait.Taker.Instance)
 	case m.Offer != nil && m.Offer.Taker.Chained:
 		s.offerConfirmed(m.Offer)
 	case m.Announcement != nil:

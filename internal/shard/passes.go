@@ -210,7 +210,7 @@ func (s *Shard) deliverOwed(i *instance) {
 	}
 	// A multi-instance can have thousands of waits for one signal.
 	since := s.runner.Work()
-	if i.held {
+	if i.HasPending() {
 		s.openHeldWaits(i, since)
 	}
 	for p := s.firstOwed(i); p != nil; p = s.firstOwed(i) {
@@ -228,7 +228,7 @@ func (s *Shard) deliverSignal(p *pass, i *instance, w *process.Wait, since int) 
 	s.rows.Put(subscriptionKey(i.Key, w), numberValue(p.Serial))
 	cause := process.Cause{Time: s.meta.Now, RequestID: p.Signal.RequestId, Brief: s.spent(since)}
 	s.record(i, s.runner.Signal(i.Instance, cause, w.ID, p.Signal.Key, p.Variables))
-	if p.Chained && i.held {
+	if p.Chained && s.hold(i) != 0 {
 		s.rows.Put(openings(p).key(i.Key), []byte{})
 		s.reviews = append(s.reviews, i.Key)
 	}

@@ -16,7 +16,7 @@ func (s *Shard) instanceRequest(cmd *record.Command) Result {
 		return notFound(noun, target)
 	}
 	if fingerprint := s.receipt(i, key, target, req.RequestId); fingerprint == cmd.Fingerprint {
-		return Result{Hold: i.hold()}
+		return Result{Hold: s.hold(i)}
 	} else if fingerprint != 0 {
 		return reused(req.RequestId)
 	}
@@ -37,7 +37,7 @@ func (s *Shard) instanceRequest(cmd *record.Command) Result {
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
 	s.record(i, step)
-	return Result{Hold: i.hold()}
+	return Result{Hold: s.hold(i)}
 }
 
 func (s *Shard) run(inst *process.Instance, req *api.Request, cause process.Cause) ([]byte, *process.Refusal) {

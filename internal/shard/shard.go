@@ -157,6 +157,7 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 			return Result{NeedsModel: key}
 		}
 	}
+	s.meta.ChildrenListen = s.meta.ChildrenListen || cmd.ChildrenListen || cmd.Mail.GetChildrenListen()
 	var result Result
 	switch {
 	case cmd.Request != nil:

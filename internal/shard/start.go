@@ -54,13 +54,14 @@ func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
 	inst := s.newInstance(cmd.Slot, m)
 	step, refusal := s.runner.Start(inst.Instance, m.definition.Key, cause, op)
 	if refusal != nil {
+		s.instances.drop(inst.Key)
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
 	if latest != nil {
 		s.rows.Put(startKey(cmd.Slot, startEarlier, m.ID, op.BusinessId).text(latest.RequestId), s.encode(latest))
 	}
 	s.rows.Put(key, s.encode(&record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key}))
-	return Result{Key: inst.Key, Definition: m.definition, Hold: s.create(inst, step).hold()}
+	return Result{Key: inst.Key, Definition: m.definition, Hold: s.hold(s.create(inst, step))}
 }
 
 func deleted(cmd *record.Command) Result {
@@ -71,7 +72,7 @@ func (s *Shard) repeatStart(cmd *record.Command, first *record.Answer) Result {
 	if first.Fingerprint != cmd.Fingerprint {
 		return reused(cmd.Request.RequestId)
 	}
-	return Result{Key: first.Key, Definition: s.model(first.Definition).definition, Hold: s.instance(first.Key).hold()}
+	return Result{Key: first.Key, Definition: s.model(first.Definition).definition, Hold: s.hold(s.instance(first.Key))}
 }
 
 // startByMessage starts an instance in the message's own slot, so that its

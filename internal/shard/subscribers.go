@@ -50,9 +50,9 @@ func (s *Shard) subscribe(inst *process.Instance, w *process.Wait) {
 	s.rows.Insert(subscriptionKey(inst.Key, w), numberValue(seen))
 	if interest := s.interest(w.Name); interest == nil {
 		epoch := s.nextSerial()
-		s.saveInterest(w.Name, &record.Interest{Epoch: epoch, Chained: w.LeadsToSignal()})
+		s.saveInterest(w.Name, &record.Interest{Epoch: epoch, Chained: s.chained(inst, w)})
 		s.post(s.directoryMail(w.Name, epoch, false))
-	} else if !interest.Chained && w.LeadsToSignal() {
+	} else if !interest.Chained && s.chained(inst, w) {
 		interest.Chained = true
 		s.saveInterest(w.Name, interest)
 	}

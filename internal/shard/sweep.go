@@ -114,7 +114,7 @@ func (s *Shard) sweep(kind byte, argument []byte) (deleted int) {
 	case sweepTaker:
 		s.reviewTaker(argument)
 	case sweepCall:
-		s.rows.Delete(argument)
+		s.forgetCall(argument)
 	case sweepChanges:
 		deleted = s.trimChanges(number(argument))
 		again = deleted == rowsPerItem

@@ -20,7 +20,7 @@ func (s *Shard) waitNews(inst *process.Instance, w *process.Wait) *record.Mail {
 			Name:           w.Name,
 			CorrelationKey: w.CorrelationKey,
 			ProcessId:      w.ProcessID(),
-			Taker:          &record.Taker{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, Chained: w.LeadsToSignal()},
+			Taker:          &record.Taker{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, Chained: s.chained(inst, w)},
 		},
 	}
 }
@@ -28,6 +28,9 @@ func (s *Shard) waitNews(inst *process.Instance, w *process.Wait) *record.Mail {
 func (s *Shard) awaitMessage(inst *process.Instance, w *process.Wait) {
 	news := s.waitNews(inst, w)
 	news.Wait.Taker.Leeway = s.meta.Now - s.meta.Passed
+	if news.Wait.Taker.Chained {
+		news.Holds = inst.Key
+	}
 	if hasOtherMessageWait(inst, w) {
 		news.Before = s.earlierNews(news)
 	}
@@ -87,6 +90,9 @@ func (s *Shard) took(instance, wait uint64) uint64 {
 func (s *Shard) considerOffer(o *record.Offer, variables []byte) {
 	news := &record.WaitNews{Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Taker: o.Taker}
 	answer := &record.Mail{Slot: keys.SlotOf(s.Salt, o.CorrelationKey), Wait: news}
+	if o.Taker.Chained && o.Message != 0 {
+		s.stopHolding(OutboxKey(answer)) // The reply to the opening waits for the reply to this.
+	}
 	i := s.instance(o.Taker.Instance)
 	if i != nil {
 		s.deliverOwed(i)

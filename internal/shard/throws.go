@@ -15,15 +15,17 @@ import (
 
 // Throw implements process.Host.
 func (x *indexer) Throw(inst *process.Instance, waitID uint64, thrown process.Thrown) {
-	(*Shard)(x).throwUp(inst, &record.Throw{
+	(*Shard)(x).throwUp(x.instances.get(inst.Key), &record.Throw{
 		Thrower: inst.Key, Wait: waitID,
 		Escalation: thrown.Escalation, Code: thrown.Code, Message: thrown.Message, Variables: bytes.Clone(thrown.Variables),
 	})
 }
 
-func (s *Shard) throwUp(from *process.Instance, t *record.Throw) {
-	t.From, t.To = from.Key, callerRecord(from.Caller)
-	s.post(&record.Mail{Slot: keys.Slot(t.To.Instance), Throw: t})
+func (s *Shard) throwUp(from *instance, t *record.Throw) {
+	s.post(&record.Mail{Slot: keys.Slot(from.Caller.Instance), Holds: from.holds(), Throw: &record.Throw{
+		Thrower: t.Thrower, Wait: t.Wait, From: from.Key, To: callerRecord(from.Caller),
+		Escalation: t.Escalation, Code: t.Code, Message: t.Message, Variables: t.Variables,
+	}})
 }
 
 func (s *Shard) hearThrow(t *record.Throw) {
@@ -34,7 +36,7 @@ func (s *Shard) hearThrow(t *record.Throw) {
 		}
 		return
 	}
-	i, receipt := s.calling(t.To, t.From), annex(t.To.Instance, annexThrow).number(t.Thrower).number(t.Wait)
+	i, receipt := s.calling(t.To, t.From, false), annex(t.To.Instance, annexThrow).number(t.Thrower).number(t.Wait)
 	if i == nil || s.rows.Get(receipt) != nil {
 		return
 	}
@@ -43,7 +45,7 @@ func (s *Shard) hearThrow(t *record.Throw) {
 	if step := s.runner.CatchFromChild(i.Instance, cause, t.To.Wait, thrown); step != nil {
 		s.record(i, step)
 	} else if i.Caller.Instance != 0 {
-		s.throwUp(i.Instance, t)
+		s.throwUp(i, t)
 		return
 	}
 	if i.Wait(t.To.Wait) != nil {

@@ -34,6 +34,15 @@ start -> chore -> end`,
 slow: intermediateThrowEvent; escalation SLOW
 work: serviceTask; job chore
 start -> slow -> work -> end`,
+	// A watch comes to its signals by way of a child's start and of its end. It is left
+	// behind if a signal that is sent after an acknowledgement finds no wait.
+	"watch": `
+shift: callActivity; call lookout
+far: intermediateCatchEvent; signal =far
+start -> shift -> far -> end`,
+	"lookout": `
+near: intermediateCatchEvent; signal =near
+start -> near -> end`,
 	"echo": `
 start: startEvent; signal done
 start -> end`,
@@ -59,7 +68,7 @@ func runFamilies(t *testing.T, draw func(seed uint64) plan, count uint64) {
 	for seed := first; seed < first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			f := new(families)
+			f := &families{watching: seed%2 == 1}
 			w := simulate(t, draw(seed), logs(), f.run)
 			replay := fmt.Sprintf("%s\nreplay: go test ./internal/sim -run %s$ -seed %d -log -v", w.plan, name, seed)
 			require.Empty(t, w.failures, replay)
@@ -71,6 +80,8 @@ func runFamilies(t *testing.T, draw func(seed uint64) plan, count uint64) {
 type families struct {
 	*world
 	households, tickerKeys []uint64
+	// watching says that a child waits for a signal as it starts, so that all calls are held.
+	watching bool
 	// silentFrom is when the last ticker must have stopped.
 	silentFrom record.Time
 }
@@ -82,6 +93,9 @@ func (f *families) run(w *world) {
 	var resources []*api.Resource
 	for _, id := range []string{"household", "errand", "chore", "echo", "countdown"} {
 		resources = append(resources, sketched(id, familyModels[id]))
+	}
+	if f.watching {
+		resources = append(resources, sketched("watch", familyModels["watch"]), sketched("lookout", familyModels["lookout"]))
 	}
 	w.deploy(resources...)
 	for _, id := range tickers {
@@ -138,7 +152,18 @@ func (w *world) cancelInstance(key uint64) {
 	w.command(&api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
 }
 
+func (f *families) watch() {
+	near, far := f.fresh("near"), f.fresh("far")
+	f.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "watch", Variables: fmt.Appendf(nil, `{"item":1,"near":%q,"far":%q}`, near, far)}}})
+	for _, name := range []string{near, far} {
+		f.command(&api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: name}}})
+	}
+}
+
 func (f *families) tell() {
+	if f.watching {
+		f.meanwhile(0, f.watch)
+	}
 	if f.chance(0.05) {
 		key := f.deployTicker(oneOf(f.rand, tickers...))
 		f.tickerKeys = append(f.tickerKeys, key)
