@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/router"
+	"github.com/millrace-io/millrace/internal/steward"
 	"github.com/millrace-io/millrace/internal/wire"
 )
 
@@ -13,50 +16,87 @@ type stewardsNode Engine
 
 func (e *stewardsNode) Owner(slot uint32) keys.Range { return e.copy.Map().Span(slot) }
 
-func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []byte, done func(receipt *record.Receipt, ok bool)) {
+func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, steward.Outcome)) {
 	if binding != nil {
-		e.loop.Post(func() { (*Engine)(e).deliverBound(slot, binding, command, done) })
+		e.loop.Post((&boundMail{(*Engine)(e), slot, binding, command, done}).lookUp)
 		return
 	}
-	req := &router.Request{
-		To: router.Slot(slot), Body: command,
-		Done: func(reply *wire.Reply) { done(reply.GetReceipt(), reply != nil && reply.Status == wire.Reply_DONE) },
-	}
+	req := &router.Request{To: router.Slot(slot), Body: command, Done: func(reply *wire.Reply) {
+		if reply != nil && reply.Status == wire.Reply_DONE {
+			done(reply.Receipt, steward.Logged)
+		} else {
+			done(nil, steward.Unconfirmed)
+		}
+	}}
 	e.loop.Post(func() { e.router.Send(req) })
 }
 
-// deliverBound looks up what a mail names. As for a start, only the catalog can say
-// that there is no such thing, and the mail waits in its outbox until it has.
-func (e *Engine) deliverBound(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, bool)) {
-	deliver := func(definitions ...uint64) {
-		// Two encoded messages, one after the other, decode as one.
-		body := append(command, marshal(&record.Command{Definitions: definitions, ChildrenListen: e.copy.Map().ChildrenListen()})...)
-		var c *call
-		c = e.send(router.Slot(slot), wire.Call_WRITE, body, e.Runtime.Now()+router.Patience, func(response *api.Response) {
-			if response.Code == api.Code_OK {
-				done(c.receipt, true)
-			} else {
-				done(nil, false)
-			}
-		})
-	}
+// A boundMail names a resource, which the node looks up for the shard that gets it.
+type boundMail struct {
+	engine  *Engine
+	slot    uint32
+	binding *record.Binding
+	command []byte
+	done    func(*record.Receipt, steward.Outcome)
+}
+
+// lookUp goes by the rule for a start: only the catalog can say that there is no such
+// thing, and the mail waits in its outbox until it has.
+func (m *boundMail) lookUp() {
+	e := m.engine
 	if !e.settled.Load() {
-		done(nil, false)
-	} else if binding.Kind == record.Binding_SIGNAL_STARTS {
-		deliver(e.copy.Map().StartedBySignal(binding.Id)...)
-	} else if key := e.copy.Map().Bound(binding); key != 0 {
-		deliver(key)
+		m.done(nil, steward.Unconfirmed)
+	} else if m.binding.Kind == record.Binding_SIGNAL_STARTS {
+		m.deliver(e.copy.Map().StartedBySignal(m.binding.Id)...)
+	} else if key := e.copy.Map().Bound(m.binding); key != 0 {
+		m.deliver(key)
 	} else {
 		e.newsroom.Refresh(func(fresh bool) {
-			if key := e.copy.Map().Bound(binding); key != 0 {
-				deliver(key)
+			if key := e.copy.Map().Bound(m.binding); key != 0 {
+				m.deliver(key)
 			} else if fresh {
-				deliver()
+				m.deliver()
 			} else {
-				done(nil, false)
+				m.done(nil, steward.Unconfirmed)
 			}
 		})
 	}
+}
+
+// deliver has what starts instances admitted like a client's start. A signal whose starts
+// are refused still goes to the instances that wait for it.
+func (m *boundMail) deliver(definitions ...uint64) {
+	kind := wire.Call_WRITE
+	if len(definitions) > 0 && m.binding.Kind != record.Binding_DECISION {
+		kind = wire.Call_START
+	}
+	m.send(kind, &record.Command{Definitions: definitions}, func(code api.Code, receipt *record.Receipt) {
+		switch {
+		case code == api.Code_OK:
+			m.done(receipt, steward.Logged)
+		case code != api.Code_RESOURCE_EXHAUSTED || kind != wire.Call_START:
+			m.done(nil, steward.Unconfirmed)
+		case m.binding.Kind == record.Binding_SIGNAL_STARTS:
+			m.send(wire.Call_WRITE, &record.Command{PostponeStarts: true}, func(api.Code, *record.Receipt) { m.done(nil, steward.Postponed) })
+		default:
+			m.done(nil, steward.Postponed)
+		}
+	})
+}
+
+func (m *boundMail) send(kind wire.Call_Kind, more *record.Command, done func(api.Code, *record.Receipt)) {
+	e := m.engine
+	more.ChildrenListen = e.copy.Map().ChildrenListen()
+	// Two encoded messages, one after the other, decode as one.
+	body := slices.Concat(m.command, marshal(more))
+	var c *call
+	c = e.send(router.Slot(m.slot), kind, body, e.Runtime.Now()+router.Patience, func(response *api.Response) {
+		if response.Code == api.Code_OK {
+			done(response.Code, c.receipt)
+		} else {
+			done(response.Code, nil)
+		}
+	})
 }
 
 func (e *stewardsNode) Schedules(slots keys.Range, known uint64) ([]*record.Schedule, uint64) {

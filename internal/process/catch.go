@@ -42,6 +42,9 @@ func (r *Runner) stageWaits(t *token, catches []*bpmn.Element) (f *failure) {
 func (r *Runner) trigger(w *Wait, e *event, doc []byte, freed int) {
 	e.subject = w.ID
 	r.react(w.token, w.element, e, doc, freed)
+	if r.inst.load() > deafLoad && r.inst.Wait(w.ID) != nil {
+		r.emit(w.closed())
+	}
 }
 
 // react emits e, by which a catch of t's happens, and moves on from there.

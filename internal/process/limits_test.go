@@ -235,3 +235,19 @@ func TestWaitsFollowsStepsRunMeanwhile(t *testing.T) {
 	}
 	require.Equal(t, api.State_COMPLETED, h.live.State)
 }
+
+func TestANonInterruptingCatchStopsListeningOnceTheInstanceIsOverfull(t *testing.T) {
+	h, _ := started(t, `
+work: serviceTask; job work
+note: boundaryEvent; on work; message note ="key"; non-interrupting
+read: serviceTask; job read
+start -> work
+note -> read`, "")
+	for range deafLoad {
+		_, refusal := h.runner.Send(h.live, Cause{Time: 1}, &api.SendMessage{Name: "note"})
+		require.Nil(t, refusal)
+	}
+	require.False(t, h.live.Awaits(MessageWait))
+	require.LessOrEqual(t, h.live.load(), deafLoad+eventLoad)
+	require.NotEmpty(t, h.live.inbox["note"], "the later messages are kept")
+}

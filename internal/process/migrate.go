@@ -59,7 +59,7 @@ func (r *Runner) closeUnmapped(p *plan) (reopened []event) {
 			reopened = append(reopened, e)
 		}
 		if target == nil || refiled {
-			r.emit(&event{kind: waitClosed, element: w.element, subject: w.ID, name: w.Name, correlationKey: w.CorrelationKey, dueAt: w.DueAt})
+			r.emit(w.closed())
 		}
 	}
 	return reopened

@@ -118,6 +118,11 @@ func (inst *Instance) Awaits(kind WaitKind) bool { return inst.waiting[kind] > 0
 // Count returns how many waits of some kind the instance has.
 func (inst *Instance) Count(kind WaitKind) int { return inst.waiting[kind] }
 
+// closed returns the event that ends a wait and leaves its token as it is.
+func (w *Wait) closed() *event {
+	return &event{kind: waitClosed, element: w.element, subject: w.ID, name: w.Name, correlationKey: w.CorrelationKey, dueAt: w.DueAt}
+}
+
 func (inst *Instance) waitIndex(id uint64) (int, bool) {
 	if last := len(inst.waits) - 1; last >= 0 && inst.waits[last].ID == id {
 		return last, true

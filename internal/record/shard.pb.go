@@ -146,7 +146,9 @@ type Command struct {
 	// The definition is deleted, so only a repeat of an earlier request can succeed.
 	Deleted bool `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The node's catalog says what Meta.children_listen does.
-	ChildrenListen bool            `protobuf:"varint,32,opt,name=children_listen,json=childrenListen,proto3" json:"children_listen,omitempty"`
+	ChildrenListen bool `protobuf:"varint,32,opt,name=children_listen,json=childrenListen,proto3" json:"children_listen,omitempty"`
+	// An announcement is to be delivered, but to start nothing until it comes again.
+	PostponeStarts bool            `protobuf:"varint,33,opt,name=postpone_starts,json=postponeStarts,proto3" json:"postpone_starts,omitempty"`
 	Mail           *Mail           `protobuf:"bytes,5,opt,name=mail,proto3" json:"mail,omitempty"`
 	Confirmations  []*Confirmation `protobuf:"bytes,6,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	Work           *Work           `protobuf:"bytes,7,opt,name=work,proto3" json:"work,omitempty"`
@@ -225,6 +227,13 @@ func (x *Command) GetDeleted() bool {
 func (x *Command) GetChildrenListen() bool {
 	if x != nil {
 		return x.ChildrenListen
+	}
+	return false
+}
+
+func (x *Command) GetPostponeStarts() bool {
+	if x != nil {
+		return x.PostponeStarts
 	}
 	return false
 }
@@ -345,12 +354,14 @@ func (x *Note) GetFailure() string {
 // Work moves a shard's own business on. The bounds are logged so that all
 // replicas stop at the same place.
 type Work struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timers        uint32                 `protobuf:"varint,1,opt,name=timers,proto3" json:"timers,omitempty"`
-	Deliveries    uint32                 `protobuf:"varint,2,opt,name=deliveries,proto3" json:"deliveries,omitempty"`
-	Sweeps        uint32                 `protobuf:"varint,3,opt,name=sweeps,proto3" json:"sweeps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Timers     uint32                 `protobuf:"varint,1,opt,name=timers,proto3" json:"timers,omitempty"`
+	Deliveries uint32                 `protobuf:"varint,2,opt,name=deliveries,proto3" json:"deliveries,omitempty"`
+	Sweeps     uint32                 `protobuf:"varint,3,opt,name=sweeps,proto3" json:"sweeps,omitempty"`
+	// Timer start events that are due wait a little longer.
+	PostponeStarts bool `protobuf:"varint,4,opt,name=postpone_starts,json=postponeStarts,proto3" json:"postpone_starts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Work) Reset() {
@@ -402,6 +413,13 @@ func (x *Work) GetSweeps() uint32 {
 		return x.Sweeps
 	}
 	return 0
+}
+
+func (x *Work) GetPostponeStarts() bool {
+	if x != nil {
+		return x.PostponeStarts
+	}
+	return false
 }
 
 // Model is a definition, or a DMN file's decisions, with the source.
@@ -2004,11 +2022,15 @@ func (x *Signal) GetFingerprint() uint64 {
 
 // Announcement asks the shard of a name to broadcast a signal, if it has not.
 type Announcement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Fingerprint   uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Variables     []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId   string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fingerprint uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Variables   []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
+	// The instance that threw it. Its id is then remembered until a second mail says
+	// that the first is confirmed, and so will not be sent again.
+	Thrower       uint64 `protobuf:"fixed64,5,opt,name=thrower,proto3" json:"thrower,omitempty"`
+	Confirmed     bool   `protobuf:"varint,6,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2069,6 +2091,20 @@ func (x *Announcement) GetVariables() []byte {
 		return x.Variables
 	}
 	return nil
+}
+
+func (x *Announcement) GetThrower() uint64 {
+	if x != nil {
+		return x.Thrower
+	}
+	return 0
+}
+
+func (x *Announcement) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 // Heard is a shard's note of having had a signal.
@@ -3054,7 +3090,11 @@ type Broadcast struct {
 	Delivering []*Span `protobuf:"bytes,70,rep,name=delivering,proto3" json:"delivering,omitempty"`
 	Delivered  uint64  `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// The instances that it started.
-	Started       []uint64 `protobuf:"fixed64,30,rep,packed,name=started,proto3" json:"started,omitempty"`
+	Started []uint64 `protobuf:"fixed64,30,rep,packed,name=started,proto3" json:"started,omitempty"`
+	// Its thrower may still repeat the announcement.
+	Repeatable bool `protobuf:"varint,31,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
+	// It is delivered, and is to start its processes when it is announced again.
+	StartsDue     bool `protobuf:"varint,32,opt,name=starts_due,json=startsDue,proto3" json:"starts_due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3150,6 +3190,20 @@ func (x *Broadcast) GetStarted() []uint64 {
 		return x.Started
 	}
 	return nil
+}
+
+func (x *Broadcast) GetRepeatable() bool {
+	if x != nil {
+		return x.Repeatable
+	}
+	return false
+}
+
+func (x *Broadcast) GetStartsDue() bool {
+	if x != nil {
+		return x.StartsDue
+	}
+	return false
 }
 
 // Span is the slots from first to last, inclusive.
@@ -3324,14 +3378,15 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\x9f\x04\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xc8\x04\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12 \n" +
 	"\vdefinitions\x18\x04 \x03(\x04R\vdefinitions\x12\x18\n" +
 	"\adeleted\x18\x1e \x01(\bR\adeleted\x12'\n" +
-	"\x0fchildren_listen\x18  \x01(\bR\x0echildrenListen\x12,\n" +
+	"\x0fchildren_listen\x18  \x01(\bR\x0echildrenListen\x12'\n" +
+	"\x0fpostpone_starts\x18! \x01(\bR\x0epostponeStarts\x12,\n" +
 	"\x04mail\x18\x05 \x01(\v2\x18.millrace.record.v1.MailR\x04mail\x12F\n" +
 	"\rconfirmations\x18\x06 \x03(\v2 .millrace.record.v1.ConfirmationR\rconfirmations\x12,\n" +
 	"\x04work\x18\a \x01(\v2\x18.millrace.record.v1.WorkR\x04work\x12/\n" +
@@ -3342,13 +3397,14 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tbehaviour\x18\x01 \x01(\rR\tbehaviour\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"V\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"\x7f\n" +
 	"\x04Work\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\x02 \x01(\rR\n" +
 	"deliveries\x12\x16\n" +
-	"\x06sweeps\x18\x03 \x01(\rR\x06sweeps\"\xc6\x01\n" +
+	"\x06sweeps\x18\x03 \x01(\rR\x06sweeps\x12'\n" +
+	"\x0fpostpone_starts\x18\x04 \x01(\bR\x0epostponeStarts\"\xc6\x01\n" +
 	"\x05Model\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -3502,13 +3558,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"\x81\x01\n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"\xb9\x01\n" +
 	"\fAnnouncement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12\x1c\n" +
-	"\tvariables\x18\x04 \x01(\fR\tvariables\"i\n" +
+	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
+	"\athrower\x18\x05 \x01(\x06R\athrower\x12\x1c\n" +
+	"\tconfirmed\x18\x06 \x01(\bR\tconfirmed\"i\n" +
 	"\x05Heard\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
@@ -3611,7 +3669,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"review_due\x18\x03 \x01(\bR\treviewDue\x12\x1c\n" +
 	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12\x18\n" +
-	"\achained\x18\x05 \x01(\bR\achained\"\x98\x02\n" +
+	"\achained\x18\x05 \x01(\bR\achained\"\xd7\x02\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3624,7 +3682,12 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"delivering\x18F \x03(\v2\x18.millrace.record.v1.SpanR\n" +
 	"delivering\x12\x1c\n" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x18\n" +
-	"\astarted\x18\x1e \x03(\x06R\astartedJ\x04\b\a\x10\b\"0\n" +
+	"\astarted\x18\x1e \x03(\x06R\astarted\x12\x1e\n" +
+	"\n" +
+	"repeatable\x18\x1f \x01(\bR\n" +
+	"repeatable\x12\x1d\n" +
+	"\n" +
+	"starts_due\x18  \x01(\bR\tstartsDueJ\x04\b\a\x10\b\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\"\xfc\x01\n" +

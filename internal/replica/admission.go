@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/loop"
@@ -97,7 +98,7 @@ func (r *run) refusal(call *wire.Call) string {
 		return "its timers are running late"
 	case r.vitals.backedUp || r.vitals.L0Sublevels > startSublevels:
 		return "its disk is not keeping up"
-	case r.host.disk.nearlyFull:
+	case r.host.disk.nearlyFull.Load():
 		return "its disk is nearly full"
 	case !r.throttle.admit(delay):
 		return "it has more work than it can do in time"
@@ -138,7 +139,9 @@ func (h *Host) LogWrites() LogWrites { return h.disk.LogWrites }
 type diskWatch struct {
 	LogWrites
 	writeBegan, crawlsUntil time.Duration
-	wasSlow, nearlyFull     bool
+	wasSlow                 bool
+	// nearlyFull is shared with the other loops.
+	nearlyFull atomic.Bool
 }
 
 func (d *diskWatch) wrote(took, now time.Duration) {
@@ -153,7 +156,7 @@ func (h *Host) watchFreeSpace() {
 	look := func() {
 		usage, err := h.Store.FS.GetDiskUsage(h.Dir)
 		nearlyFull := err == nil && usage.AvailBytes < min(reserveBytes, usage.TotalBytes/reserveShare)
-		h.Loop.Post(func() { h.disk.nearlyFull = nearlyFull })
+		h.Loop.Post(func() { h.disk.nearlyFull.Store(nearlyFull) })
 	}
 	h.syncLoop.Post(look)
 	loop.Every(h.syncLoop, time.Second, look)

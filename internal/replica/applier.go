@@ -74,6 +74,8 @@ func (a *applier) BackedUp() bool {
 	return a.store.DirtyBytes() > backedUpFactor*int(a.host.checkpointBytes.Load())
 }
 
+func (a *applier) NearlyFull() bool { return a.host.disk.nearlyFull.Load() }
+
 func (a *applier) Post(f func()) { a.group.applyLoop.Post(func() { a.guard(f) }) }
 
 func (a *applier) After(d time.Duration, f func()) { a.group.applyLoop.After(d, func() { a.guard(f) }) }

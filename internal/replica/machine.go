@@ -49,6 +49,8 @@ type Seat interface {
 	Now() int64
 	// BackedUp reports whether the store holds more in memory than checkpoints can keep up with.
 	BackedUp() bool
+	// NearlyFull reports whether starts are refused for want of room on the disk.
+	NearlyFull() bool
 	// ReportLateness says how far the machine's own work has fallen behind.
 	ReportLateness(time.Duration)
 }

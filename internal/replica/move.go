@@ -153,7 +153,7 @@ func (g *group) stage() wire.Standing_Stage {
 	now := g.host.Runtime.Now()
 	heirs := g.heirs(g.Move.ID)
 	switch {
-	case len(heirs) == 0 || g.host.disk.nearlyFull && g.apprentice():
+	case len(heirs) == 0 || g.host.disk.nearlyFull.Load() && g.apprentice():
 		return wire.Standing_STALLED
 	case slices.ContainsFunc(heirs, func(heir *group) bool { return heir.run == nil || !heir.log.Proven() }):
 		return wire.Standing_STALLED

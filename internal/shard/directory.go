@@ -60,18 +60,22 @@ func (s *Shard) broadcastRow(key uint64) *record.Broadcast {
 
 func signalIDKey(name, requestID string) rowKey { return in(tableSignalID).text(name).text(requestID) }
 
-// broadcast also starts an instance of each definition.
-func (s *Shard) broadcast(slot uint32, op *record.Announcement, definitions []uint64) Result {
-	id := op.RequestId
+// broadcast also starts an instance of each of the command's definitions.
+func (s *Shard) broadcast(slot uint32, op *record.Announcement, cmd *record.Command) Result {
+	id, definitions := op.RequestId, cmd.GetDefinitions()
 	if first := load[record.Answer](s.rows, signalIDKey(op.Name, id)); first != nil {
 		if first.Fingerprint != op.Fingerprint {
 			return reused(id)
 		}
-		return s.broadcastResult(first.Key, s.broadcastRow(first.Key))
+		b := s.broadcastRow(first.Key)
+		if b.StartsDue && len(definitions) > 0 {
+			b = s.startBySignal(first.Key, op, definitions)
+		}
+		return s.broadcastResult(first.Key, b)
 	}
 
 	key := s.newKey(slot)
-	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: s.meta.Now}
+	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: s.meta.Now, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
 	directory := in(tableDirectory).text(op.Name)
 	s.rows.Scan(directory, directory.end(), func(_, value []byte) bool {
 		var interest record.InterestNews
@@ -104,7 +108,7 @@ func (s *Shard) broadcastResult(key uint64, b *record.Broadcast) Result {
 func (s *Shard) saveBroadcast(key uint64, b *record.Broadcast) {
 	if b.Unlogged == 0 {
 		b.Variables = nil
-		if len(b.Delivering) == 0 {
+		if len(b.Delivering) == 0 && !b.Repeatable {
 			s.sweepAt(s.meta.Now+s.meta.Settings.DedupWindow, sweepBroadcast, numberValue(key))
 		}
 	}

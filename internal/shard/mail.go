@@ -100,8 +100,9 @@ func (s *Shard) deliverLocalMail() {
 	s.localMail = s.localMail[:0]
 }
 
-// receive is given the definitions that the mail's binding names.
-func (s *Shard) receive(m *record.Mail, definitions []uint64) (result Result) {
+// receive is given the command that brought the mail, with what its binding names, or nil.
+func (s *Shard) receive(m *record.Mail, cmd *record.Command) (result Result) {
+	definitions := cmd.GetDefinitions()
 	switch {
 	case m.Wait != nil:
 		for _, earlier := range m.Before {
@@ -129,7 +130,7 @@ func (s *Shard) receive(m *record.Mail, definitions []uint64) (result Result) {
 			result.Hold = m.Signal.Key
 		}
 	case m.Announcement != nil:
-		result.Receipt = &record.Receipt{Signal: s.broadcast(m.Slot, m.Announcement, definitions).Key}
+		result.Receipt = &record.Receipt{Signal: s.hearAnnouncement(m.Slot, m.Announcement, cmd)}
 	case m.Reached != nil:
 		s.hearOfReach(m.Reached)
 	case m.Decide != nil:
@@ -162,6 +163,7 @@ func (s *Shard) confirmed(m *record.Mail, receipt *record.Receipt) {
 		s.offerConfirmed(m.Offer)
 	case m.Announcement != nil:
 		s.announced(m.Announcement, receipt.GetSignal())
+		s.confirmThrow(m)
 	case m.Interest != nil:
 		s.interestConfirmed(m.Interest, receipt.GetPast())
 	case m.Signal != nil:

@@ -138,6 +138,8 @@ func (s *script) gist(m *record.Mail) string {
 		return "the throw goes back to " + s.names[m.Throw.Thrower]
 	case m.Throw != nil:
 		return m.Throw.Code + " of " + s.names[m.Throw.Thrower] + " goes up to " + s.names[m.Throw.To.Instance]
+	case m.Announcement.GetConfirmed():
+		return m.Announcement.Name + " will not be announced again"
 	case m.Announcement != nil && m.Announcement.RequestId[0] == '~':
 		return "announcement of " + m.Announcement.Name
 	case m.Announcement != nil:

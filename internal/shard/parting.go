@@ -91,6 +91,8 @@ func sender(c *Config, _, value []byte) uint32 {
 		return callSlot(c.Salt, m.Child.Caller)
 	case m.Throw != nil:
 		return keys.Slot(m.Throw.From)
+	case m.Announcement.GetThrower() != 0:
+		return keys.Slot(m.Announcement.Thrower)
 	case m.Interest != nil, m.Reached != nil, m.Announcement != nil:
 		return everywhere
 	default:

@@ -56,12 +56,12 @@ func (s *Shard) reschedule(order *record.Schedule) {
 		}
 	}
 	order.Model = nil
-	s.saveSchedule(order)
+	s.saveSchedule(order, s.meta.Passed)
 }
 
-func (s *Shard) saveSchedule(schedule *record.Schedule) {
+func (s *Shard) saveSchedule(schedule *record.Schedule, notBefore int64) {
 	slices.SortStableFunc(schedule.Timers, func(a, b *record.StartTimer) int { return cmp.Compare(a.DueAt, b.DueAt) })
-	schedule.SetAt = s.meta.Passed
+	schedule.SetAt = notBefore
 	if timer := s.scheduleTimer(schedule); timer != nil {
 		s.rows.Insert(timer, []byte{})
 		s.meta.TimerFloor = min(s.meta.TimerFloor, nextStart(schedule))
@@ -82,5 +82,11 @@ func (s *Shard) fireSchedule(timer rowKey, definition uint64) {
 	if due.DueAt, due.Cycle, again = process.NextStart(due.Cycle, due.DueAt, s.meta.Passed); !again {
 		schedule.Timers = schedule.Timers[1:]
 	}
-	s.saveSchedule(schedule)
+	s.saveSchedule(schedule, s.meta.Passed)
+}
+
+// postponeSchedule moves a schedule's row out of the way of the other timers. Its turn stays due.
+func (s *Shard) postponeSchedule(timer rowKey, definition uint64) {
+	s.rows.Delete(timer)
+	s.saveSchedule(load[record.Schedule](s.rows, s.scheduleKey(s.model(definition).ID)), s.meta.Passed+second)
 }

@@ -166,9 +166,9 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 		if news := cmd.Mail.Wait; news != nil {
 			s.suspectGhost(news)
 		}
-		result = s.receive(cmd.Mail, cmd.Definitions)
+		result = s.receive(cmd.Mail, cmd)
 	case cmd.Work != nil:
-		s.fireTimers(int(cmd.Work.Timers))
+		s.fireTimers(int(cmd.Work.Timers), cmd.Work.PostponeStarts)
 		s.runPasses(int(cmd.Work.Deliveries))
 		s.runSweeps(int(cmd.Work.Sweeps))
 	case cmd.Model != nil:
@@ -213,7 +213,7 @@ func (s *Shard) request(cmd *record.Command) Result {
 	case *api.Request_Broadcast:
 		return s.broadcast(cmd.Slot, &record.Announcement{
 			Name: op.Broadcast.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint, Variables: op.Broadcast.Variables,
-		}, cmd.Definitions)
+		}, cmd)
 	default:
 		return s.instanceRequest(cmd)
 	}

@@ -21,7 +21,7 @@ func (s *Shard) setTimer(inst *process.Instance, w *process.Wait) {
 	s.meta.TimerFloor = min(s.meta.TimerFloor, max(w.DueAt, w.OpenedAt))
 }
 
-func (s *Shard) fireTimers(limit int) {
+func (s *Shard) fireTimers(limit int, postponeStarts bool) {
 	since := s.runner.Work()
 	for _, row := range s.takeDue(tableTimer, &s.meta.TimerFloor, limit) {
 		if s.spent(since) {
@@ -30,7 +30,9 @@ func (s *Shard) fireTimers(limit int) {
 		}
 		key, waitID := instanceAndWait(row)
 		late := s.meta.Now - int64(number(row[1:]))
-		if isScheduleTimer(key) {
+		if isScheduleTimer(key) && postponeStarts {
+			s.postponeSchedule(row, waitID)
+		} else if isScheduleTimer(key) {
 			s.effects.Tally.fired(late)
 			s.fireSchedule(row, waitID)
 		} else if i := s.awake(key); i != nil && i.Wait(waitID) != nil { // An earlier timer or a signal may have cancelled it.

@@ -177,7 +177,7 @@ func (l *lead) work() {
 		return
 	}
 	shares := uint32(min(1+max(0, now-backlog.NextTimer)/lateStep, maxShares))
-	batch := &record.Work{Timers: shares * timersPerWork, Deliveries: deliveriesPerWork, Sweeps: sweepsPerWork}
+	batch := &record.Work{Timers: shares * timersPerWork, Deliveries: deliveriesPerWork, Sweeps: sweepsPerWork, PostponeStarts: l.seat.NearlyFull()}
 	if !delivering {
 		batch.Deliveries = 0
 	}

@@ -1,6 +1,8 @@
 package steward
 
 import (
+	"time"
+
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -10,6 +12,13 @@ import (
 // does not fit stays in the outbox, so a shard that is down costs little memory
 // and holds up no other's mail.
 const window = 2048
+
+const (
+	// postponeFor is how long calls stay in the outbox after a shard has refused one.
+	postponeFor = 500 * time.Millisecond
+	// maxPassedOver bounds those that one reading of the outbox looks at.
+	maxPassedOver = 4 * window
+)
 
 // The postman sends the outbox and logs the confirmations.
 type postman struct {
@@ -31,6 +40,9 @@ type round struct {
 	// It is then read from the start, as far as cursor so far.
 	missed, reading bool
 	cursor          []byte
+	// postponed says that the shard has lately refused a start. The calls that wait then
+	// leave the window to the mail of live instances.
+	postponed bool
 }
 
 type parcel struct {
@@ -82,10 +94,10 @@ func (p *postman) round(slot uint32) *round {
 // send takes mail as it is committed. It leaves half of the window to the outbox's backlog.
 func (p *postman) send(mail []*record.Mail) {
 	for _, m := range mail {
-		if r := p.round(m.Slot); r.load < window/2 {
-			p.dispatch(r, m)
-		} else {
+		if r := p.round(m.Slot); r.load >= window/2 {
 			r.missed = true
+		} else if !r.postpones(m) {
+			p.dispatch(r, m)
 		}
 	}
 }
@@ -99,15 +111,31 @@ func (p *postman) dispatch(r *round, m *record.Mail) {
 		p.confirm(sent, m, shard.ProbableBorder(r.slots.Last+1))
 		return
 	}
-	p.Node.Deliver(m.Slot, m.Binding, command, func(receipt *record.Receipt, ok bool) {
+	p.Node.Deliver(m.Slot, m.Binding, command, func(receipt *record.Receipt, outcome Outcome) {
 		p.after(0, func() {
-			if ok {
+			switch outcome {
+			case Logged:
 				p.confirm(sent, m, receipt)
-			} else {
+			case Postponed:
+				p.postpone(sent)
+			default:
 				p.settle(sent, false)
 			}
 		})
 	})
+}
+
+// postpones lets signals through, since live instances may be waiting for them.
+func (r *round) postpones(m *record.Mail) bool {
+	return r.postponed && m.Call != nil && !m.Call.Cancelled
+}
+
+func (p *postman) postpone(sent parcel) {
+	p.release(sent)
+	if r := p.round(sent.slot); !r.postponed {
+		r.postponed = true
+		p.after(postponeFor, func() { r.postponed, r.missed = false, true })
+	}
 }
 
 func (p *postman) confirm(sent parcel, m *record.Mail, receipt *record.Receipt) {
@@ -133,10 +161,13 @@ func (p *postman) logConfirmations() {
 	p.confirming, p.confirmations = nil, p.confirmations[:0]
 }
 
-func (p *postman) settle(sent parcel, confirmed bool) {
+func (p *postman) release(sent parcel) {
 	delete(p.underWay, sent.serial)
 	sent.round.load -= sent.weight
-	if !confirmed {
+}
+
+func (p *postman) settle(sent parcel, confirmed bool) {
+	if p.release(sent); !confirmed {
 		p.round(sent.slot).missed = true
 	}
 }
@@ -159,11 +190,14 @@ func (p *postman) catchUp(r *round) {
 		r.missed, r.cursor = false, nil
 	}
 	r.reading = false
+	passedOver := 0
 	p.shard.Outbox(r.slots, r.cursor, func(m *record.Mail) bool {
-		if _, sent := p.underWay[m.Serial]; !sent {
+		if _, sent := p.underWay[m.Serial]; r.postpones(m) {
+			passedOver++
+		} else if !sent {
 			p.dispatch(r, m)
 		}
-		if r.load >= window {
+		if r.load >= window || passedOver == maxPassedOver {
 			r.reading, r.cursor = true, shard.OutboxKey(m)
 		}
 		return !r.reading

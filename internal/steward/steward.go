@@ -25,14 +25,25 @@ type Node interface {
 	// Owner returns the slots of the shard that owns a slot, or is about to.
 	Owner(slot uint32) keys.Range
 	// Deliver has the owner of a slot log a command, with what the binding names if
-	// there is one, and says on some loop whether it surely did.
-	Deliver(slot uint32, binding *record.Binding, command []byte, done func(receipt *record.Receipt, ok bool))
+	// there is one, and says on some loop what came of it.
+	Deliver(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, Outcome))
 	// Schedules returns the node's version of the catalog and, if that is not the one
 	// given, the timer start events that it has for some slots.
 	Schedules(slots keys.Range, known uint64) (schedules []*record.Schedule, version uint64)
 	// Supply says whether a shard that this node leads has jobs of a type to hand out.
 	Supply(shard uint64, jobType string, available bool)
 }
+
+// An Outcome is what came of a mail.
+type Outcome uint8
+
+// The outcomes. Unless it is Logged, the mail is to be sent again.
+const (
+	Unconfirmed Outcome = iota
+	Logged
+	// Postponed says that the mail would start an instance, and that its shard refuses starts.
+	Postponed
+)
 
 // Config describes a shard to its steward.
 type Config struct {
