@@ -20,6 +20,10 @@ const (
 	helloEvery = 200 * time.Millisecond
 	// A node counts as blank for this long after it last said so.
 	blankFor = 2 * time.Second
+	// A node that needs no other to found a cluster first listens for one that it may have
+	// been wiped out of. Members speak to a silent one several times in aloneAfter, and
+	// invite it within invitedWithin.
+	aloneAfter, invitedWithin = 600 * time.Millisecond, 3 * gossipEvery
 	// maxUnexpected bounds the nodes that a blank one keeps in mind beyond Expect.
 	// Those left out join the cluster once it is founded.
 	maxUnexpected = 1024
@@ -39,6 +43,9 @@ type GreeterConfig struct {
 	// Join and Expect are the node's flags of those names.
 	Join   []string
 	Expect int
+	// Former has members of a cluster that the node was in before it was wiped. Like
+	// those of Join, all must answer as blank before it founds another.
+	Former []string
 	// Found returns the first change of a cluster.
 	Found func(cluster uint64, founders []*record.Member) *record.Change
 	// Admit asks the catalog to take a node in. It is only called on a member.
@@ -50,15 +57,18 @@ type GreeterConfig struct {
 // A node that is not in its own copy of the catalog says hello to the addresses
 // that it was given. A member answers with the catalog. If all of them answer as
 // blank, the first of them founds a cluster once it has met enough nodes. So a
-// wiped node can never found a second cluster beside the one that it belongs to.
+// wiped node can never found a second cluster beside the one that it belongs to, unless
+// its list names only itself. That one goes by Former, and by what it overhears.
 type Greeter struct {
 	GreeterConfig
 	// On a blank node: who has said hello, and who answered at each address.
 	met, answered map[string]sighting
 	// host is a member that has been heard from.
-	host             string
-	founding, warned bool
-	nextLog          time.Duration
+	host     string
+	founding bool
+	nextLog  time.Duration
+	// listensUntil is the earliest that it founds a cluster.
+	listensUntil time.Duration
 }
 
 type sighting struct {
@@ -74,17 +84,20 @@ func NewGreeter(config GreeterConfig) *Greeter {
 	}
 	g.nextLog = g.Runtime.Now() + 3*time.Second
 	g.Loop.Post(g.sayHello)
-	g.Copy.Watch(g.warnIfAlone)
-	g.warnIfAlone()
+	if g.needsNoOther() {
+		g.listensUntil = g.Runtime.Now() + aloneAfter
+	}
 	return g
 }
 
-// warnIfAlone is for a cluster that began as one node and has grown. With a blank disk, that
-// node could not tell that it is not to found a cluster.
-func (g *Greeter) warnIfAlone() {
-	if !g.warned && g.Expect == 1 && len(g.Join) == 1 && g.Join[0] == g.Self.PeerAddress && len(g.Copy.Map().Members) > 1 {
-		g.warned = true
-		g.Logger.Warn("this node's --join names no other node: add some before its next start, or it would found a new cluster if it lost its disk")
+func (g *Greeter) needsNoOther() bool { return g.Expect == 1 && len(g.Join) == 1 }
+
+func (g *Greeter) dialed() []string { return slices.Concat(g.Join, g.Former) }
+
+// Overhear is told of a frame that only the members of a cluster send each other.
+func (g *Greeter) Overhear() {
+	if g.needsNoOther() {
+		g.listensUntil = g.Runtime.Now() + invitedWithin
 	}
 }
 
@@ -106,7 +119,7 @@ func (g *Greeter) sayHello() {
 	}
 	maps.DeleteFunc(g.met, func(_ string, s sighting) bool { return !g.recent(s) })
 	m := g.Copy.Map()
-	for _, address := range append(slices.Clip(g.Join), g.host) {
+	for _, address := range append(g.dialed(), g.host) {
 		if address != "" {
 			g.send(address, wire.Greeting_HELLO, address, &wire.News{Version: m.Version(), Cluster: m.Cluster})
 		}
@@ -151,7 +164,7 @@ func (g *Greeter) Receive(frame []byte) {
 		}
 		g.send(from.PeerAddress, wire.Greeting_BLANK, greeting.Dialed, nil)
 		g.maybeFound()
-	case slices.Contains(g.Join, greeting.Dialed):
+	case slices.Contains(g.dialed(), greeting.Dialed):
 		g.answered[greeting.Dialed] = seen
 		g.maybeFound()
 	}
@@ -179,7 +192,7 @@ func (g *Greeter) welcome(newcomer *record.Member, has uint64) {
 func (g *Greeter) recent(s sighting) bool { return s.member != nil && g.Runtime.Now()-s.at < blankFor }
 
 func (g *Greeter) silent() []string {
-	return slices.DeleteFunc(slices.Clone(g.Join), func(address string) bool { return g.recent(g.answered[address]) })
+	return slices.DeleteFunc(g.dialed(), func(address string) bool { return g.recent(g.answered[address]) })
 }
 
 func (g *Greeter) fresh() (members []*record.Member) {
@@ -192,7 +205,7 @@ func (g *Greeter) fresh() (members []*record.Member) {
 }
 
 func (g *Greeter) maybeFound() {
-	if len(g.met) < g.Expect || len(g.silent()) > 0 {
+	if len(g.met) < g.Expect || len(g.silent()) > 0 || g.Runtime.Now() < g.listensUntil {
 		return
 	}
 	// Nodes may spell the same addresses differently, so they go by who answered.

@@ -134,11 +134,12 @@ func Start(config Config) (*Engine, error) {
 	if e.copy, err = catalog.OpenCopy(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger); err != nil {
 		return nil, err
 	}
+	former := e.recallFellows()
 	e.cache = store.NewCache(int64(e.Sizes.BlockCache))
 	e.loop.Post(func() {
 		e.greeter = catalog.NewGreeter(catalog.GreeterConfig{
 			Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Rand: e.rand, Logger: e.Logger, Copy: e.copy,
-			Self: e.Self, Join: e.Join, Expect: e.Expect, Found: e.found, Admit: e.admit,
+			Self: e.Self, Join: e.Join, Expect: e.Expect, Former: former, Found: e.found, Admit: e.admit,
 		})
 		e.copy.Watch(e.joinIfMember)
 		e.joinIfMember()
@@ -154,6 +155,8 @@ func (e *Engine) Receive(frame []byte, done func()) {
 			e.greeter.Receive(frame)
 		} else if e.mesh != nil {
 			e.mesh.Receive(frame)
+		} else {
+			e.greeter.Overhear()
 		}
 		done()
 	})
@@ -241,6 +244,8 @@ func (e *Engine) join(m *catalog.Map) error {
 	e.arrange()
 	e.copy.Watch(e.arrange)
 	e.copy.Watch(e.correctListing)
+	e.noteFellows()
+	e.copy.Watch(e.noteFellows)
 	loop.Every(e.loop, watchEvery, e.watch)
 	return nil
 }

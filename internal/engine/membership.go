@@ -28,6 +28,8 @@ type membership struct {
 	telling map[string]bool
 	// silences counts how often in a row each node was found silent.
 	silences map[uint64]int
+	// fellows is what noteFellows last wrote.
+	fellows string
 }
 
 // once runs an errand, unless one on the same subject has not called done yet.

@@ -70,10 +70,6 @@ func (w *world) join(count int) (added []*node) {
 			for range count {
 				added = append(added, w.addNode(w.nodes[0].join, w.size))
 			}
-			// A node that names only itself would found a new cluster if it were wiped.
-			if w.size == 1 {
-				w.nodes[0].join = addresses(w.nodes[:2])
-			}
 		})
 	}
 	return added

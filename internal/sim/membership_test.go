@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -98,6 +99,34 @@ func TestAWipedNodeThatJoinsOnlyItselfFindsItsCluster(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestAWipedNodeThatFoundedItsClusterAloneRejoinsIt(t *testing.T) {
+	for _, rebooted := range []bool{false, true} {
+		eachSeed(t, fmt.Sprint("rebooted-", rebooted), func(t *testing.T, seed uint64) {
+			mustHold(t, movingPlan(seed, 1), func(w *world) {
+				w.wellConnected = true
+				founder, others := w.nodes[0], w.join(2)
+				w.settle(settleLimit)
+				w.awaitReady()
+				starts, cluster := w.startWaiters(), w.catalog().Cluster
+				restarts := []func(){w.stop(record.Wipe, founder)}
+				founder.disk.replace(dataDir, nil)
+				if rebooted {
+					founder.losePower() // It has only what it overhears.
+				} else {
+					restarts = append(restarts, w.stop(record.Kill, others[0]), w.stop(record.Kill, others[1])) // It has only its note.
+				}
+				for _, restart := range restarts {
+					w.sleep(w.between(0, 20*time.Second))
+					restart()
+				}
+				w.awaitReady()
+				w.must(founder.process.engine.Catalog().Cluster == cluster, "it has founded another cluster")
+				w.mustKeep(starts)
+			})
+		})
+	}
 }
 
 // The stranger has the same address and the same node id, and a longer log.

@@ -3,6 +3,8 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/engine"
@@ -82,7 +84,7 @@ func (n *node) boot() {
 		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, TrustDisks: w.trustDisks,
 		Self:     &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores, Behaviour: record.Behaviour},
 		BackupFS: w.archive, BackupDir: backupDir, Restore: w.restore,
-		Join: n.join, Expect: n.expect,
+		Join: n.joinList(), Expect: n.expect,
 		DedupWindow: dedupWindow, Retention: retention, ReplaceAfter: w.replaceAfter, Sizes: w.sizes, Strict: true,
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
@@ -92,6 +94,21 @@ func (n *node) boot() {
 		return
 	}
 	p.backend, p.door = gateway.Checked(p.engine), p.NewLoop(loop.Control)
+}
+
+// joinList is the node's own, but for the one start at which a node that founded its cluster
+// alone cannot tell it from its first: with a bad disk, after a reboot, and perhaps out of
+// every member's reach. docs/growth.md has the operator name a member then.
+func (n *node) joinList() []string {
+	w := n.world
+	if w.size > 1 || len(w.nodes) == 1 || n != w.nodes[0] || !n.unsound || w.wellConnected {
+		return n.join
+	}
+	marks, _ := n.process.files.List(markDir) // After a reboot there are none.
+	if slices.ContainsFunc(marks, func(name string) bool { return strings.HasPrefix(name, "fellows-") && !strings.HasSuffix(name, ".new") }) {
+		return n.join
+	}
+	return addresses(w.nodes[:2])
 }
 
 // kill ends the node's process, if it has one, and keeps it down until revive.

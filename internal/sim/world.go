@@ -40,6 +40,8 @@ type world struct {
 	byAddress map[string]*node
 	// clockFreeAt is when another clock may go wrong.
 	clockFreeAt time.Duration
+	// wellConnected is set by a script that cuts no node off.
+	wellConnected bool
 
 	clients
 	history   record.Record

@@ -1,0 +1,76 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A node that founded its cluster alone has nobody on its --join list to ask when it is
+// wiped. So it keeps the addresses of a few members beside the log's mark, outside its data.
+
+const maxFellows = 4
+
+// fellowsPath tells apart the nodes that share a folder for their marks.
+func (e *Engine) fellowsPath() string {
+	return e.MarkFS.PathJoin(e.MarkDir, fmt.Sprintf("fellows-%016x", xxhash.Sum64String(e.Self.PeerAddress+" "+e.Dir)))
+}
+
+// recallFellows returns none to a node that is told to begin from a backup.
+func (e *Engine) recallFellows() []string {
+	if e.Expect > 1 || len(e.Join) > 1 || e.Restore != "" || e.copy.Map().Version() > 0 {
+		return nil
+	}
+	file, err := e.MarkFS.Open(e.fellowsPath())
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	text, _ := io.ReadAll(file) // Any that can be read are better than none.
+	fellows := strings.Fields(string(text))
+	if len(fellows) > 0 {
+		e.Logger.Warn("this node's data is gone, and it looks for its cluster; to found a new one instead, delete the file and start it again",
+			"members", fellows, "file", e.fellowsPath())
+	}
+	return fellows
+}
+
+func (e *Engine) noteFellows() {
+	if e.Expect > 1 {
+		return
+	}
+	var fellows []string
+	for _, member := range e.copy.Map().Members {
+		if member.Id != e.self && !member.Gone && len(fellows) < maxFellows {
+			fellows = append(fellows, member.PeerAddress)
+		}
+	}
+	text := strings.Join(fellows, "\n")
+	// Members that are given up for dead may yet return with the cluster's data, so the last are kept.
+	if text == "" || text == e.fellows {
+		return
+	}
+	e.fellows = text
+	if err := replaceFile(e.MarkFS, e.fellowsPath(), text); err != nil {
+		e.Logger.Warn("cannot note this cluster's members: add some to --join, or this node may found a new cluster if it loses its disk", "error", err)
+	}
+}
+
+func replaceFile(fs vfs.FS, path, text string) error {
+	if err := fs.MkdirAll(fs.PathDir(path), 0o755); err != nil {
+		return err
+	}
+	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.WriteString(file, text)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return fs.Rename(path+".new", path)
+}
