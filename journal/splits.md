@@ -63,4 +63,4 @@ With a light load, 3 nodes grew to 9, and 12 shards to 36, in 7.7 s.
 | The catalog's replicas differed. | Reading its history in one go changed the founding record in place. |
 | Raft panicked after a reboot at the hand-over. | An answer to the proof arrived while the fork was being installed. |
 | A fork was damaged, again and again. | Pebble's `Checkpoint` copies none of the manifest of a database that has not changed since it was opened. |
-| A wiped node founded a second cluster. | It had begun alone, and its `--join` still named only itself. That is as the contract says, so the node now warns. |
+| A wiped node founded a second cluster. | It had begun alone, and its `--join` still named only itself. It now keeps a note of some members outside its data, and listens before it founds a cluster alone. |

@@ -13,6 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/router"
+	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/wire"
 )
 
@@ -139,7 +140,7 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 		}
 		cmd.Slot, cmd.Definitions = keys.SlotOf(m.Salt, cmp.Or(op.Publish.CorrelationKey, req.RequestId)), m.StartedBy(op.Publish.Name)
 		if op.Publish.CorrelationKey == "" && len(cmd.Definitions) > 0 {
-			kind = wire.Call_START // No live instance can be waiting for it.
+			kind = wire.Call_START // No live instance gets it.
 		}
 	case *api.Request_Broadcast:
 		if !e.settled.Load() {
@@ -153,26 +154,51 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 		key, _ := req.Target()
 		cmd.Slot = keys.Slot(key)
 	}
-	shard := m.Owner(cmd.Slot).Id
+	owner := m.Owner(cmd.Slot).Id
 	if kind == wire.Call_START {
-		if reason := e.shedder.refusal(shard, e.Runtime.Now()); reason != "" {
-			done(overloaded(groupName(m, shard), reason))
+		if reason := e.shedder.refusal(owner, e.Runtime.Now()); reason != "" {
+			done(overloaded(groupName(m, owner), reason))
 			return
 		}
 	}
-	e.send(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, done)
+	if op := req.GetPublish(); op != nil && op.CorrelationKey == "" {
+		e.publishKeyless(cmd, kind, deadline, done)
+	} else {
+		e.send(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, done)
+	}
 }
 
-// send returns nil if it has refused the call.
-func (e *Engine) send(to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response)) *call {
-	c := &call{engine: e, weight: weigh(len(body)), done: done}
+// publishKeyless follows a referral; see shard/keyless.go.
+func (e *Engine) publishKeyless(cmd *record.Command, kind wire.Call_Kind, deadline time.Duration, done func(*api.Response)) {
+	e.ask(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, func(response *api.Response, receipt *record.Receipt) {
+		if !receipt.GetReferred() {
+			done(response)
+			return
+		}
+		next := shard.Referred(cmd, e.copy.Map().Salt)
+		e.send(router.Slot(next.Slot), wire.Call_WRITE, marshal(next), deadline, done)
+	})
+}
+
+func (e *Engine) send(to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response)) {
+	e.begin(&call{done: done}, to, kind, body, deadline)
+}
+
+// ask is send for a command that may be answered with a receipt.
+func (e *Engine) ask(to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response, *record.Receipt)) {
+	c := new(call)
+	c.done = func(response *api.Response) { done(response, c.receipt) }
+	e.begin(c, to, kind, body, deadline)
+}
+
+func (e *Engine) begin(c *call, to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration) {
+	c.engine, c.weight = e, weigh(len(body))
 	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Done: c.replied}
 	if load := e.load.Add(c.weight); load > maxLoad || kind == wire.Call_START && load > maxLoadForStarts {
 		c.finish(tooManyRequests())
-		return nil
+		return
 	}
 	e.loop.Post(c.attempt)
-	return c
 }
 
 func weigh(bytes int) int64 { return 1 + int64(bytes)/1024 }

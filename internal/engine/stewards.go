@@ -70,33 +70,26 @@ func (m *boundMail) deliver(definitions ...uint64) {
 	if len(definitions) > 0 && m.binding.Kind != record.Binding_DECISION {
 		kind = wire.Call_START
 	}
-	m.send(kind, &record.Command{Definitions: definitions}, func(code api.Code, receipt *record.Receipt) {
-		switch {
+	m.send(kind, &record.Command{Definitions: definitions}, func(response *api.Response, receipt *record.Receipt) {
+		switch code := response.Code; {
 		case code == api.Code_OK:
 			m.done(receipt, steward.Logged)
 		case code != api.Code_RESOURCE_EXHAUSTED || kind != wire.Call_START:
 			m.done(nil, steward.Unconfirmed)
 		case m.binding.Kind == record.Binding_SIGNAL_STARTS:
-			m.send(wire.Call_WRITE, &record.Command{PostponeStarts: true}, func(api.Code, *record.Receipt) { m.done(nil, steward.Postponed) })
+			m.send(wire.Call_WRITE, &record.Command{PostponeStarts: true}, func(*api.Response, *record.Receipt) { m.done(nil, steward.Postponed) })
 		default:
 			m.done(nil, steward.Postponed)
 		}
 	})
 }
 
-func (m *boundMail) send(kind wire.Call_Kind, more *record.Command, done func(api.Code, *record.Receipt)) {
+func (m *boundMail) send(kind wire.Call_Kind, more *record.Command, done func(*api.Response, *record.Receipt)) {
 	e := m.engine
 	more.ChildrenListen = e.copy.Map().ChildrenListen()
 	// Two encoded messages, one after the other, decode as one.
 	body := slices.Concat(m.command, marshal(more))
-	var c *call
-	c = e.send(router.Slot(m.slot), kind, body, e.Runtime.Now()+router.Patience, func(response *api.Response) {
-		if response.Code == api.Code_OK {
-			done(response.Code, c.receipt)
-		} else {
-			done(response.Code, nil)
-		}
-	})
+	e.ask(router.Slot(m.slot), kind, body, e.Runtime.Now()+router.Patience, done)
 }
 
 func (e *stewardsNode) Schedules(slots keys.Range, known uint64) ([]*record.Schedule, uint64) {

@@ -85,7 +85,7 @@ func (r *Runner) evaluateText(text bpmn.Text) (feel.Value, *failure) {
 	return r.evaluate(text.Expression)
 }
 
-// evaluateName gives a job type, a message or signal name, or a correlation key.
+// evaluateName gives a job type, or a message or signal name.
 func (r *Runner) evaluateName(what string, text bpmn.Text) (string, *failure) {
 	if text.Expression == nil {
 		return text.Static, nil
@@ -99,6 +99,19 @@ func (r *Runner) evaluateName(what string, text bpmn.Text) (string, *failure) {
 		return "", wrongType(what, text.Expression, value, "a string or number of 1 to 256 bytes")
 	}
 	return name, nil
+}
+
+// evaluateKey gives a correlation key, which may be the empty string.
+func (r *Runner) evaluateKey(text bpmn.Text) (string, *failure) {
+	value, f := r.evaluateText(text)
+	if f != nil {
+		return "", f
+	}
+	key := textOf(value)
+	if _, isString := value.(string); key == "" && !isString || len(key) > api.MaxName {
+		return "", wrongType("correlation key", text.Expression, value, "a string or number of up to 256 bytes")
+	}
+	return key, nil
 }
 
 // textOf returns "" for anything but a string or a number.

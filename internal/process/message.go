@@ -21,7 +21,7 @@ func (m *Message) received() event {
 func (r *Runner) awaitMessage(e *event, trigger *bpmn.Trigger) (f *failure) {
 	e.kind = messageWaitOpened
 	if e.name, f = r.evaluateName("message name", trigger.Name); f == nil {
-		e.correlationKey, f = r.evaluateName("correlation key", trigger.CorrelationKey)
+		e.correlationKey, f = r.evaluateKey(trigger.CorrelationKey)
 	}
 	return f
 }

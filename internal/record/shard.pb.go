@@ -148,15 +148,17 @@ type Command struct {
 	// The node's catalog says what Meta.children_listen does.
 	ChildrenListen bool `protobuf:"varint,32,opt,name=children_listen,json=childrenListen,proto3" json:"children_listen,omitempty"`
 	// An announcement is to be delivered, but to start nothing until it comes again.
-	PostponeStarts bool            `protobuf:"varint,33,opt,name=postpone_starts,json=postponeStarts,proto3" json:"postpone_starts,omitempty"`
-	Mail           *Mail           `protobuf:"bytes,5,opt,name=mail,proto3" json:"mail,omitempty"`
-	Confirmations  []*Confirmation `protobuf:"bytes,6,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
-	Work           *Work           `protobuf:"bytes,7,opt,name=work,proto3" json:"work,omitempty"`
-	Model          *Model          `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
-	Settings       *Settings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
-	Schedules      []*Schedule     `protobuf:"bytes,31,rep,name=schedules,proto3" json:"schedules,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	PostponeStarts bool `protobuf:"varint,33,opt,name=postpone_starts,json=postponeStarts,proto3" json:"postpone_starts,omitempty"`
+	// A message without a correlation key comes from the slot of its id; see Receipt.referred.
+	Referred      bool            `protobuf:"varint,34,opt,name=referred,proto3" json:"referred,omitempty"`
+	Mail          *Mail           `protobuf:"bytes,5,opt,name=mail,proto3" json:"mail,omitempty"`
+	Confirmations []*Confirmation `protobuf:"bytes,6,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	Work          *Work           `protobuf:"bytes,7,opt,name=work,proto3" json:"work,omitempty"`
+	Model         *Model          `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	Settings      *Settings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	Schedules     []*Schedule     `protobuf:"bytes,31,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -234,6 +236,13 @@ func (x *Command) GetChildrenListen() bool {
 func (x *Command) GetPostponeStarts() bool {
 	if x != nil {
 		return x.PostponeStarts
+	}
+	return false
+}
+
+func (x *Command) GetReferred() bool {
+	if x != nil {
+		return x.Referred
 	}
 	return false
 }
@@ -1425,7 +1434,9 @@ type Receipt struct {
 	// Answers a signal that was for more slots than the receiver has: the first of the others.
 	Rest uint32 `protobuf:"varint,70,opt,name=rest,proto3" json:"rest,omitempty"`
 	// The mail was not sent at all, and is only to be divided at that slot.
-	Unsent        bool `protobuf:"varint,71,opt,name=unsent,proto3" json:"unsent,omitempty"`
+	Unsent bool `protobuf:"varint,71,opt,name=unsent,proto3" json:"unsent,omitempty"`
+	// Answers a message without a correlation key: it is to be published in the slot of the empty key.
+	Referred      bool `protobuf:"varint,3,opt,name=referred,proto3" json:"referred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1484,6 +1495,13 @@ func (x *Receipt) GetRest() uint32 {
 func (x *Receipt) GetUnsent() bool {
 	if x != nil {
 		return x.Unsent
+	}
+	return false
+}
+
+func (x *Receipt) GetReferred() bool {
+	if x != nil {
+		return x.Referred
 	}
 	return false
 }
@@ -2891,7 +2909,9 @@ type Message struct {
 	Starts         []uint64               `protobuf:"varint,8,rep,packed,name=starts,proto3" json:"starts,omitempty"`
 	Deliveries     []*api.Delivery        `protobuf:"bytes,9,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// The chained takers that have not confirmed an offer of it.
-	Unconfirmed   []*Taker `protobuf:"bytes,10,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed []*Taker `protobuf:"bytes,10,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// It has no correlation key, and yet shares its mailbox with the waits for the empty one.
+	Referred      bool `protobuf:"varint,11,opt,name=referred,proto3" json:"referred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2994,6 +3014,13 @@ func (x *Message) GetUnconfirmed() []*Taker {
 		return x.Unconfirmed
 	}
 	return nil
+}
+
+func (x *Message) GetReferred() bool {
+	if x != nil {
+		return x.Referred
+	}
+	return false
 }
 
 // Interest is a shard's own record of having asked for a signal name.
@@ -3378,7 +3405,7 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xc8\x04\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xe4\x04\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
@@ -3386,7 +3413,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vdefinitions\x18\x04 \x03(\x04R\vdefinitions\x12\x18\n" +
 	"\adeleted\x18\x1e \x01(\bR\adeleted\x12'\n" +
 	"\x0fchildren_listen\x18  \x01(\bR\x0echildrenListen\x12'\n" +
-	"\x0fpostpone_starts\x18! \x01(\bR\x0epostponeStarts\x12,\n" +
+	"\x0fpostpone_starts\x18! \x01(\bR\x0epostponeStarts\x12\x1a\n" +
+	"\breferred\x18\" \x01(\bR\breferred\x12,\n" +
 	"\x04mail\x18\x05 \x01(\v2\x18.millrace.record.v1.MailR\x04mail\x12F\n" +
 	"\rconfirmations\x18\x06 \x03(\v2 .millrace.record.v1.ConfirmationR\rconfirmations\x12,\n" +
 	"\x04work\x18\a \x01(\v2\x18.millrace.record.v1.WorkR\x04work\x12/\n" +
@@ -3507,12 +3535,13 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
-	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"{\n" +
+	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"\x97\x01\n" +
 	"\aReceipt\x12,\n" +
 	"\x04past\x18\x01 \x01(\v2\x18.millrace.record.v1.PastR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
 	"\x04rest\x18F \x01(\rR\x04rest\x12\x16\n" +
-	"\x06unsent\x18G \x01(\bR\x06unsent\"?\n" +
+	"\x06unsent\x18G \x01(\bR\x06unsent\x12\x1a\n" +
+	"\breferred\x18\x03 \x01(\bR\breferred\"?\n" +
 	"\x04Past\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
 	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\x86\x01\n" +
@@ -3646,7 +3675,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fstart_cursor\x18\f \x01(\x04R\vstartCursor\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xed\x02\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\x89\x03\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -3662,7 +3691,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"deliveries\x18\t \x03(\v2\x15.millrace.v1.DeliveryR\n" +
 	"deliveries\x12;\n" +
 	"\vunconfirmed\x18\n" +
-	" \x03(\v2\x19.millrace.record.v1.TakerR\vunconfirmed\"\x95\x01\n" +
+	" \x03(\v2\x19.millrace.record.v1.TakerR\vunconfirmed\x12\x1a\n" +
+	"\breferred\x18\v \x01(\bR\breferred\"\x95\x01\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +

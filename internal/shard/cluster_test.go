@@ -231,7 +231,13 @@ func (c *cluster) command(id, place string, req *api.Request) *record.Command {
 	return cmd
 }
 
-func (c *cluster) submit(cmd *record.Command) Result { return c.commit(c.owner(cmd.Slot), cmd)[0] }
+func (c *cluster) submit(cmd *record.Command) Result {
+	result := c.commit(c.owner(cmd.Slot), cmd)[0]
+	if result.Receipt.GetReferred() {
+		return c.submit(Referred(cmd, testSalt))
+	}
+	return result
+}
 
 func (c *cluster) must(id, place string, req *api.Request) uint64 {
 	result := c.submit(c.command(id, place, req))

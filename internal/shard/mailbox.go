@@ -23,11 +23,11 @@ type mailbox struct {
 	stored               bool
 }
 
-// mailbox loads a mailbox or makes an empty one. Nothing can wait for a message
-// without a correlation key, so each of those has its own, named by its id.
+// mailbox loads a mailbox or makes an empty one. A message without a correlation key
+// has one of its own, named by its id, unless it was referred; see keyless.go.
 func (s *Shard) mailbox(slot uint32, name, correlationKey, messageID string) *mailbox {
 	b := &mailbox{key: in(tableMailbox).slot(slot).text(name).text(correlationKey), name: name, correlationKey: correlationKey}
-	if correlationKey == "" {
+	if correlationKey == "" && messageID != "" {
 		b.key = b.key.text(messageID)
 	}
 	b.Mailbox = load[record.Mailbox](s.rows, b.key)
@@ -38,6 +38,9 @@ func (s *Shard) mailbox(slot uint32, name, correlationKey, messageID string) *ma
 }
 
 func (s *Shard) mailboxOf(key uint64, msg *record.Message) *mailbox {
+	if msg.Referred {
+		return s.mailbox(keys.Slot(key), msg.Name, "", "")
+	}
 	return s.mailbox(keys.Slot(key), msg.Name, msg.CorrelationKey, msg.MessageId)
 }
 
@@ -71,19 +74,26 @@ func (s *Shard) message(key uint64) *record.Message {
 
 func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 	id := cmd.Request.RequestId
-	b := s.mailbox(cmd.Slot, op.Name, op.CorrelationKey, id)
+	boxID := id
+	if cmd.Referred {
+		boxID = ""
+	}
+	b := s.mailbox(cmd.Slot, op.Name, op.CorrelationKey, boxID)
 	if first := s.letterWithID(b, id); first != nil {
 		if first.Fingerprint != cmd.Fingerprint {
 			return reused(id)
 		}
 		return s.published(cmd, b, first.Message)
 	}
+	if op.CorrelationKey == "" && !cmd.Referred && s.refer(cmd, op, b) {
+		return Result{Receipt: &record.Receipt{Referred: true}}
+	}
 
 	key, expiresAt := s.newKey(cmd.Slot), s.meta.Now+op.TimeToLive
 	s.addLetter(b, &record.Letter{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id, ExpiresAt: expiresAt})
 	s.rows.Insert(in(tableMessage).key(key), s.encode(&record.Message{
 		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
-		PublishedAt: s.meta.Now, ExpiresAt: expiresAt, Position: b.Last, Starts: cmd.Definitions,
+		PublishedAt: s.meta.Now, ExpiresAt: expiresAt, Position: b.Last, Starts: cmd.Definitions, Referred: cmd.Referred,
 	}))
 	s.sweepAt(expiresAt+s.meta.Settings.DedupWindow, sweepMessage, numberValue(key))
 

@@ -36,7 +36,7 @@ func (s *script) number(r *replica) int { return slices.Index(s.shards, r) + 1 }
 
 func (s *script) narrate(r *replica, e entry, results []Result, effects *Effects) {
 	var cmd record.Command
-	if decode(e.commands[0], &cmd); cmd.Request != nil {
+	if decode(e.commands[0], &cmd); cmd.Request != nil && !results[0].Receipt.GetReferred() {
 		s.answer(r, cmd.Request, results[0])
 	}
 	for _, change := range r.AppendChanges(nil, r.LastChange()) {

@@ -63,7 +63,8 @@ var sweepOwners = map[byte]owner{
 	sweepInterest:  copied,
 	sweepInherited: copied,
 	sweepChanges:   copied,
-	sweepCall:      func(c *Config, _, row []byte) uint32 { return leadingSlot(c, row, nil) },
+	sweepCall:      argumentRow,
+	sweepReferral:  argumentRow,
 	sweepTaker: func(c *Config, _, argument []byte) uint32 {
 		var news record.WaitNews
 		decode(argument, &news)
@@ -116,6 +117,8 @@ func waitingInstance(_ *Config, key, _ []byte) uint32 {
 }
 
 func argumentKey(_ *Config, _, argument []byte) uint32 { return keys.Slot(number(argument)) }
+
+func argumentRow(c *Config, _, row []byte) uint32 { return leadingSlot(c, row, nil) }
 
 // Keeps reports whether a row is this shard's. One of a table that is not a shard's is.
 func (c *Config) Keeps(key, value []byte) bool {

@@ -24,6 +24,7 @@ const (
 	sweepTaker     = 't' // the news of a wait's opening
 	sweepChanges   = 'c' // the last change to go
 	sweepCall      = 'k' // its row
+	sweepReferral  = 'r' // its row
 )
 
 const (
@@ -115,6 +116,8 @@ func (s *Shard) sweep(kind byte, argument []byte) (deleted int) {
 		s.reviewTaker(argument)
 	case sweepCall:
 		s.forgetCall(argument)
+	case sweepReferral:
+		s.forgetReferral(argument)
 	case sweepChanges:
 		deleted = s.trimChanges(number(argument))
 		again = deleted == rowsPerItem

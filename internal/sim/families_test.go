@@ -257,6 +257,21 @@ func TestAStartAwaitsItsResultThroughAFailover(t *testing.T) {
 	})
 }
 
+func TestAMessageWithoutAKeyMeetsAWaitForTheEmptyKey(t *testing.T) {
+	w := simulate(t, reliablePlan(*firstSeed, 3), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		w.deploy(sketched("waiter", "take: receiveTask; message note =\"\"\nstart -> take -> end"))
+		all(w, make([]int, 6), func(int) {
+			published := w.command(&api.Request{Op: &api.Request_Publish{Publish: &api.Publish{Name: "note", TimeToLive: 60_000}}})
+			w.must(published.Key != 0, "a publication got %v", published)
+			ended := w.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "waiter", Await: &api.Await{Timeout: 5000}}}})
+			w.must(ended.Code == api.Code_OK, "a start got %v", ended)
+		})
+	})
+	require.Empty(t, w.failures)
+}
+
 func TestAWorkerCanChangeItsLease(t *testing.T) {
 	w := simulate(t, reliablePlan(*firstSeed, 3), logs(), func(w *world) {
 		w.open()

@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// A message without a correlation key goes to the slot of its id, so that the instances
+// which such messages start spread over all shards. One that starts nothing is referred
+// from there to the slot of the empty key, where the waits for that key are.
+//
+// A deployment can change which of the two a repeat would be. So every attempt begins
+// at the slot of the id, which remembers what the first one did.
+
+// referralSlack is more than can pass between a referral and the publication that follows it.
+const referralSlack = 60 * second
+
+// refer reports whether a message that its own mailbox does not have is referred.
+func (s *Shard) refer(cmd *record.Command, op *api.Publish, own *mailbox) bool {
+	key := messageIDKey(own, cmd.Request.RequestId)
+	row := s.rows.Get(key)
+	if row == nil && len(cmd.Definitions) > 0 {
+		return false
+	}
+	until := s.meta.Now + op.TimeToLive + s.meta.Settings.DedupWindow + referralSlack
+	if row == nil || until > int64(number(row)) {
+		s.rows.Put(key, numberValue(uint64(until)))
+		s.sweepAt(until, sweepReferral, key)
+	}
+	return true
+}
+
+func (s *Shard) forgetReferral(key rowKey) {
+	if row := s.rows.Get(key); row != nil && int64(number(row)) <= s.meta.Passed {
+		s.rows.Delete(key)
+	}
+}
+
+// Referred returns the command that follows a publication's referral.
+func Referred(cmd *record.Command, salt keys.Salt) *record.Command {
+	return &record.Command{Request: cmd.Request, Fingerprint: cmd.Fingerprint, ChildrenListen: cmd.ChildrenListen, Slot: keys.SlotOf(salt, ""), Referred: true}
+}
