@@ -292,6 +292,18 @@ func TestWhatTheContractExcuses(t *testing.T) {
 			s.Faults[0].Until = at(61_970).UTC()
 			s.fault(62_020, 70_000, record.Pause, "d", "e")
 		}, true},
+		{"a signal acknowledged just over a second into a pause", "dead-shard-means-unknown", func(s script) { s.call("in the dark").Status = 200 }, func(s script) {
+			s.Faults[0].From = at(60_999).UTC()
+			s.call("in the dark").Sent = at(61_999)
+		}, false},
+		{"a signal acknowledged where two pauses overlap", "dead-shard-means-unknown", func(s script) { s.call("in the dark").Status = 200 }, func(s script) {
+			s.Faults[0].Until = at(61_990).UTC()
+			s.fault(61_960, 70_000, record.Pause, "d", "e")
+		}, false},
+		{"a live shard that waits, as a pause begins", "live-shards-keep-pace", plants["live-shards-keep-pace"], func(s script) {
+			s.Faults[0].From = at(61_990).UTC()
+			s.call("in the dark").Sent = at(61_999)
+		}, false},
 		{"a late timer start, with a majority paused", "timer-start-within-5s", chimeLate, func(s script) { s.fault(175_000, 176_000, record.Pause, "a", "b") }, true},
 		{"a late timer start, with another shard down", "timer-start-within-5s", chimeLate, func(s script) { s.fault(175_000, 176_000, record.Pause, "d", "e") }, false},
 		{"a late timer start, with a view stalled", "timer-start-within-5s", chimeLate, func(s script) { s.fault(175_000, 176_000, record.StallView, "a", "b") }, false},

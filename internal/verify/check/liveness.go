@@ -29,8 +29,8 @@ type liveness struct {
 	// stopped and unfit are by node, cut by sender and receiver.
 	stopped, unfit map[string]track
 	cut            map[pair]track
-	// still has only the ticks in which a node did not run at all. Those of stopped excuse, and these accuse.
-	still map[string]track
+	// stops has the exact times of stopped, since rounding to ticks may excuse but must not accuse.
+	stops map[string][]stop
 	// slowed marks nodes with slow links. The contract promises no deadline then.
 	slowed map[string]track
 	// groups has each set of replicas that was ever listed, the catalog's too.
@@ -39,6 +39,9 @@ type liveness struct {
 	// served marks when a node could reach a live majority of every group.
 	served map[string]track
 }
+
+// A stop is a time for which a node did not run.
+type stop struct{ from, until record.Time }
 
 // A group is a set of replicas.
 type group struct {
@@ -55,10 +58,10 @@ func newLiveness(r *record.Record) *liveness {
 	l := &liveness{
 		began: r.Run.Began, ticks: int(r.Audit.Ended.Sub(r.Run.Began)/tick) + 1, nodes: r.Addresses(),
 		stopped: map[string]track{}, unfit: map[string]track{}, slowed: map[string]track{},
-		still: map[string]track{}, cut: map[pair]track{}, served: map[string]track{},
+		stops: map[string][]stop{}, cut: map[pair]track{}, served: map[string]track{},
 	}
 	for _, n := range l.nodes {
-		l.stopped[n], l.still[n], l.unfit[n], l.slowed[n] = l.newTrack(), l.newTrack(), l.newTrack(), l.newTrack()
+		l.stopped[n], l.unfit[n], l.slowed[n] = l.newTrack(), l.newTrack(), l.newTrack()
 	}
 	for _, f := range r.Faults {
 		l.apply(f)
@@ -93,9 +96,7 @@ func (l *liveness) mark(t track, from, until record.Time) {
 
 func (l *liveness) stop(n string, from, until record.Time) {
 	l.mark(l.stopped[n], from, until)
-	for i := l.tickOf(from-1) + 1; i < l.tickOf(until); i++ {
-		l.still[n][i] = true
-	}
+	l.stops[n] = append(l.stops[n], stop{from, until})
 }
 
 func (l *liveness) apply(f *record.Fault) {
@@ -160,7 +161,7 @@ func (l *liveness) group(layout *record.Layout, replicas []int, faults []*record
 	}
 	for i := range l.ticks {
 		g.up[i] = len(l.quorate(g, i)) > 0 && !slices.ContainsFunc(members, func(n string) bool { return l.slowed[n][i] })
-		g.down[i] = 2*len(where(members, func(n string) bool { return l.still[n][i] })) > len(members)
+		g.down[i] = 2*len(where(members, func(n string) bool { return l.stopped[n][i] })) > len(members)
 	}
 	l.groups = append(l.groups, g)
 	return g
@@ -280,8 +281,28 @@ func (l *liveness) keptMajority(leader string, key record.Key, from, until recor
 // strike and to end, within its entry in the log.
 func (l *liveness) shardDown(key record.Key, from, until record.Time) bool {
 	const margin = time.Second
-	groups := l.groupsOf(key, from.Add(-margin), until.Add(margin))
-	return len(groups) == 1 && l.throughout(groups[0].down, from.Add(-margin), until.Add(margin))
+	from, until = from.Add(-margin), until.Add(margin)
+	groups := l.groupsOf(key, from, until)
+	return len(groups) == 1 && l.throughout(groups[0].down, from, until) && l.stoppedThroughout(groups[0], from, until)
+}
+
+// stoppedThroughout reports whether most of g were stopped at every moment from one time to
+// another. They are fewest at the first of those, or as one of their stops ends.
+func (l *liveness) stoppedThroughout(g *group, from, until record.Time) bool {
+	moments := []record.Time{from}
+	for _, n := range g.members {
+		for _, s := range l.stops[n] {
+			if from < s.until && s.until <= until {
+				moments = append(moments, s.until)
+			}
+		}
+	}
+	return !slices.ContainsFunc(moments, func(t record.Time) bool {
+		stopped := where(g.members, func(n string) bool {
+			return slices.ContainsFunc(l.stops[n], func(s stop) bool { return s.from <= t && t < s.until })
+		})
+		return 2*len(stopped) <= len(g.members)
+	})
 }
 
 // holds reports whether any of the nodes may have held a replica of key's shard at some
