@@ -16,6 +16,7 @@ import (
 
 // The simulation has the same with faults, moves and late news; see its backup_test.go.
 func TestABackupUnderLoadRestoresIntoAFreshCluster(t *testing.T) {
+	t.Parallel()
 	backups := t.TempDir()
 	var folder string
 	var certain map[rest.Key][]string
@@ -98,6 +99,7 @@ func (c *cluster) refusesToRun(n *localcluster.Node) string {
 }
 
 func TestABackupOrARestoreThatCannotWorkSaysWhy(t *testing.T) {
+	t.Parallel()
 	backups := t.TempDir()
 	c := launch(t, localcluster.Config{Nodes: 3, Prepare: func(n *localcluster.Node) error {
 		if n.Index > 0 {

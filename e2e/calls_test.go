@@ -13,6 +13,7 @@ import (
 )
 
 func TestCallsAtTheirLimits(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	d, ctx := c.door(0), patiently(t)
 	engine, err := client.Dial(c.GRPCAddresses())

@@ -23,6 +23,7 @@ type tour struct {
 // The Java client has every call on both protocols. It was generated from Camunda's
 // own definitions, so this also holds our field numbers and members to theirs.
 func TestStockClientsMakeEveryCall(t *testing.T) {
+	t.Parallel()
 	forEach(t, []stockClient{javaREST, javaGRPC}, func(t *testing.T, client stockClient) {
 		c := launch(t, localcluster.Config{Nodes: 3})
 		r := tour{client.open(t, client.addressing("http", c.Nodes[0].HTTP, c.Nodes[0].GRPC)), c.door(1)}

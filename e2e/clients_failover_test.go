@@ -43,6 +43,7 @@ func openDesk(t *testing.T, client stockClient) *desk {
 // Each kind of write takes effect, loses its reply, and is sent again. The start
 // loses it because its node, a leader, is killed.
 func TestStockClientsCarryOnThroughAKilledLeader(t *testing.T) {
+	t.Parallel()
 	forEach(t, stockClients, func(t *testing.T, client stockClient) {
 		d := openDesk(t, client)
 		d.insist("deploy", object{"files": []string{"../examples/models/shipment.bpmn"}})

@@ -38,6 +38,7 @@ func credentials(t *testing.T, provider *authtest.Provider, authority, role stri
 }
 
 func TestStockClientsLogInByOAuthOverTLS(t *testing.T) {
+	t.Parallel()
 	provider := authtest.Start(t, time.Hour)
 	c := launch(t, localcluster.Config{Nodes: 1, Secure: true, Flags: []string{"--oidc-issuer", provider.URL, "--oidc-audience", authtest.Audience}})
 	forEach(t, stockClients, func(t *testing.T, client stockClient) {

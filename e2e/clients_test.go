@@ -61,7 +61,7 @@ var (
 	}
 )
 
-// forEach gives each client a test of its own. They mostly wait, so they run side by side.
+// forEach gives each client a test of its own.
 func forEach(t *testing.T, clients []stockClient, test func(*testing.T, stockClient)) {
 	for _, client := range clients {
 		t.Run(client.name, func(t *testing.T) {

@@ -1,16 +1,18 @@
 // Package e2e tests the built program: real processes, sockets and disks.
 //
-// No test says how fast anything must be. They wait for conditions, and run one
-// at a time so that they do not starve each other's nodes.
+// The tests wait for conditions, and run side by side as far as there are cores to
+// spare. Those that time something or change the environment run alone, before the others.
 package e2e
 
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"testing"
@@ -25,9 +27,15 @@ import (
 // patience only turns a hang into a message.
 const patience = 2 * time.Minute
 
+// coresPerTest keeps tests from starving each other's nodes, which would take that for a fault.
+const coresPerTest = 6
+
 var binary string
 
 func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", fmt.Sprint(max(1, runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
+		panic(err)
+	}
 	dir, err := os.MkdirTemp("", "millrace-e2e-")
 	if err != nil {
 		panic(err)

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,7 @@ func (d door) refuses(args ...string) string {
 }
 
 func TestEveryClientCommandWorks(t *testing.T) {
+	t.Parallel()
 	d := launch(t, localcluster.Config{Nodes: 3}).door(1)
 	require.Contains(t, d.refuses("start", "order"), "deploy it first")
 	require.Contains(t, d.run("deploy", "testdata/order.bpmn"), "Deployed order version 1")
@@ -60,8 +62,18 @@ func TestEveryClientCommandWorks(t *testing.T) {
 	require.Contains(t, d.run("status"), d.address)
 }
 
+// wellKnownPorts is held while a demo runs, since two would race for them.
+var wellKnownPorts sync.Mutex
+
+func demoCommand(t *testing.T) *exec.Cmd {
+	wellKnownPorts.Lock()
+	t.Cleanup(wellKnownPorts.Unlock)
+	return exec.CommandContext(patiently(t), binary, "demo")
+}
+
 func TestTheDemoAccountsForEveryShipment(t *testing.T) {
-	output, err := exec.CommandContext(patiently(t), binary, "demo").CombinedOutput()
+	t.Parallel()
+	output, err := demoCommand(t).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "accounted for")
 }
@@ -73,6 +85,7 @@ var (
 
 // The tutorial shows what a command prints in comments, with … for what it leaves out.
 func TestTheTutorialOfTheReadmeWorks(t *testing.T) {
+	t.Parallel()
 	readme, err := os.ReadFile("../README.md")
 	require.NoError(t, err)
 	_, tutorial, _ := strings.Cut(string(readme), "\n## Five minutes with curl\n")

@@ -19,6 +19,7 @@ import (
 
 // TestTheConsoleInABrowser gives each file of console/test a new cluster.
 func TestTheConsoleInABrowser(t *testing.T) {
+	t.Parallel()
 	configs := map[string]localcluster.Config{
 		"walk.spec.ts": {Nodes: 3}, "faults.spec.ts": {Nodes: 3}, "moves.spec.ts": {Nodes: 4}, "roles.spec.ts": {Nodes: 3, Secure: true},
 	}
@@ -28,7 +29,7 @@ func TestTheConsoleInABrowser(t *testing.T) {
 	for _, spec := range specs {
 		name := filepath.Base(spec)
 		t.Run(name, func(t *testing.T) {
-			t.Parallel() // These clusters are nearly idle: the time goes in waiting for a page to look again.
+			t.Parallel()
 			c := launch(t, configs[name])
 			browser := exec.CommandContext(patiently(t), "npx", "playwright", "test", name, "--output", "test-results/"+name)
 			browser.Dir, browser.Env = "../console", append(os.Environ(), "no_proxy=*", "CLUSTER="+c.forBrowser())

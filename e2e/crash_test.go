@@ -14,6 +14,7 @@ import (
 )
 
 func TestKillingEachNodeInTurnLosesNothing(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	l := c.load()
 	for _, n := range c.Nodes {
@@ -26,6 +27,7 @@ func TestKillingEachNodeInTurnLosesNothing(t *testing.T) {
 }
 
 func TestKillingAllNodesLosesNothing(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	l := c.load()
 	for _, reboot := range []bool{false, true} {
@@ -43,6 +45,7 @@ func TestKillingAllNodesLosesNothing(t *testing.T) {
 }
 
 func TestASingleNodeIsACluster(t *testing.T) {
+	t.Parallel()
 	c := found(t, 1)
 	require.Equal(t, []uint64{1}, c.door(0).cluster().Shards[0].Replicas)
 	l := c.load()
@@ -54,6 +57,7 @@ func TestASingleNodeIsACluster(t *testing.T) {
 }
 
 func TestAWipedNodeReturnsByTheSameCommandLine(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	before, l := c.door(0).cluster(), c.load()
 	// The first is the founder, which must not found another cluster.
@@ -71,6 +75,7 @@ func TestAWipedNodeReturnsByTheSameCommandLine(t *testing.T) {
 }
 
 func TestDigestsTellStatesApart(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	before := c.digests()
 	key := c.door(0).start(order{ref: "o-1"})
@@ -101,6 +106,7 @@ func (d door) metric(name string) (value float64) {
 }
 
 func TestAReplicaThatFellBehindTheLogGetsASnapshot(t *testing.T) {
+	t.Parallel()
 	const spare = 1 << 20
 	c := found(t, 3, "--test-log-spare", fmt.Sprint(spare))
 	d, o, behind := c.door(0), order{ref: "o-1"}, c.Nodes[2]
@@ -125,6 +131,7 @@ func TestAReplicaThatFellBehindTheLogGetsASnapshot(t *testing.T) {
 }
 
 func TestRecoverExplainsTheLossBeforeItAcceptsIt(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	o, gone, left := order{ref: "o-1"}, c.Nodes[2], c.Nodes[:2]
 	key, goneID, all := c.door(0).start(o), c.door(2).cluster().Self, groups(c.door(0).cluster())

@@ -17,6 +17,7 @@ func feeFile(version int, tag string) file {
 }
 
 func TestEachBindingFindsItsDecision(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	quote := file{"quote.bpmn", bpmntest.Sketch("quote", `
 		own: businessRuleTask; with calledDecision decisionId fee resultVariable own bindingType deployment

@@ -37,6 +37,7 @@ func shipment(trackingNumber string) object {
 }
 
 func TestTheGoExampleWorksAShipment(t *testing.T) {
+	t.Parallel()
 	c := launch(t, localcluster.Config{Nodes: 1})
 	d, worker := c.door(0), filepath.Join(t.TempDir(), "worker")
 	require.NoError(t, program(t, nil, "go", "build", "-o", worker, "../examples/workers/go").Run())

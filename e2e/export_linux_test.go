@@ -136,6 +136,7 @@ func (c *cluster) requireExported(db *database) {
 }
 
 func TestPostgresGetsEachEventOnceWhateverFails(t *testing.T) {
+	t.Parallel()
 	c, db := found(t, 3), startDatabase(t)
 	l := c.load()
 	progress := func() {
@@ -172,6 +173,7 @@ func TestPostgresGetsEachEventOnceWhateverFails(t *testing.T) {
 }
 
 func TestPostgresIsToldWhenRetentionHasPassedIt(t *testing.T) {
+	t.Parallel()
 	c, db := found(t, 1, "--retention", "1s"), startDatabase(t)
 	d, o := c.door(0), order{ref: "o-1"}
 	e, key := c.export(db), d.start(o)

@@ -23,6 +23,7 @@ func manyProcesses(count, padding int) string {
 
 // Each of these is within the limits, and once left something stuck.
 func TestExtremeModels(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	d := c.door(0)
 

@@ -125,6 +125,7 @@ var fates = map[string]func(d door, key rest.Key, o order){
 }
 
 func TestFoldingAJournalGivesTheStoredState(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	journals := map[rest.Key][]rest.Event{}
 	for name, fate := range fates {

@@ -67,6 +67,7 @@ func TestThreeNodesGrowToNineUnderLoad(t *testing.T) {
 }
 
 func TestADrainedNodeCanBeStoppedAndADeadOneIsReplaced(t *testing.T) {
+	t.Parallel()
 	c := found(t, 5, "--replace-after", "3s")
 	l := c.load()
 	l.advance(300)
@@ -88,6 +89,7 @@ func TestADrainedNodeCanBeStoppedAndADeadOneIsReplaced(t *testing.T) {
 }
 
 func TestANodeThatIsAskedToStopPassesOnItsLeads(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	leads := shares(c.awaitBalance(0, 3), 3)
 	require.NotZero(t, leads[c.door(0).cluster().Self])

@@ -13,6 +13,7 @@ import (
 )
 
 func TestTenThousandItemsOutliveACrashAndAMigration(t *testing.T) {
+	t.Parallel()
 	const items = 10_000
 	c := found(t, 3)
 	engine, err := client.Dial(c.GRPCAddresses())

@@ -13,6 +13,7 @@ import (
 )
 
 func TestOneWorkerOnOneNodeGetsEveryJob(t *testing.T) {
+	t.Parallel()
 	c := found(t, 7)
 	const perRound = 100
 	for worker, wait := range []int{10_000, -1} {
@@ -36,6 +37,7 @@ func TestOneWorkerOnOneNodeGetsEveryJob(t *testing.T) {
 }
 
 func TestANodeThatJoinsLaterServesRequests(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	early := order{ref: "early"}
 	key := c.door(0).start(early)
@@ -54,6 +56,7 @@ func TestANodeThatJoinsLaterServesRequests(t *testing.T) {
 }
 
 func TestANodeMayReturnOnOtherPorts(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	o, n, id := order{ref: "o-1"}, c.Nodes[1], c.door(1).cluster().Self
 	key := c.door(1).start(o)

@@ -25,6 +25,7 @@ func (d door) series() map[string]float64 {
 }
 
 func TestWhatTheDashboardAndTheAlertsNameIsServed(t *testing.T) {
+	t.Parallel()
 	served := found(t, 1).door(0).must(get("/metrics")).body
 	selectors := regexp.MustCompile(`\b((?:millrace|process)_[a-z0-9_]+)(\{[^}]*\})?`)
 	matchers := regexp.MustCompile(`\b(type|code|operation)(?:=~|!=|=)\\?"([^"\\]+)`)
@@ -47,6 +48,7 @@ func TestWhatTheDashboardAndTheAlertsNameIsServed(t *testing.T) {
 }
 
 func TestTheNodesMetricsAddUpToTheClustersWork(t *testing.T) {
+	t.Parallel()
 	const orders = 20
 	c := found(t, 3)
 	before := len(c.door(0).series())
@@ -75,6 +77,7 @@ func TestTheNodesMetricsAddUpToTheClustersWork(t *testing.T) {
 }
 
 func TestAStalledViewShowsAsLag(t *testing.T) {
+	t.Parallel()
 	d := found(t, 1).door(0)
 	const lag = `millrace_replica_view_lag_changes{group="1"}`
 	d.must(post(nil, "/api/v1/shards/1/view/pause"))

@@ -37,6 +37,7 @@ func (r *repeater) everywhere(req request) string {
 }
 
 func TestTheSameWriteThroughEveryNodeHasOneEffect(t *testing.T) {
+	t.Parallel()
 	r := &repeater{found(t, 3), map[request]string{}}
 	d, o := r.door(1), order{ref: "o-1", hold: "PT1H"}
 	var writes []request
@@ -85,6 +86,7 @@ func TestTheSameWriteThroughEveryNodeHasOneEffect(t *testing.T) {
 }
 
 func TestIDsAreRefusedForOtherContent(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	o := order{ref: "o-1"}
 	key := c.door(0).start(o)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestBadInputIsExplainedAndStoresNothing(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	d := c.door(0)
 	key := d.start(order{ref: "o-1"})
@@ -67,6 +68,7 @@ func TestBadInputIsExplainedAndStoresNothing(t *testing.T) {
 }
 
 func TestIncidentsAreRaisedAndResolved(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	d, o := c.door(0), order{ref: "o-1", hold: "soon"}
 	key := d.start(o)

@@ -53,6 +53,7 @@ func (c *cluster) neverInDoubt() (stop func()) {
 }
 
 func TestAStoppingNodeAnswersItsWaitingWorkers(t *testing.T) {
+	t.Parallel()
 	c := found(t, 1)
 	answered := make(chan response)
 	go func() {
@@ -66,6 +67,7 @@ func TestAStoppingNodeAnswersItsWaitingWorkers(t *testing.T) {
 }
 
 func TestARollingRestartLeavesNobodyInDoubt(t *testing.T) {
+	t.Parallel()
 	l := found(t, 3).load()
 	l.roll(l.Nodes, func() {})
 	l.audit()

@@ -43,6 +43,7 @@ func watched(d door) door {
 }
 
 func TestEveryRouteWorks(t *testing.T) {
+	t.Parallel()
 	d := watched(found(t, 3, "--backup-dir", t.TempDir()).door(2))
 	definition := answer[rest.Deployment](d, deployment(orderModel)).Deployments[0].ProcessDefinition
 	require.EqualValues(t, 1, definition.ProcessDefinitionVersion, "an unchanged file got a new version")

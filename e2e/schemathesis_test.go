@@ -68,6 +68,7 @@ func (d door) furnish() (all []rest.Key) {
 }
 
 func TestSchemathesisFindsNo500(t *testing.T) {
+	t.Parallel()
 	c, dir := found(t, 3, "--backup-dir", t.TempDir()), t.TempDir()
 	keys, err := json.Marshal(c.door(0).furnish())
 	require.NoError(t, err)

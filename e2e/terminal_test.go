@@ -3,7 +3,6 @@ package e2e
 import (
 	"bufio"
 	"io"
-	"os/exec"
 	"regexp"
 	"testing"
 
@@ -14,7 +13,8 @@ import (
 )
 
 func TestTheDemoStaysUpAtATerminal(t *testing.T) {
-	demo := exec.CommandContext(patiently(t), binary, "demo")
+	t.Parallel()
+	demo := demoCommand(t)
 	terminal, err := pty.Start(demo)
 	require.NoError(t, err)
 	defer terminal.Close()

@@ -53,6 +53,7 @@ func (l *load) hasLeapt() bool {
 }
 
 func TestARollingUpgradeSwitchesOnlyOnceEveryNodeKnowsHow(t *testing.T) {
+	t.Parallel()
 	next := buildNextRelease(t)
 	l := found(t, 3).load()
 	first, last := l.Nodes[0], l.Nodes[2]

@@ -58,6 +58,7 @@ func (d door) startNamed(businessID string) rest.Key {
 }
 
 func TestPagesGoOnAcrossAFailover(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	var started, seen []rest.Key
 	for i := range 60 {
@@ -81,6 +82,7 @@ func TestPagesGoOnAcrossAFailover(t *testing.T) {
 }
 
 func TestAStalledViewIsNamedAndHoldsNothingUp(t *testing.T) {
+	t.Parallel()
 	c := found(t, 3)
 	d, key := c.door(0), c.door(0).startNamed("first")
 	var stalled rest.Shard
@@ -110,6 +112,7 @@ func TestAStalledViewIsNamedAndHoldsNothingUp(t *testing.T) {
 }
 
 func TestAPageIsFullEvenIfOneShardHasAllOfIt(t *testing.T) {
+	t.Parallel()
 	d, variables := found(t, 3).door(0), object{}
 	for i := range 150 {
 		variables[fmt.Sprint("v", i)] = i
