@@ -34,7 +34,7 @@ test:
 
 # On two cores the simulation outlasts the ten minutes that Go allows by default.
 test-unit:
-	go test -timeout 75m $(UNIT_TESTS)
+	go test -timeout 40m $(UNIT_TESTS)
 
 test-race:
 	@if [ "$$(go env CGO_ENABLED)" = 1 ]; then set -x; go test -race $(RACE_TESTS) && $(TEST_NODES) -race -run '$(RACE_E2E)' ./e2e; \

@@ -27,6 +27,7 @@ func (w *world) beginWithout(hung *node, d time.Duration) uint64 {
 }
 
 func TestABackupOutlivesALeader(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "killed", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 3), func(w *world) {
 			w.startWaiters()
@@ -39,6 +40,7 @@ func TestABackupOutlivesALeader(t *testing.T) {
 }
 
 func TestABackupThatCannotEndFailsAndHindersNoOther(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "hung", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 3), func(w *world) {
 			b := w.awaitBackup(w.beginWithout(w.nodes[0], 70*time.Second))
@@ -54,6 +56,7 @@ func TestABackupThatCannotEndFailsAndHindersNoOther(t *testing.T) {
 }
 
 func TestADamagedPartIsNeverServed(t *testing.T) {
+	t.Parallel()
 	p, name := reliablePlan(1, 3), ""
 	mustHold(t, p, func(w *world) {
 		w.startWaiters()

@@ -42,11 +42,8 @@ type harbour struct {
 // Clients do not repeat what was acknowledged before the backup began. So a mail that
 // is in neither part leaves a shipment waiting for ever.
 func TestABackupUnderLoadRestoresEveryShipmentOnce(t *testing.T) {
-	first, count := *firstSeed, *backupSeeds
-	if *onlySeed != 0 {
-		first, count = *onlySeed, 1
-	}
-	for seed := first; seed < first+count; seed++ {
+	t.Parallel()
+	for _, seed := range seeds(*backupSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h, p := &harbour{witnessed: map[uint64][]record.Event{}}, reliablePlan(seed, []int{6, 3, 7, 6}[seed%4])

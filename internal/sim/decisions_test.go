@@ -26,11 +26,8 @@ func feeFile(edition int) *api.Resource {
 // TestDecisions deploys a decision again and again under the faults of the seeds, while
 // instances call it. Closing the run compares the replicas.
 func TestDecisions(t *testing.T) {
-	first, count := *firstSeed, max(1, *seedCount/20)
-	if *onlySeed != 0 {
-		first, count = *onlySeed, 1
-	}
-	for seed := first; seed < first+count; seed++ {
+	t.Parallel()
+	for _, seed := range seeds(max(1, *seedCount/20)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			q := quotes{editions: map[record.Key]int{}}

@@ -59,6 +59,7 @@ func (w *world) mustNotAnswer(via *node, starts []*record.Call) {
 }
 
 func TestAForgetfulNodeAndAStaleOneAreNoMajority(t *testing.T) {
+	t.Parallel()
 	for _, s := range []amnesia{
 		{record.Kill, record.Rollback, false}, {record.Kill, record.Wipe, false},
 		{record.Reboot, record.Rollback, false}, {record.Reboot, record.Wipe, false},
@@ -82,6 +83,7 @@ func TestAForgetfulNodeAndAStaleOneAreNoMajority(t *testing.T) {
 
 // Two bad disks need not be survived, but the loss must not pass unnoticed.
 func TestTwoWipedNodesWaitForAnOperator(t *testing.T) {
+	t.Parallel()
 	for _, stop := range []record.Kind{record.Kill, record.Reboot} {
 		eachSeed(t, string(stop), func(t *testing.T, seed uint64) {
 			v := play(t, plainPlan(seed, 3), func(w *world) {
@@ -102,6 +104,7 @@ func TestTwoWipedNodesWaitForAnOperator(t *testing.T) {
 }
 
 func TestAnOperatorCanAcceptTheLoss(t *testing.T) {
+	t.Parallel()
 	for _, s := range []amnesia{{stop: record.Kill, disk: record.Wipe}, {stop: record.Reboot, disk: record.Rollback}} {
 		eachSeed(t, s.String(), func(t *testing.T, seed uint64) {
 			v := play(t, plainPlan(seed, 3), func(w *world) {
@@ -138,6 +141,7 @@ func (w *world) acceptLoss(n *node) {
 }
 
 func TestAfterABlackoutAMajorityGoesOnOnlyIfDisksAreTrusted(t *testing.T) {
+	t.Parallel()
 	for _, trust := range []bool{false, true} {
 		eachSeed(t, fmt.Sprint("trust-", trust), func(t *testing.T, seed uint64) {
 			p := plainPlan(seed, 3)
@@ -164,6 +168,7 @@ func TestAfterABlackoutAMajorityGoesOnOnlyIfDisksAreTrusted(t *testing.T) {
 
 // Resetting a blank log to the store gives it a term, which once made it pass for sound.
 func TestALostLogIsNotTrustedForItsStore(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "reboot", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
 		p.trustDisks = true
@@ -184,6 +189,7 @@ func TestALostLogIsNotTrustedForItsStore(t *testing.T) {
 }
 
 func TestATrustedDiskThatTheLeaderBeliesRecovers(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "reboot", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
 		p.trustDisks = true
@@ -212,6 +218,7 @@ func (n *inode) nodeDir() string {
 
 // The two that reboot must not wait for ever to reach the end of a log that is gone.
 func TestAnUncommittedTailMayVanishWithItsDisk(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "wipe", func(t *testing.T, seed uint64) {
 		mustHold(t, plainPlan(seed, 3), func(w *world) {
 			leader, followers := w.nodes[0], w.nodes[1:]
@@ -232,6 +239,7 @@ func TestAnUncommittedTailMayVanishWithItsDisk(t *testing.T) {
 }
 
 func TestAFullDiskRefusesStartsUntilThereIsRoom(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 3} {
 		eachSeed(t, fmt.Sprint(size, "-nodes"), func(t *testing.T, seed uint64) {
 			p := plainPlan(seed, size)
@@ -264,6 +272,7 @@ func TestAFullDiskRefusesStartsUntilThereIsRoom(t *testing.T) {
 
 // Each transfer outlasts several checkpoints, as that of a large shard does.
 func TestASnapshotIsEnoughToCatchUpUnderLoad(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "wipe", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
 		p.sizes.CheckpointBytes, p.sizes.LogSpare, p.syncLatency = 24<<10, 16<<10, 20*time.Millisecond

@@ -11,6 +11,7 @@ import (
 )
 
 func TestTimersAreOnTimeThroughAFailover(t *testing.T) {
+	t.Parallel()
 	// The trouble outlasts the 5 s that a timer has, for all the timers.
 	const timers, timerGap, trouble = 150, 40 * time.Millisecond, 14 * time.Second
 	for name, strike := range map[string]func(w *world, leader, follower *node){
@@ -53,6 +54,7 @@ func TestTimersAreOnTimeThroughAFailover(t *testing.T) {
 }
 
 func TestAHandOverIsNotUndone(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "slow-syncs", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
 		p.syncLatency = 50 * time.Millisecond
@@ -75,6 +77,7 @@ func TestAHandOverIsNotUndone(t *testing.T) {
 
 // Random faults seldom leave one shard dead and another alive for long enough.
 func TestLiveShardsDeliverASignalPastADeadOne(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
 		v := mustHold(t, reliablePlan(seed, 6), func(w *world) {
 			var signals []record.Request
@@ -104,6 +107,7 @@ func TestLiveShardsDeliverASignalPastADeadOne(t *testing.T) {
 }
 
 func TestAReusedSignalIDIsRefusedAfterADetour(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 6), func(w *world) {
 			var impostors []record.Request
@@ -130,6 +134,7 @@ func TestAReusedSignalIDIsRefusedAfterADetour(t *testing.T) {
 }
 
 func TestANodeThatReachesNoReplicaGoesThroughANeighbour(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 6), func(w *world) {
 			cell := w.groups()[1].nodes

@@ -56,16 +56,19 @@ var tickers = []string{"ticker-a", "ticker-b", "ticker-c"}
 
 // TestFamilies runs child instances, throws and timer starts under the faults of the
 // seeds. The rules of `millrace verify` know none of these models, so judgeFamilies does.
-func TestFamilies(t *testing.T) { runFamilies(t, drawPlan, max(1, *seedCount/5)) }
+func TestFamilies(t *testing.T) {
+	t.Parallel()
+	runFamilies(t, drawPlan, max(1, *seedCount/5))
+}
 
-func TestFamiliesWithMoves(t *testing.T) { runFamilies(t, drawMovingPlan, max(1, *seedCount/10)) }
+func TestFamiliesWithMoves(t *testing.T) {
+	t.Parallel()
+	runFamilies(t, drawMovingPlan, max(1, *seedCount/10))
+}
 
 func runFamilies(t *testing.T, draw func(seed uint64) plan, count uint64) {
-	first, name := *firstSeed, t.Name()
-	if *onlySeed != 0 {
-		first, count = *onlySeed, 1
-	}
-	for seed := first; seed < first+count; seed++ {
+	name := t.Name()
+	for _, seed := range seeds(count) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := &families{watching: seed%2 == 1}
@@ -200,6 +203,7 @@ func (f *families) doChores() {
 
 // No single node's death makes a timer start late, twice or not at all.
 func TestTimerStartsOutliveEachNode(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "5-nodes", func(t *testing.T, seed uint64) {
 		var until record.Time
 		w := simulate(t, reliablePlan(seed, 5), logs(), func(w *world) {
@@ -227,6 +231,7 @@ func TestTimerStartsOutliveEachNode(t *testing.T) {
 }
 
 func TestAStartAwaitsItsResultThroughAFailover(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
 			w.open()
@@ -273,6 +278,7 @@ func TestAMessageWithoutAKeyMeetsAWaitForTheEmptyKey(t *testing.T) {
 }
 
 func TestAWorkerCanChangeItsLease(t *testing.T) {
+	t.Parallel()
 	w := simulate(t, reliablePlan(*firstSeed, 3), logs(), func(w *world) {
 		w.open()
 		w.awaitReady()

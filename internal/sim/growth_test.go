@@ -45,6 +45,7 @@ func (w *world) mustBeBalanced(nodes []*node) {
 }
 
 func TestAClusterGrows(t *testing.T) {
+	t.Parallel()
 	for _, sizes := range [][]int{{3, 9}, {1, 2, 3}, {3, 4, 5, 6}} {
 		eachSeed(t, fmt.Sprint(sizes[0], "-to-", sizes[len(sizes)-1]), func(t *testing.T, seed uint64) {
 			mustHold(t, movingPlan(seed, sizes[0]), func(w *world) {
@@ -62,6 +63,7 @@ func TestAClusterGrows(t *testing.T) {
 
 // An operator takes the next node down on this one's word.
 func TestAWipedNodeCountsTheHeirsOfASealedShard(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "3-to-4", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 3), func(w *world) {
 			w.startWaiters()
@@ -98,6 +100,7 @@ func TestAWipedNodeCountsTheHeirsOfASealedShard(t *testing.T) {
 
 // The catalog's nodes are drained one after another, so it ends up on none of its first disks.
 func TestDrainedNodesHoldNothing(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "6-to-3", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 6), func(w *world) {
 			leaving := w.groups()[0].nodes
@@ -120,6 +123,7 @@ func TestDrainedNodesHoldNothing(t *testing.T) {
 }
 
 func TestADeadNodeIsReplacedAfterItsGrace(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "of-the-catalog", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 6), func(w *world) {
 			dead := w.groups()[0].nodes[0]
@@ -141,6 +145,7 @@ func TestADeadNodeIsReplacedAfterItsGrace(t *testing.T) {
 }
 
 func TestANodeReturnsWhenAllThatItKnewHaveLeft(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "fourth", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 4), func(w *world) {
 			starts, old, sleeper := w.startWaiters(), w.others(w.nodes[3]), w.nodes[3]
@@ -170,6 +175,7 @@ func TestANodeReturnsWhenAllThatItKnewHaveLeft(t *testing.T) {
 }
 
 func TestAMoveToADeadNodeUndoesItself(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "fourth", func(t *testing.T, seed uint64) {
 		p := movingPlan(seed, 3)
 		p.replaceAfter = 0
@@ -190,6 +196,7 @@ func TestAMoveToADeadNodeUndoesItself(t *testing.T) {
 
 // The catalog hears nothing of the move's end, and the parent's nodes are gone soon after it.
 func TestAHandOverNeedsNoCatalog(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "3-to-6", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 3), func(w *world) {
 			starts, founders := w.startWaiters(), w.others()
@@ -216,6 +223,7 @@ func TestAHandOverNeedsNoCatalog(t *testing.T) {
 }
 
 func TestEveryHandOverIsStruck(t *testing.T) {
+	t.Parallel()
 	victims := map[string]func(handOver) []*node{
 		"giver": func(h handOver) []*node { return h.givers[:1] },
 		"taker": func(h handOver) []*node { return h.takers[len(h.takers)-1:] },

@@ -42,6 +42,7 @@ func hollowGroups(n *node) (groups []uint64) {
 }
 
 func TestAReplicaCountsBeforeItsSnapshotHasCome(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, slowSnapshots(seed), func(w *world) {
 			starts, restartB := w.hollowOut()
@@ -55,6 +56,7 @@ func TestAReplicaCountsBeforeItsSnapshotHasCome(t *testing.T) {
 
 // B has the state and C the end of the log. B must get that from C, and not skip it.
 func TestAHollowReplicaPassesItsLogOn(t *testing.T) {
+	t.Parallel()
 	for _, wiped := range []bool{false, true} {
 		eachSeed(t, map[bool]string{false: "killed", true: "wiped"}[wiped], func(t *testing.T, seed uint64) {
 			mustHold(t, slowSnapshots(seed), func(w *world) {
@@ -78,6 +80,7 @@ func TestAHollowReplicaPassesItsLogOn(t *testing.T) {
 
 // If B skipped as well, A would have the only copy of what C has skipped.
 func TestOnlyOneReplicaIsHollowAtATime(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, slowSnapshots(seed), func(w *world) {
 			b, c := w.nodes[1], w.nodes[2]

@@ -28,6 +28,7 @@ func reliablePlan(seed uint64, size int) plan {
 }
 
 func TestShardsGoOnWithoutTheCatalog(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "9-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 9), func(w *world) {
 			keepers := w.groups()[0].nodes
@@ -53,6 +54,7 @@ func TestShardsGoOnWithoutTheCatalog(t *testing.T) {
 }
 
 func TestALeaderIsReplacedWhileTheCatalogHasNoMajority(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "9-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 9), func(w *world) {
 			keepers := w.groups()[0].nodes
@@ -71,6 +73,7 @@ func TestALeaderIsReplacedWhileTheCatalogHasNoMajority(t *testing.T) {
 }
 
 func TestANodeJoinsLater(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "fourth", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 3), func(w *world) {
 			late := w.join(1)[0]
@@ -83,6 +86,7 @@ func TestANodeJoinsLater(t *testing.T) {
 }
 
 func TestAWipedNodeThatJoinsOnlyItselfFindsItsCluster(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "founder", func(t *testing.T, seed uint64) {
 		p := reliablePlan(seed, 3)
 		p.joinList = 1
@@ -131,6 +135,7 @@ func TestAWipedNodeThatFoundedItsClusterAloneRejoinsIt(t *testing.T) {
 
 // The stranger has the same address and the same node id, and a longer log.
 func TestANodeOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "stranger", func(t *testing.T, seed uint64) {
 		other := simulate(t, plainPlan(^seed, 3), logs(), func(w *world) {
 			w.open()

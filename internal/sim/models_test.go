@@ -20,21 +20,22 @@ import (
 
 // TestRandomModels runs models with every element under a seed's faults. The rules of
 // verify know only their own models, so it judges these by their journals.
-func TestRandomModels(t *testing.T) { runRandomModels(t, drawPlan, max(1, *seedCount/10)) }
+func TestRandomModels(t *testing.T) {
+	t.Parallel()
+	runRandomModels(t, drawPlan, max(1, *seedCount/10))
+}
 
 func TestRandomModelsWithMoves(t *testing.T) {
+	t.Parallel()
 	runRandomModels(t, drawMovingPlan, max(1, *seedCount/25))
 }
 
 func runRandomModels(t *testing.T, draw func(seed uint64) plan, count uint64) {
-	first, name := *firstSeed, t.Name()
-	if *onlySeed != 0 {
-		first, count = *onlySeed, 1
-	}
+	name := t.Name()
 	var mu sync.Mutex
 	seen := map[string]int{}
 	t.Run("all", func(t *testing.T) {
-		for seed := first; seed < first+count; seed++ {
+		for _, seed := range seeds(count) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				p := troupe{acknowledged: map[uint64][]string{}}
@@ -49,7 +50,7 @@ func runRandomModels(t *testing.T, draw func(seed uint64) plan, count uint64) {
 		}
 	})
 	t.Logf("events: %v", seen)
-	if count >= 50 {
+	if len(seeds(count)) >= 50 {
 		require.Subset(t, slices.Collect(maps.Keys(seen)), strings.Fields(`INSTANCE_COMPLETED INSTANCE_MODIFIED INSTANCE_MIGRATED WAIT_CLOSED
 			JOIN_OPENED FLOWS_DISCARDED MULTI_INSTANCE_COMPLETED MULTI_INSTANCE_TERMINATED COMPLETION_CONDITION_MET ERROR_CAUGHT ESCALATION_CAUGHT
 			COMPENSATION_THROWN TIMER_FIRED SIGNAL_RECEIVED MESSAGE_RECEIVED MESSAGE_CONSUMED CHILD_COMPLETED USER_TASK_CANCELED`))

@@ -10,6 +10,7 @@ import (
 // Each script is played twice, to show that only the sabotage makes it fail.
 
 func TestTheChecksCatchAcknowledgingBeforeTheSync(t *testing.T) {
+	t.Parallel()
 	script := func(w *world) {
 		w.startWaiters()
 		w.blackout()
@@ -26,6 +27,7 @@ func TestTheChecksCatchAcknowledgingBeforeTheSync(t *testing.T) {
 }
 
 func TestTheChecksCatchForgottenRequestIDs(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "lost-replies", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
 		p.length, p.lostReplies = 10*time.Second, 0.2
@@ -37,6 +39,7 @@ func TestTheChecksCatchForgottenRequestIDs(t *testing.T) {
 }
 
 func TestTheChecksCatchReplicasThatDiffer(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "stray-row", func(t *testing.T, seed uint64) {
 		v := play(t, plainPlan(seed, 3), func(w *world) {
 			w.sleep(2 * w.sizes.CheckpointEvery)

@@ -15,11 +15,7 @@ const scriptSeeds = 3
 
 // eachSeed runs a test in parallel for a few seeds, or for the one that -seed names.
 func eachSeed(t *testing.T, name string, test func(t *testing.T, seed uint64)) {
-	first, count := *firstSeed, uint64(scriptSeeds)
-	if *onlySeed != 0 {
-		first, count = *onlySeed, 1
-	}
-	for seed := first; seed < first+count; seed++ {
+	for _, seed := range seeds(scriptSeeds) {
 		t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 			t.Parallel()
 			t.Cleanup(func() {

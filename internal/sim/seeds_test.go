@@ -34,21 +34,35 @@ func logs() io.Writer {
 	return nil
 }
 
-func TestSeeds(t *testing.T) { runSeeds(t, drawPlan, *seedCount) }
+// seeds returns so many from -first-seed on, or the one that -seed names.
+func seeds(count uint64) (all []uint64) {
+	if *onlySeed != 0 {
+		return []uint64{*onlySeed}
+	}
+	for i := range count {
+		all = append(all, *firstSeed+i)
+	}
+	return all
+}
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, drawPlan, *seedCount)
+}
 
 // A run with moves has more nodes and lasts longer.
-func TestSeedsWithMoves(t *testing.T) { runSeeds(t, drawMovingPlan, max(1, *seedCount/3)) }
+func TestSeedsWithMoves(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, drawMovingPlan, max(1, *seedCount/3))
+}
 
 func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
-	first, name := *firstSeed, t.Name()
-	if *onlySeed != 0 {
-		first, count = *onlySeed, 1
-	}
+	name := t.Name()
 	var mu sync.Mutex
 	cases, struck := map[string]int{}, map[string]int{}
 	var latest, longest int64
 	t.Run("all", func(t *testing.T) {
-		for seed := first; seed < first+count; seed++ {
+		for _, seed := range seeds(count) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				w := simulate(t, draw(seed), logs(), (*world).storm)
@@ -69,7 +83,7 @@ func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 		}
 	})
 	t.Logf("faults: %v\ncases: %v\nwith a live majority, the latest timer: %d ms, the longest wait: %d ms", struck, cases, latest, longest)
-	if count >= 100 {
+	if len(seeds(count)) >= 100 {
 		maps.DeleteFunc(cases, func(_ string, n int) bool { return n > 0 })
 		require.Subset(t, slices.Concat(scriptedRules, rulesOutOfReach), slices.Collect(maps.Keys(cases)), "these rules had no case")
 	}
@@ -91,6 +105,7 @@ var rulesOutOfReach = []string{
 }
 
 func TestASeedGivesTheSameRunEveryTime(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/20); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

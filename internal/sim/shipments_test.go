@@ -27,6 +27,7 @@ type shipment struct {
 // Weeks are too many to tick through, so between the moments of interest all
 // the wall clocks are stepped forward together. The monotonic ones are not.
 func TestShipmentsLiveForDaysAndLeaveNothingBehind(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "weeks", func(t *testing.T, seed uint64) {
 		w := simulate(t, plainPlan(seed, 3), logs(), func(w *world) {
 			shipments := w.ship(12)
