@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/nap"
 )
 
 const (
@@ -71,8 +72,8 @@ func finalJournal(ctx context.Context, c *client.Client, s shipment, deadline ti
 		if ended || time.Now().After(deadline) {
 			return journal.Events, nil
 		}
-		if err := sleep(ctx, readInterval); err != nil {
-			return nil, err
+		if !nap.For(ctx, readInterval) {
+			return nil, context.Cause(ctx)
 		}
 	}
 }

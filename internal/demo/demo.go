@@ -10,6 +10,7 @@ import (
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/examples/models"
 	"github.com/millrace-io/millrace/internal/localcluster"
+	"github.com/millrace-io/millrace/internal/nap"
 )
 
 // Nodes is the smallest cluster that survives a crash.
@@ -131,8 +132,8 @@ func (d *demo) restart(ctx context.Context) error {
 // watch shows how business goes, once a second.
 func (d *demo) watch(ctx context.Context, length time.Duration) error {
 	for range length / time.Second {
-		if err := sleep(ctx, time.Second); err != nil {
-			return err
+		if !nap.For(ctx, time.Second) {
+			return context.Cause(ctx)
 		}
 		k, running := d.kestrel, ""
 		for _, n := range d.cluster.Nodes {
@@ -171,12 +172,3 @@ func (d *demo) present(a Account) {
 func (d *demo) narrate(format string, args ...any) { d.printf("\n"+format+"\n", args...) }
 
 func (d *demo) printf(format string, args ...any) { fmt.Fprintf(d.out, format, args...) }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}

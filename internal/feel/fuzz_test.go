@@ -45,14 +45,14 @@ func FuzzJSON(f *testing.F) {
 		f.Add([]byte(raw))
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		v, err := FromJSON(raw)
+		v, err := fromJSON(raw)
 		if err == errDepth {
 			return
 		}
 		require.Equal(t, json.Valid(raw), err == nil)
 		written, err := AppendJSON(nil, v)
 		require.NoError(t, err)
-		again, err := FromJSON(written)
+		again, err := fromJSON(written)
 		require.NoError(t, err)
 		m := unmetered()
 		require.True(t, m.equal(v, again), "%s", written)

@@ -2,23 +2,11 @@ package feel
 
 import (
 	"bytes"
-	"fmt"
 	"strconv"
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
 )
-
-// FromJSON converts one JSON document. A number outside the range of Number becomes null.
-func FromJSON(raw []byte) (v Value, err error) {
-	defer catchAbort(&err)
-	m := unmetered()
-	v, ok := m.decodeJSON(raw)
-	if !ok {
-		return nil, fmt.Errorf("%.64q is not valid JSON", raw)
-	}
-	return v, nil
-}
 
 func (m *machine) decodeJSON(raw []byte) (Value, bool) {
 	m.reserve(len(raw))

@@ -1,11 +1,23 @@
 package feel
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
+
+// fromJSON converts one JSON document. A number outside the range of Number becomes null.
+func fromJSON(raw []byte) (v Value, err error) {
+	defer catchAbort(&err)
+	m := unmetered()
+	v, ok := m.decodeJSON(raw)
+	if !ok {
+		return nil, fmt.Errorf("%.64q is not valid JSON", raw)
+	}
+	return v, nil
+}
 
 func TestJSONIsWrittenBackCompactAndInOrder(t *testing.T) {
 	for input, want := range map[string]string{
@@ -14,7 +26,7 @@ func TestJSONIsWrittenBackCompactAndInOrder(t *testing.T) {
 		`[1.50,-0,1e3,2E-2,9007199254740993]`:         `[1.5,0,1000,0.02,9007199254740993]`,
 		`"\u00e9\/\n\u0001\ud83d\ude00\ud83d"`:        `"é/\n\u0001😀�"`,
 	} {
-		v, err := FromJSON([]byte(input))
+		v, err := fromJSON([]byte(input))
 		require.NoError(t, err)
 		got, err := AppendJSON([]byte("x="), v)
 		require.NoError(t, err)
@@ -35,7 +47,7 @@ func TestInt64TakesOnlyWholeNumbersThatFit(t *testing.T) {
 		"-7": int64(-7), "3.00": int64(3), "1e3": int64(1000), "-9223372036854775808": int64(-1 << 63),
 		"0.5": nil, "9223372036854775808": nil, "1e6000": nil,
 	} {
-		v, err := FromJSON([]byte(input))
+		v, err := fromJSON([]byte(input))
 		require.NoError(t, err)
 		assert.Equal(t, want, orNull(v.(Number).Int64()), input)
 	}

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+
+	"github.com/millrace-io/millrace/internal/nap"
 )
 
 // MaxFrameBytes is the size of the largest frame that Send accepts.
@@ -122,7 +124,7 @@ func (n *Network) serve() {
 }
 
 func (n *Network) sweep() {
-	for sleep(n.ctx, unusedAfter) {
+	for nap.For(n.ctx, unusedAfter) {
 		n.closeUnused()
 	}
 }
@@ -136,15 +138,5 @@ func (n *Network) closeUnused() {
 			delete(n.peers, address)
 		}
 		p.used = false
-	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -3,6 +3,8 @@ package link
 import (
 	"context"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/nap"
 )
 
 const (
@@ -43,7 +45,7 @@ func (p *peer) run(ctx context.Context) {
 			p.network.logger.Info("link to a peer is down; redialing", "peer", p.address, "error", err)
 		}
 		backoff = min(max(2*backoff, minBackoff), maxBackoff)
-		sleep(ctx, backoff)
+		nap.For(ctx, backoff)
 	}
 }
 

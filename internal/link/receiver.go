@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/millrace-io/millrace/internal/nap"
 )
 
 // acknowledgeAfter is how long an acknowledgement waits to cover more pieces.
@@ -78,7 +80,7 @@ func (r *receiver) acknowledge(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if !sleep(ctx, acknowledgeAfter) || r.stream.SendMsg(acknowledgement(r.pieces.Load())) != nil {
+		if !nap.For(ctx, acknowledgeAfter) || r.stream.SendMsg(acknowledgement(r.pieces.Load())) != nil {
 			return
 		}
 	}

@@ -22,7 +22,7 @@ const module = "github.com/millrace-io/millrace/"
 // layers lists the packages from the bottom up, without "internal/". A package
 // may import those on earlier lines only.
 var layers = [][]string{
-	{"console", "folder", "reload", "auth/authtest"},
+	{"console", "folder", "nap", "reload", "auth/authtest"},
 	{"api", "certs", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest", "dmn/dmntest"},
 	{"cycle", "tracing"},
 	{"record", "auth", "gateway/serve", "bpmn", "dmn", "index", "search", "mesh", "loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
@@ -51,7 +51,7 @@ var (
 	replayed = append([]string{"mesh", "replica", "router", "catalog", "dispatch", "steward", "engine"}, pure...)
 	timely   = []string{
 		"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTicker", "time.NewTimer",
-		"context.WithTimeout", "context.WithDeadline", "context.AfterFunc", "sync.WaitGroup", "golang.org/x/sync/errgroup.Group",
+		module + "internal/nap.For", "context.WithTimeout", "context.WithDeadline", "context.AfterFunc", "sync.WaitGroup", "golang.org/x/sync/errgroup.Group",
 		"golang.org/x/sync/errgroup.WithContext",
 	}
 )

@@ -250,7 +250,7 @@ func (h *harness) checkState() {
 	read := journalReader{variables: map[string]json.RawMessage{}}
 	read.merge(described.Variables)
 	require.Equal(h.t, read.variables, h.reader.variables, "the variables that a reader folds")
-	definition, err := DefinitionOf(h.journal)
+	definition, err := definitionOf(h.journal)
 	require.NoError(h.t, err)
 	require.EqualValues(h.t, testDefinition, definition)
 }

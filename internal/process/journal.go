@@ -159,19 +159,3 @@ func Receipts(instanceKey uint64, steps []byte) iter.Seq2[[]byte, Receipt] {
 		}
 	}
 }
-
-// DefinitionOf reads the definition key from the start of a journal, which says
-// what model the rest needs.
-func DefinitionOf(steps []byte) (uint64, error) {
-	var s step
-	var e event
-	if s.read(&reader{data: steps}, 0) {
-		e.kind = eventKind(s.events.below(len(eventKinds)))
-		s.events.uint()
-		e.readFields(&s.events, position{})
-		if !s.events.failed && e.kind == instanceStarted {
-			return e.number, nil
-		}
-	}
-	return 0, fmt.Errorf("start of a journal: %w", errCorrupt)
-}

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -175,7 +176,7 @@ func FuzzReplay(f *testing.F) {
 		}
 		for range Receipts(testKey, data) {
 		}
-		definition, definitionErr := DefinitionOf(data)
+		definition, definitionErr := definitionOf(data)
 		inst := h.blank()
 		events, eventsErr := inst.Events(data, 1)
 		if err := inst.Replay(data); err != nil || len(data) == 0 {
@@ -188,4 +189,20 @@ func FuzzReplay(f *testing.F) {
 		inst.Describe()
 		inst.Snapshot()
 	})
+}
+
+// definitionOf reads the definition key from the start of a journal, which says
+// what model the rest needs.
+func definitionOf(steps []byte) (uint64, error) {
+	var s step
+	var e event
+	if s.read(&reader{data: steps}, 0) {
+		e.kind = eventKind(s.events.below(len(eventKinds)))
+		s.events.uint()
+		e.readFields(&s.events, position{})
+		if !s.events.failed && e.kind == instanceStarted {
+			return e.number, nil
+		}
+	}
+	return 0, fmt.Errorf("start of a journal: %w", errCorrupt)
 }

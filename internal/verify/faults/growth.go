@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/localcluster"
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -83,7 +84,7 @@ func (s *strike) orderDrain(victim *localcluster.Node, cancel bool) (accepted bo
 func (s *strike) insist(try func() bool) {
 	patience, stop := context.WithTimeout(context.WithoutCancel(s.ctx), time.Minute)
 	defer stop()
-	for !try() && sleep(patience, 100*time.Millisecond) {
+	for !try() && nap.For(patience, 100*time.Millisecond) {
 	}
 }
 
@@ -157,7 +158,7 @@ func (s *strike) followLogs() (logs followedLogs) {
 func (logs followedLogs) await(ctx context.Context, line string) *localcluster.Node {
 	ctx, cancel := context.WithTimeout(ctx, handOverPatience)
 	defer cancel()
-	for sleep(ctx, time.Millisecond) {
+	for nap.For(ctx, time.Millisecond) {
 		for _, log := range logs {
 			more, _ := io.ReadAll(log.file) // What could not be read now will be the next time.
 			if log.text = append(log.text, more...); log.node.PID() != 0 && bytes.Contains(log.text, []byte(line)) {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/millrace-io/millrace/internal/localcluster"
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -74,7 +75,7 @@ func setClock(n *localcluster.Node, offset time.Duration) error {
 // Supervise records and restarts each node that ends by itself, until ctx ends.
 func (in *Injector) Supervise(ctx context.Context) {
 	const interval = 250 * time.Millisecond
-	for sleep(ctx, interval) {
+	for nap.For(ctx, interval) {
 		in.mu.Lock()
 		for _, n := range in.Cluster.Nodes {
 			if in.down[n] || n.PID() != 0 {
@@ -104,7 +105,7 @@ type Observer interface {
 func (in *Injector) Run(ctx context.Context, seed uint64, kinds []record.Kind, observer Observer, progress func(*record.Fault)) error {
 	random := rand.New(rand.NewPCG(seed, 2))
 	deck := newDeck(kinds, random)
-	for sleep(ctx, between(random, 2*time.Second, 12*time.Second)) {
+	for nap.For(ctx, between(random, 2*time.Second, 12*time.Second)) {
 		round := deck.deal()
 		// A second bad disk before the first has healed could be a majority.
 		if slices.ContainsFunc(round, func(p plan) bool { return p.kind.BadDisk() }) && !observer.AwaitReady(ctx) {
@@ -133,12 +134,4 @@ func (in *Injector) Run(ctx context.Context, seed uint64, kinds []record.Kind, o
 
 func between(random *rand.Rand, least, most time.Duration) time.Duration {
 	return least + time.Duration(random.Int64N(int64(most-least)+1))
-}
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer, cancel := context.WithTimeout(ctx, d)
-	defer cancel()
-	<-timer.Done()
-	return ctx.Err() == nil
 }

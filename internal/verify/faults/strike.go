@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/localcluster"
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -29,7 +30,7 @@ type strike struct {
 	progress func(*record.Fault)
 }
 
-func (s *strike) hold(least, most time.Duration) { sleep(s.ctx, between(s.random, least, most)) }
+func (s *strike) hold(least, most time.Duration) { nap.For(s.ctx, between(s.random, least, most)) }
 
 func (s *strike) coin() bool { return s.random.IntN(2) == 0 }
 

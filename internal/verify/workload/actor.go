@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/nap"
 )
 
 // An actor is one client, used by one goroutine, with its own stream of choices.
@@ -39,7 +41,7 @@ func (a *actor) millis(least, most time.Duration) time.Duration {
 	return a.between(least, most).Truncate(time.Millisecond)
 }
 
-func (a *actor) linger(most time.Duration) { sleep(a.ctx, a.between(0, most)) }
+func (a *actor) linger(most time.Duration) { nap.For(a.ctx, a.between(0, most)) }
 
 func (a *actor) anyNode() node { return oneOf(a, *a.doors.Load()...) }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -36,7 +37,7 @@ type subject struct {
 // its patience the cluster is plainly broken, and the others try only once.
 func (a *actor) persist(read func() record.Exchange) {
 	began := record.Now()
-	for !read().Conclusive() && !a.exasperated.Load() && sleep(a.ctx, 100*time.Millisecond) {
+	for !read().Conclusive() && !a.exasperated.Load() && nap.For(a.ctx, 100*time.Millisecond) {
 		if a.auditing.Load() && record.Now().Sub(began) > auditPatience {
 			a.exasperated.Store(true)
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -46,7 +47,7 @@ func (w *Workload) meet(ctx context.Context) error {
 
 // watchLayout records each change of layout or leader.
 func (a *actor) watchLayout() {
-	for sleep(a.ctx, layoutInterval) {
+	for nap.For(a.ctx, layoutInterval) {
 		if layout, _, err := a.describe(a.ctx, a.anyNode()); err == nil && len(layout.Shards) > 0 {
 			a.noteLayout(layout)
 		}
@@ -85,7 +86,7 @@ func (w *Workload) Welcome(address string) {
 	n, ctx := node{dial: address, name: address}, w.director.ctx
 	w.joined = append(w.joined, n)
 	w.working.Go(func() {
-		for !w.exchange(ctx, n, get("/readyz"), nil).OK() && sleep(ctx, layoutInterval) {
+		for !w.exchange(ctx, n, get("/readyz"), nil).OK() && nap.For(ctx, layoutInterval) {
 		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -109,7 +110,7 @@ func (w *Workload) awaitRest(ctx context.Context, ready []node) {
 		return !layout.Settled || slices.ContainsFunc(layout.Nodes, func(n record.Node) bool { return n.ID == self && n.Gone }) ||
 			!slices.EqualFunc(before.Shards, layout.Shards, func(a, b record.Shard) bool { return a.ID == b.ID })
 	}
-	for slices.ContainsFunc(ready, restless) && sleep(ctx, layoutInterval) {
+	for slices.ContainsFunc(ready, restless) && nap.For(ctx, layoutInterval) {
 	}
 }
 
@@ -120,7 +121,7 @@ func (w *Workload) readyNodes(ctx context.Context, all []node) (nodes []node) {
 	for i, n := range all {
 		group.Go(func() {
 			reply := w.exchange(ctx, n, get("/readyz"), nil)
-			for !reply.OK() && reply.Done.Sub(since) < recoveryLimit && sleep(ctx, 100*time.Millisecond) {
+			for !reply.OK() && reply.Done.Sub(since) < recoveryLimit && nap.For(ctx, 100*time.Millisecond) {
 				reply = w.exchange(ctx, n, get("/readyz"), nil)
 			}
 			if ready[i] = reply.OK(); ctx.Err() == nil {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -44,7 +45,7 @@ func (a *actor) consume(c *consumer) {
 				other := a.fork()
 				followers.Go(func() { follow(other, page.Rest) })
 			}
-			if page.CaughtUp && (a.auditing.Load() || !sleep(a.ctx, feedInterval)) {
+			if page.CaughtUp && (a.auditing.Load() || !nap.For(a.ctx, feedInterval)) {
 				break
 			}
 		}

@@ -107,13 +107,3 @@ func (w *Workload) roundTrip(ctx context.Context, to node, m message) (*http.Res
 	body, err := io.ReadAll(response.Body)
 	return response, body, err
 }
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -34,7 +35,7 @@ func (w *Workload) lossRate() float64 {
 
 // makeMischief injects the faults that need no access to the nodes, until ctx ends.
 func (a *actor) makeMischief(ctx context.Context) {
-	for turn := 0; sleep(ctx, a.between(2*time.Second, 8*time.Second)); turn++ {
+	for turn := 0; nap.For(ctx, a.between(2*time.Second, 8*time.Second)); turn++ {
 		fault := record.Fault{From: record.Now().UTC()}
 		switch turn % 3 {
 		case 0:
@@ -49,7 +50,7 @@ func (a *actor) makeMischief(ctx context.Context) {
 		fault.Until = record.Now().UTC()
 		a.log.Write(record.Entry{Fault: &fault})
 		if turn%3 == 2 {
-			sleep(ctx, time.Minute)
+			nap.For(ctx, time.Minute)
 		}
 	}
 }
@@ -57,7 +58,7 @@ func (a *actor) makeMischief(ctx context.Context) {
 func (a *actor) spell(ctx context.Context, on *atomic.Bool) {
 	on.Store(true)
 	defer on.Store(false)
-	sleep(ctx, a.between(3*time.Second, 6*time.Second))
+	nap.For(ctx, a.between(3*time.Second, 6*time.Second))
 }
 
 // flood describes its effect, if it had one.

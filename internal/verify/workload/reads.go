@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -168,7 +169,7 @@ func (a *actor) follow(key record.Key, until string) (found event) {
 		if untilProbe := due.Add(-earlyProbe).Sub(record.Now()); untilProbe > 0 && untilProbe < 5*time.Second {
 			wait, pause = untilProbe, 2*earlyProbe
 		}
-		if found.Version != 0 || !sleep(ctx, wait) {
+		if found.Version != 0 || !nap.For(ctx, wait) {
 			return found
 		}
 	}

@@ -3,6 +3,7 @@ package workload
 import (
 	"time"
 
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -54,7 +55,7 @@ func (a *actor) keepVigil() {
 	parts := []func(*actor){func(a *actor) { a.signal(name) }}
 	for _, key := range keys {
 		parts = append(parts, func(a *actor) {
-			sleep(a.ctx, overdue)
+			nap.For(a.ctx, overdue)
 			a.readJournal(key, 1)
 		})
 	}

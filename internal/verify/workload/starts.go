@@ -3,6 +3,7 @@ package workload
 import (
 	"time"
 
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -36,7 +37,7 @@ func (a *actor) windClock() {
 		a.linger(5 * time.Second)
 		a.insist(revision(2, turns))
 	} else {
-		sleep(a.ctx, manyTurns*beat) // The audit needs it to have run down.
+		nap.For(a.ctx, manyTurns*beat) // The audit needs it to have run down.
 	}
 }
 

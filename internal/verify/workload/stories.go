@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -114,7 +115,7 @@ func (a *actor) raceTimer() {
 	}
 	a.together(func(a *actor) { a.follow(key, record.InstanceCompleted) }, func(a *actor) {
 		if a.chance(0.5) {
-			sleep(a.ctx, delay+a.between(-60*time.Millisecond, 20*time.Millisecond))
+			nap.For(a.ctx, delay+a.between(-60*time.Millisecond, 20*time.Millisecond))
 			a.finish(key)
 		}
 	})
@@ -241,7 +242,7 @@ func (a *actor) broadcast() {
 	if a.chance(0.4) {
 		// A read this late proves a delivery to be overdue without the engine's clock,
 		// and a signal this late may meet a shard that has died under its listeners.
-		sleep(a.ctx, overdue)
+		nap.For(a.ctx, overdue)
 		for key := range listeners {
 			a.readJournal(key, 1)
 		}

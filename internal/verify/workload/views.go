@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -153,7 +154,7 @@ func (a *actor) auditViews() {
 
 // meddleWithViews stalls and rebuilds the views of single replicas, mostly leaders, until ctx ends.
 func (a *actor) meddleWithViews(ctx context.Context) {
-	for sleep(ctx, a.between(2*time.Second, 10*time.Second)) {
+	for nap.For(ctx, a.between(2*time.Second, 10*time.Second)) {
 		layout := a.Layout()
 		shard := oneOf(a, layout.Shards...)
 		replica := oneOf(a, shard.Replicas...)
@@ -167,8 +168,8 @@ func (a *actor) meddleWithViews(ctx context.Context) {
 			ordered = order("rebuild")
 		} else {
 			fault.Kind, ordered = record.StallView, order("pause")
-			sleep(ctx, a.between(time.Second, 8*time.Second))
-			for !ordered.Refused() && !order("resume").Conclusive() && sleep(a.ctx, 200*time.Millisecond) {
+			nap.For(ctx, a.between(time.Second, 8*time.Second))
+			for !ordered.Refused() && !order("resume").Conclusive() && nap.For(a.ctx, 200*time.Millisecond) {
 			}
 		}
 		if fault.Until = record.Now().UTC(); ordered.OK() {

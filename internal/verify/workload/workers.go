@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -32,7 +33,7 @@ func (a *actor) poll(jobType string, via func() node) {
 		}
 		reply := a.exchange(a.ctx, via(), m, &answer)
 		if !reply.OK() {
-			sleep(a.ctx, 50*time.Millisecond)
+			nap.For(a.ctx, 50*time.Millisecond)
 		}
 		for _, job := range answer.Jobs {
 			lease := record.Lease{Exchange: reply.Exchange, Job: job.JobKey, Instance: job.ProcessInstanceKey, Timeout: leaseLength}
@@ -62,7 +63,7 @@ func (a *actor) handle(lease record.Lease) {
 	case draw < 0.86:
 		// The worker dies, and the lease runs out.
 	case draw < 0.90:
-		sleep(a.ctx, leaseLength+a.between(-500*time.Millisecond, 500*time.Millisecond))
+		nap.For(a.ctx, leaseLength+a.between(-500*time.Millisecond, 500*time.Millisecond))
 		complete(a)
 	case draw < 0.97:
 		a.write(record.Request{Op: record.Fail, Target: lease.Job, Retries: 2})
@@ -100,7 +101,7 @@ const quietPeriod = leaseLength + 5*time.Second + pollLength
 func (w *Workload) awaitQuiet(ctx context.Context) {
 	w.stir(0)
 	for w.jobsInHand.Load() > 0 || record.Now().Sub(record.Time(w.lastStirred.Load())) < quietPeriod {
-		if !sleep(ctx, 100*time.Millisecond) {
+		if !nap.For(ctx, 100*time.Millisecond) {
 			return
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -137,7 +138,7 @@ func (w *Workload) Run(ctx context.Context, rate float64) {
 	deployer, gremlin := w.director.fork(), w.director.fork()
 	w.running.Go(func() { gremlin.makeMischief(ctx) })
 	w.running.Go(func() {
-		for revision := 1; sleep(ctx, deployInterval); revision++ {
+		for revision := 1; nap.For(ctx, deployInterval); revision++ {
 			deployer.redeploy(revision)
 		}
 	})
@@ -152,7 +153,7 @@ func (w *Workload) Run(ctx context.Context, rate float64) {
 
 func (a *actor) tell(ctx context.Context, rate float64, repertoire []func(*actor)) {
 	slots := make(chan struct{}, int(rate*backlog.Seconds())+1)
-	for next := time.Now(); sleep(ctx, time.Until(next)) && a.ctx.Err() == nil; {
+	for next := time.Now(); nap.For(ctx, time.Until(next)) && a.ctx.Err() == nil; {
 		next = next.Add(time.Duration(a.random.ExpFloat64() / rate * float64(time.Second)))
 		teller := a.fork()
 		select {

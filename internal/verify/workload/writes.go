@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/nap"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -143,7 +144,7 @@ func (a *actor) call(to node, r record.Request) record.Call {
 	a.noteKey(call)
 	if call.Lost {
 		if a.lateReplies.Load() {
-			sleep(a.ctx, a.between(2*time.Second, 15*time.Second))
+			nap.For(a.ctx, a.between(2*time.Second, 15*time.Second))
 		}
 		return record.Call{Request: r}
 	}
@@ -153,7 +154,7 @@ func (a *actor) call(to node, r record.Request) record.Call {
 // insist sends r through one node after another until the answer is conclusive.
 func (a *actor) insist(r record.Request) record.Call {
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
-		if call := a.call(a.anyNode(), r); call.Conclusive() || !sleep(a.ctx, a.between(pause/2, pause)) {
+		if call := a.call(a.anyNode(), r); call.Conclusive() || !nap.For(a.ctx, a.between(pause/2, pause)) {
 			return call
 		}
 	}
