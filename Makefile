@@ -29,7 +29,7 @@ demo: build
 
 # First, all at once, what does not mind waiting for a core. Then the real nodes, with the machine to themselves.
 test:
-	$(MAKE) -j --output-sync test-unit lint lint-console tools
+	$(MAKE) -j test-unit lint lint-console tools
 	$(MAKE) -j1 test-race test-cluster test-e2e test-disk
 
 # On two cores the simulation outlasts the ten minutes that Go allows by default.

@@ -2,6 +2,9 @@ module github.com/millrace-io/millrace
 
 go 1.26.4
 
+// npm may be writing there while Go lists the packages.
+ignore ./console/node_modules
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/anishathalye/porcupine v1.3.1
