@@ -39,8 +39,7 @@ reuses the last one's token. Protobuf events and a map of variables were not bui
 ## What went wrong
 - A step's work is counted, and past a limit the rest waits behind a timer. At first a request's own
   bytes counted too, so a 1 MiB request paused its instance before the next element.
-- FEEL does not say how much of its budget an evaluation used. With a flat charge, an endless loop
-  around a nested filter over 300 numbers made one step take 2.4 s. Expressions that can loop are now
-  charged a tenth of a step each, and that step takes 0.1 s. This is a guess from the source text: it
-  pauses cheap loops too soon, and misses a costly built-in function. Counting FEEL's own steps
-  would be better.
+- FEEL did not say how much of its budget an evaluation used. With a flat charge, an endless loop
+  around a nested filter over 300 numbers made one step take 2.4 s. Expressions that can loop were then
+  charged a tenth of a step each, and that step took 0.1 s. That was a guess from the source text: it
+  paused cheap loops too soon, and missed a costly built-in function. FEEL's own steps are counted now.

@@ -33,5 +33,5 @@ walks from the first.
 - If one instance has two waits for the same name and key, and a message expires between their
   openings, the order of messages and the claim of the older wait conflict when its news is the slower.
   The claim wins: the instance takes the older message second.
-- A publication is acknowledged when it is stored. It waits for the signal waits of an instance that it starts,
-  but not for those that a waiting instance opens on taking it.
+- A publication did not wait for the signal waits that a waiting instance opens on taking it.
+  [Now it does](signal-detour.md#waits-that-a-message-or-a-signal-opens).

@@ -27,22 +27,8 @@ between the moments of interest, and leaves the monotonic ones alone.
 
 ## What it found
 
-| symptom | cause |
-|---|---|
-| A refused start existed. | A repeated frame was logged after its first copy had been refused. |
-| 504 with a live majority. | No refusal could be final once an attempt was lost. Writes now name a term and ascend by caller. |
-| 504 after 7 s with a flapping leader. | Each lost frame cost 2.5 s. The mesh now notices gaps. |
-| A shard without a leader for good. | Rebooted replicas waited to reach an uncommitted tail whose disk had been wiped. |
-| A replica fetched snapshots for ever. | The leader was never told that one had been installed. |
-| A timer 10 s late. | Delayed heartbeats of a paused leader kept its followers from standing. |
-| A job leased twice. | Needless elections: a hand-over undone within a tick, and a second proof after a snapshot. |
-| Time dragged by 200 ms. | Two clocks were allowed to differ by 250 ms. Now it is 100. |
-| Answers after 10 s. | Each step of a request had its own deadline. |
-| Raft panicked under `--trust-disks`. | A blank log passed for sound, and so did one without its end. |
-| `--trust-disks` did not trust. | The removal of a flag file was not synced. |
-| Deleted instances in an idle view. | Only a new entry caused a checkpoint. |
-
-After those, seeds 1 to 5,000 pass, in 380 s on 8 cores. With a live majority the latest timer was
+[testing.md](../docs/testing.md#bugs-that-were-found) lists the bugs. After the first twelve, seeds 1 to 5,000 passed,
+in 380 s on 8 cores. With a live majority the latest timer was
 2.7 s late, and the longest wait of a request was 7.0 s. In the scripted failovers, at three seeds
 each, the latest timer was 1.0 s late with the leader killed, paused or mute, 1.4 s with its disk slow
 and 2.2 s with it deaf.

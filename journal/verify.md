@@ -60,8 +60,10 @@ Each was judged by someone who had not written the change.
 | Random models also send messages early (`83b77ff`). | Stricter. It adds to the workload and keeps the check of coverage. |
 | "No row left" exempts the view's new table, and two tables of a moved shard (`5a82966`, `b7dc3dd`). | As strict. The first replaces the old exemption, and the others apply only with moves. |
 | The families wait 6 s before their tickers are deleted (`c49ae9e`). | Sound: the old rule demanded a turn that was not yet owed. A ticker must still fire, and stop within 5 s. |
+| A shard counts as down only in ticks that faults cover wholly (`69f9f78`). | **Laxer,** though the old rule was wrong to overlook a gap between faults. It also excused up to a tick at each end of a fault, and two faults that overlap within a tick, and took cases from `live-shards-keep-pace`. Three planted violations passed. The old rule is back, less only the cases that the faults' exact times refute, and scripts keep the three. |
+| 22 rules need no case in the simulation's seeds (`69f9f78`). | As strict. All came with that commit, none has a case in any of the 666 seeds, and a violation of one would still fail a seed. Each must reject a planted violation. But no test demands that a real engine gives each of them a case: `verify` asks that only of each promise. |
 
 Two failing seeds went away only because later commits shifted them. Seed 388 was the checker's fault: it took a node for
-stopped through a gap of 51 ms between two pauses. A shard now counts as down only in ticks that faults cover wholly, and a
+stopped through a gap of 51 ms between two pauses. A shard now counts as down only by the exact times of its faults, and a
 script keeps the case. Seed 131 with moves, at `b7dc3dd`, was the engine's: a wiped node said that it was ready
 between the end of a shard and the fork of its heir. With `c49ae9e` applied there, that seed meets the same wipe and holds.

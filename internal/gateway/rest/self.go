@@ -107,7 +107,7 @@ func (route selfRoute) serve(self Self, w http.ResponseWriter, r *http.Request) 
 func (s schemas) selfOperation(r selfRoute) dict {
 	return dict{
 		"operationId": operationID(r.summary), "summary": r.summary,
-		"description": "Speaks of the node that is asked, and of no other. Shard 0 is the catalog.",
+		"description": "Speaks of the node that is asked, and of no other. The catalog goes by the catalogGroup of the cluster.",
 		"parameters":  []dict{pathParameter("id")},
 		"responses": dict{
 			"200": dict{"description": "OK.", "content": s.content(jsonType, r.reply)},
