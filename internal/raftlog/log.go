@@ -61,6 +61,8 @@ type Log struct {
 	end int64
 	// chain is the last finished batch's chain value, or zero in a blank log.
 	chain uint64
+	// carriedTo is about where the entries end that were last carried forward.
+	carriedTo int64
 
 	pending     bool
 	outstanding *Batch
@@ -122,7 +124,9 @@ func (l *Log) Take() *Batch {
 		panic("raftlog: Take called before the previous batch was finished")
 	}
 	b := &Batch{log: l, previous: l.chain, start: l.end}
-	b.segment, b.opensSegment = l.segmentFor(l.stagedBytes())
+	if b.segment, b.opensSegment = l.segmentFor(l.stagedBytes()); b.opensSegment {
+		l.carryForward()
+	}
 	for _, g := range l.groups {
 		// A segment's first batch restates every group, so that replay can begin there.
 		if b.opensSegment || g.changed() {

@@ -85,6 +85,23 @@ func TestOnlyUnreleasedEntriesPinTheLog(t *testing.T) {
 	require.NoError(t, want.differsFrom(t, r.Group(1)))
 }
 
+func TestAStuckGroupDoesNotKeepTheOthersEntries(t *testing.T) {
+	r := newRig(t)
+	r.Group(1).SetHardState(7, 3, 0)
+	r.grow(1, 5)
+	r.Group(1).SetHardState(7, 3, 3)
+	r.Group(1).Release(2)
+	want := groupModel{hard: hardState{7, 3, 3}, base: entryID{2, 1}, entries: allEntries(t, r.Group(1))[2:]}
+	for range 700 {
+		r.grow(2, 1)
+		r.Group(2).Release(r.Group(2).last())
+		require.Less(t, r.Bytes(), (stuckFactor+1)*r.settings.SpareBytes)
+	}
+	require.NoError(t, want.differsFrom(t, r.Group(1)))
+	r.restore(r.backup())
+	require.NoError(t, want.differsFrom(t, r.Group(1)))
+}
+
 func TestOnlyRecentEntriesAreServedFromMemory(t *testing.T) {
 	r := newRig(t)
 	r.grow(1, 100)
