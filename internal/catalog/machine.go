@@ -122,6 +122,10 @@ func (m *Machine) changeResources(cmd *record.CatalogCommand) *api.Response {
 		row, _ = answer.MarshalVT()
 		m.rows.Insert(answerKey, row)
 	}
+	// The node that announces the change may have a copy too old to list them all.
+	for _, member := range m.current.Members {
+		answer.Deployment.UnreachedNodes = append(answer.Deployment.UnreachedNodes, member.Id)
+	}
 	return &api.Response{Key: answer.Deployment.Key, Result: &api.Response_Deployment{Deployment: answer.Deployment}}
 }
 

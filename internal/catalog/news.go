@@ -149,21 +149,23 @@ func (n *Newsroom) review() {
 }
 
 // Announce brings a version to every node, and names those not reached in time. It does not
-// wait for those that are gone.
-func (n *Newsroom) Announce(version uint64, done func(unreached []uint64)) {
+// wait for those that are gone, nor for those of the catalog's members that this node's copy lacks.
+func (n *Newsroom) Announce(version uint64, members []uint64, done func(unreached []uint64)) {
 	began := n.Runtime.Now()
 	n.await(version, []uint64{n.Self}, AnnounceFor, func([]uint64) {
-		var everyone, gone []uint64
-		for _, member := range n.Copy.Map().Members {
+		m := n.Copy.Map()
+		var everyone []uint64
+		away := slices.DeleteFunc(members, func(id uint64) bool { return m.Member(id) != nil })
+		for _, member := range m.Members {
 			if member.Gone {
-				gone = append(gone, member.Id)
+				away = append(away, member.Id)
 				continue
 			}
 			everyone = append(everyone, member.Id)
 			// A node that had it may have lost it with its disk.
 			delete(n.has, member.Id)
 		}
-		n.await(version, everyone, began+AnnounceFor-n.Runtime.Now(), func(lacking []uint64) { done(append(lacking, gone...)) })
+		n.await(version, everyone, began+AnnounceFor-n.Runtime.Now(), func(lacking []uint64) { done(append(lacking, away...)) })
 	})
 }
 

@@ -33,7 +33,7 @@ func (e *Engine) changeResources(cmd *record.Command, change *record.CatalogComm
 			done(response)
 			return
 		}
-		e.newsroom.Announce(deployed.Key, func(unreached []uint64) {
+		e.newsroom.Announce(deployed.Key, deployed.UnreachedNodes, func(unreached []uint64) {
 			deployed.UnreachedNodes = unreached
 			done(response)
 		})

@@ -85,6 +85,25 @@ func TestANodeJoinsLater(t *testing.T) {
 	})
 }
 
+// A node that cannot save the catalog has not heard of those that joined since.
+func TestADeploymentNamesUnreachedNodesThatItsOwnNodeDoesNotKnow(t *testing.T) {
+	eachSeed(t, "fifth", func(t *testing.T, seed uint64) {
+		mustHold(t, movingPlan(seed, 4), func(w *world) {
+			via := w.others(w.groups()[0].nodes...)[0]
+			endFault := w.logFault(record.SlowDisk, "full", []*node{via}, nil)
+			via.space = space{scarce: true, filling: true}
+			late := w.join(1)[0]
+			w.must(w.eventually(10*time.Second, func() bool { return w.catalog().MemberAt(late.address) != nil }), "%s has not joined", late)
+			restart := w.stop(record.Kill, late)
+			deploy := w.call(via, w.identify(record.Request{Op: record.Deploy, Process: revised}))
+			w.must(deploy.OK() && slices.Contains(deploy.Unreached, 5), "the deployment got %s with %v unreached", deploy.Exchange, deploy.Unreached)
+			via.space = space{}
+			endFault()
+			restart()
+		})
+	})
+}
+
 func TestAWipedNodeThatJoinsOnlyItselfFindsItsCluster(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "founder", func(t *testing.T, seed uint64) {
