@@ -103,7 +103,10 @@ func (r *Runner) evaluateName(what string, text bpmn.Text) (string, *failure) {
 
 // evaluateKey gives a correlation key, which may be the empty string.
 func (r *Runner) evaluateKey(text bpmn.Text) (string, *failure) {
-	value, f := r.evaluateText(text)
+	if text.Expression == nil {
+		return text.Static, nil
+	}
+	value, f := r.evaluate(text.Expression)
 	if f != nil {
 		return "", f
 	}

@@ -251,3 +251,17 @@ note -> read`, "")
 	require.LessOrEqual(t, h.live.load(), deafLoad+eventLoad)
 	require.NotEmpty(t, h.live.inbox["note"], "the later messages are kept")
 }
+
+func TestAChildsEscalationsPassAnOverfullInstanceBy(t *testing.T) {
+	h, _ := started(t, `
+call: callActivity; call child
+noted: boundaryEvent; on call; escalation SLOW; non-interrupting
+read: serviceTask; job read
+start -> call
+noted -> read`, "")
+	call := h.live.waits[0].ID
+	for range deafLoad {
+		h.runner.CatchFromChild(h.live, Cause{Time: 1}, call, Thrown{Escalation: true, Code: "SLOW"})
+	}
+	require.LessOrEqual(t, h.live.load(), deafLoad+eventLoad)
+}
