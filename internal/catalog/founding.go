@@ -67,7 +67,7 @@ type Greeter struct {
 	host     string
 	founding bool
 	nextLog  time.Duration
-	// listensUntil is the earliest that it founds a cluster.
+	// listensUntil is the earliest that it takes itself to be alone.
 	listensUntil time.Duration
 }
 
@@ -84,9 +84,7 @@ func NewGreeter(config GreeterConfig) *Greeter {
 	}
 	g.nextLog = g.Runtime.Now() + 3*time.Second
 	g.Loop.Post(g.sayHello)
-	if g.needsNoOther() {
-		g.listensUntil = g.Runtime.Now() + aloneAfter
-	}
+	g.listensUntil = g.Runtime.Now() + aloneAfter
 	return g
 }
 
@@ -94,12 +92,12 @@ func (g *Greeter) needsNoOther() bool { return g.Expect == 1 && len(g.Join) == 1
 
 func (g *Greeter) dialed() []string { return slices.Concat(g.Join, g.Former) }
 
-// Overhear is told of a frame that only the members of a cluster send each other.
-func (g *Greeter) Overhear() {
-	if g.needsNoOther() {
-		g.listensUntil = g.Runtime.Now() + invitedWithin
-	}
-}
+// Overhear is told of a frame that only the members of a cluster send each other, while
+// the node knows of no other member.
+func (g *Greeter) Overhear() { g.listensUntil = g.Runtime.Now() + invitedWithin }
+
+// Listening reports whether it is too early for such a node to conclude that there is none.
+func (g *Greeter) Listening() bool { return g.Runtime.Now() < g.listensUntil }
 
 func (g *Greeter) member() bool { return g.Copy.Map().Admitted(g.Self.PeerAddress) != nil }
 
@@ -205,7 +203,7 @@ func (g *Greeter) fresh() (members []*record.Member) {
 }
 
 func (g *Greeter) maybeFound() {
-	if len(g.met) < g.Expect || len(g.silent()) > 0 || g.Runtime.Now() < g.listensUntil {
+	if len(g.met) < g.Expect || len(g.silent()) > 0 || g.needsNoOther() && g.Listening() {
 		return
 	}
 	// Nodes may spell the same addresses differently, so they go by who answered.

@@ -169,6 +169,20 @@ func (n *Newsroom) Announce(version uint64, members []uint64, done func(unreache
 	})
 }
 
+// Canvass asks the members that may have a later version than this node, and returns them.
+// behind says that one is known to have, or that the copy may be from before any joined.
+func (n *Newsroom) Canvass() (unsure []uint64, behind bool) {
+	m := n.Copy.Map()
+	for _, member := range m.Members {
+		version, heard := n.has[member.Id]
+		if ahead := version > m.Version(); member.Id != n.Self && (ahead || !heard && !member.Gone) {
+			unsure, behind = append(unsure, member.Id), behind || ahead
+			n.tell(member.Id, mesh.Soon, true)
+		}
+	}
+	return unsure, behind || len(m.Members) == 1 && n.Greeter.Listening()
+}
+
 // Refresh makes the copy as new as the catalog is now, and says whether it could.
 func (n *Newsroom) Refresh(done func(ok bool)) {
 	if n.next = append(n.next, done); n.refreshing {

@@ -154,7 +154,9 @@ func (e *Engine) Receive(frame []byte, done func()) {
 		if len(frame) > 0 && frame[0] == catalog.GreetingFrame {
 			e.greeter.Receive(frame)
 		} else if e.mesh != nil {
-			e.mesh.Receive(frame)
+			if e.mesh.Receive(frame); len(e.copy.Map().Members) == 1 {
+				e.greeter.Overhear()
+			}
 		} else {
 			e.greeter.Overhear()
 		}
@@ -226,6 +228,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
 		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Yield: e.Yield, Strict: e.Strict},
+		Canvass:     func() ([]uint64, bool) { return e.newsroom.Canvass() },
 		Established: e.finishMove, Abandoned: e.abandonMove, CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
 	})
 	if err != nil {

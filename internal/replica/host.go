@@ -51,6 +51,9 @@ type Config struct {
 	// Established says that this node leads a move's first heir, and Abandoned that it leads a
 	// group that has given up a move. They are called each tick until an Arrangement has the news.
 	Established, Abandoned func(move uint64)
+	// Canvass asks the other nodes for a later catalog. It returns those that may have one,
+	// and whether there is a sign of it.
+	Canvass func() (unsure []uint64, behind bool)
 	// Fatal stops the node.
 	Fatal func(error)
 }

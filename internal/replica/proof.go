@@ -44,7 +44,12 @@ type proof struct {
 	alsoLost []uint64
 	// bound says that the replica runs, held to the floor.
 	bound bool
+	// canvassed counts the ticks for which an only replica has been asking around, from one.
+	canvassed int
 }
+
+// canvassTicks is how long an only replica waits for silent nodes, unless it knows of a loss.
+const canvassTicks = 30
 
 func comparePositions(a, b store.Position) int {
 	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
@@ -62,9 +67,23 @@ func (g *group) prove() {
 	default:
 		g.applier.note(flagLost, p.lost, func() {
 			p.nonce, p.awaited, p.ends = g.host.Rand.Uint64(), g.others(), map[uint64]store.Position{}
-			g.sendProbes()
-			g.concludeIfAnswered()
+			if len(p.awaited) == 0 {
+				g.canvass()
+			} else {
+				g.sendProbes()
+			}
 		})
+	}
+}
+
+// canvass is the proof of a group's only replica. Its disk may be from before the group
+// moved on to more nodes, and then any of those has a later catalog, which ends it here too.
+func (g *group) canvass() {
+	p, behind := &g.proof, false
+	p.awaited, behind = g.host.Canvass()
+	knowsOfLoss := p.lost && g.log.HardState().GetTerm() > 0
+	if p.canvassed++; !behind && (len(p.awaited) == 0 || !knowsOfLoss && p.canvassed > canvassTicks) {
+		g.conclude()
 	}
 }
 
@@ -141,6 +160,7 @@ func (g *group) concludeIfAnswered() {
 
 func (g *group) conclude() {
 	p := &g.proof
+	p.awaited, p.canvassed = nil, 0
 	// With no term anywhere, the group is new and nothing was ever promised. An heir takes one
 	// all the same: it may stay empty for long, and a reboot must not make it look wiped.
 	if hard := g.log.HardState(); max(p.term, hard.GetTerm()) > 0 || g.Origin.inherits() {
@@ -170,7 +190,9 @@ func (g *group) vouch(then func()) {
 }
 
 func (g *group) tickProof() {
-	if g.squared {
+	if g.proof.canvassed > 0 {
+		g.canvass()
+	} else if g.squared {
 		g.sendProbes()
 		if g.proof.bound && g.reachedFloor() {
 			g.vouch(func() {})
@@ -194,7 +216,6 @@ func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
 	}
 	silent := g.proof.awaited
 	g.logger.Warn("an operator accepted the loss of writes that only these nodes hold", "nodes", silent)
-	g.proof.awaited = nil
 	g.conclude()
 	return silent, nil
 }
