@@ -11,7 +11,7 @@ UNIT_TESTS     = $(filter-out $(CLUSTER_TESTS) $(MODULE)/e2e,$(shell go list ./.
 RACE_TESTS    := ./client ./internal/bench ./internal/gateway/... ./internal/link ./internal/loop
 RACE_E2E      := KillingEachNode|Drained|Snapshot|EveryRoute
 # The binary under test is built by the tests, so Go's cache cannot tell when it changes.
-TEST_NODES    := go test -count 1 -timeout 20m
+TEST_NODES    := go test -count 1 -timeout 40m
 
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3

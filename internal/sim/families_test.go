@@ -263,6 +263,7 @@ func TestAStartAwaitsItsResultThroughAFailover(t *testing.T) {
 }
 
 func TestAMessageWithoutAKeyMeetsAWaitForTheEmptyKey(t *testing.T) {
+	t.Parallel()
 	w := simulate(t, reliablePlan(*firstSeed, 3), logs(), func(w *world) {
 		w.open()
 		w.awaitReady()

@@ -10,6 +10,7 @@ import (
 
 // The older disk has the only replica of groups that have ended since, and so no fellow to ask.
 func TestAFounderDoesNotReviveTheGroupsThatItHeldAlone(t *testing.T) {
+	t.Parallel()
 	for _, known := range []int{0, 3} {
 		for _, stop := range []record.Kind{record.Kill, record.Reboot} {
 			eachSeed(t, fmt.Sprint(stop, "-knowing-", known), func(t *testing.T, seed uint64) {

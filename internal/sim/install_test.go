@@ -8,6 +8,7 @@ import (
 )
 
 func TestASnapshotThatCannotBeInstalledIsFetchedAgain(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, slowSnapshots(seed), func(w *world) {
 			c := w.nodes[2]
@@ -24,6 +25,7 @@ func TestASnapshotThatCannotBeInstalledIsFetchedAgain(t *testing.T) {
 
 // No heir could send another a snapshot, so each must fork its parent again.
 func TestAForkThatCannotBeInstalledIsMadeAgain(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "1-to-2", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 1), func(w *world) {
 			starts := w.startWaiters()

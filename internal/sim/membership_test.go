@@ -87,6 +87,7 @@ func TestANodeJoinsLater(t *testing.T) {
 
 // A node that cannot save the catalog has not heard of those that joined since.
 func TestADeploymentNamesUnreachedNodesThatItsOwnNodeDoesNotKnow(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "fifth", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 4), func(w *world) {
 			via := w.others(w.groups()[0].nodes...)[0]
@@ -125,6 +126,7 @@ func TestAWipedNodeThatJoinsOnlyItselfFindsItsCluster(t *testing.T) {
 }
 
 func TestAWipedNodeThatFoundedItsClusterAloneRejoinsIt(t *testing.T) {
+	t.Parallel()
 	for _, rebooted := range []bool{false, true} {
 		eachSeed(t, fmt.Sprint("rebooted-", rebooted), func(t *testing.T, seed uint64) {
 			mustHold(t, movingPlan(seed, 1), func(w *world) {

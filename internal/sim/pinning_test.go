@@ -12,6 +12,7 @@ import (
 
 // A sealed shard stays until all its heirs have leaders, and shares the node's log with those that have.
 func TestAMoveThatCannotEndDoesNotFillTheLog(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "3-to-6", func(t *testing.T, seed uint64) {
 		p := movingPlan(seed, 3)
 		p.replaceAfter = 0

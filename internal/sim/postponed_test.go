@@ -26,6 +26,7 @@ nap -> shout`,
 }
 
 func TestStartsThatNobodyAskedForWaitForRoomOnTheDisk(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		var roomAt record.Time
 		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
