@@ -19,6 +19,8 @@ const (
 
 	// Bulk work that is told to yield waits up to yieldSteps of yieldStep.
 	yieldStep, yieldSteps = time.Millisecond, 12
+	// longestWay is how long an unhurried loop waits before it takes a turn all the same.
+	longestWay = 20 * time.Millisecond
 )
 
 // load measures the share of time in which some control or apply loop has work.
@@ -32,6 +34,10 @@ type load struct {
 	busySince, opened time.Duration
 	busyFor           time.Duration
 	share             float64
+	// unhurried counts the busy loops that give way to the others, and quiet is closed
+	// when those leave a core free.
+	unhurried int32
+	quiet     chan struct{}
 }
 
 func (l *load) init() {
@@ -51,6 +57,7 @@ func (l *load) end(now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.busy.Add(-1)
+	l.wakeUnhurried()
 	l.busyFor, l.busySince = l.busyFor+now-l.busySince, now
 	if window := now - l.opened; window >= loadWindow {
 		l.share += (float64(l.busyFor)/float64(window) - l.share) / 3
@@ -58,6 +65,47 @@ func (l *load) end(now time.Duration) {
 		along := math.Min(1, math.Max(0, (l.share-lightLoad)/(heavyLoad-lightLoad)))
 		l.beat.Store(int64(shortBeat) + int64(along*float64(longBeat-shortBeat)))
 	}
+}
+
+func (l *load) crowded() bool { return l.busy.Load()-l.unhurried >= l.cores }
+
+func (l *load) wakeUnhurried() {
+	if l.quiet != nil && !l.crowded() {
+		close(l.quiet)
+		l.quiet = nil
+	}
+}
+
+func (l *load) countUnhurried(change int32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unhurried += change
+	l.wakeUnhurried()
+}
+
+func (l *load) giveWay() {
+	runtime.Gosched() // The network's goroutines are no loops, and may have work for one.
+	l.mu.Lock()
+	if !l.crowded() {
+		l.mu.Unlock()
+		return
+	}
+	if l.quiet == nil {
+		l.quiet = make(chan struct{})
+	}
+	quiet := l.quiet
+	l.mu.Unlock()
+	select {
+	case <-quiet:
+	case <-time.After(longestWay):
+	}
+}
+
+// Unhurried implements Runtime.
+func (s *System) Unhurried(f func(giveWay func())) {
+	s.load.countUnhurried(1)
+	defer s.load.countUnhurried(-1)
+	f(s.load.giveWay)
 }
 
 // Beat implements Runtime.

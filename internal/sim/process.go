@@ -206,3 +206,5 @@ func (p *process) Beat() time.Duration {
 }
 
 func (p *process) Breathe() {}
+
+func (p *process) Unhurried(f func(giveWay func())) { f(func() {}) }
