@@ -22,7 +22,7 @@ reached, by which timers fire, and one that a majority has surely not passed, fr
 which the journal shows. Doubt can then only make a timer late. The leader's own clock is just one of three,
 so a leader with a wrong clock can go on leading.
 
-With one replica down, two clocks that differ by more than 100 ms give no stamp, and the shard takes no
+With one replica down, two clocks that differ by more than 750 ms give no stamp, and the shard takes no
 writes. Taking the later of the two would let the wrong one drag the shard's time along.
 
 A message's time to live is set by the later time and judged against the earlier one of the wait, so that
@@ -38,3 +38,10 @@ sharper reading cured that case and no other: the simulation then found 6 ms ove
 Now the leader notes the later time when it takes a batch, and proposes it only when the earlier time has caught up.
 The stamp is then after every request's sending and before the present by both clocks, whichever is wrong. It costs a
 wait as long as the doubt, which on a sound network is none. Two excuses in the simulation's rules went with it.
+
+## Two clocks that differ a little
+
+The tolerance for two clocks was 100 ms, from when a wrong one could drag the time by that much. Twelve virtual machines without
+NTP had drifted up to 290 ms apart after an hour. When one lost power, the other two of its cell took no write until it was back, and
+timers were 20 s late. Since a leader waits its doubt out, a difference drags nothing and costs only its own length, so the tolerance is now
+750 ms: what still fits, twice over, into a timer's 5 s beside an election.

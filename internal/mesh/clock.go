@@ -9,8 +9,8 @@ const (
 	// A reading is used while it is this fresh and this exact.
 	readingLife, maxDoubt = 1500 * time.Millisecond, time.Second
 	// maxDisagreement is how far apart two clocks may be with no third to say
-	// which is right. A wrong one can then drag time forward by that much.
-	maxDisagreement = 100 * time.Millisecond
+	// which is right. Each write then waits that long, for the slower to catch up.
+	maxDisagreement = 750 * time.Millisecond
 	// Clocks are taken to drift apart by at most one part in driftDivisor.
 	driftDivisor = 2000
 )

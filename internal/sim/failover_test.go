@@ -75,6 +75,30 @@ func TestAHandOverIsNotUndone(t *testing.T) {
 	})
 }
 
+// Machines without NTP drift that far apart within the hour.
+func TestTwoClocksALittleApartTakeWrites(t *testing.T) {
+	for _, skew := range []time.Duration{400 * time.Millisecond, -400 * time.Millisecond} {
+		eachSeed(t, skew.String(), func(t *testing.T, seed uint64) {
+			mustHold(t, reliablePlan(seed, 3), func(w *world) {
+				n := w.nodes[0]
+				n.clockError = skew
+				mend := w.logFault(record.Clock, skew.String(), []*node{n}, nil)
+				restart := w.stop(record.Kill, w.nodes[2])
+				w.sleep(3 * time.Second)
+				all(w, make([]int, 20), func(int) {
+					w.sleep(w.between(0, 3*time.Second))
+					c := w.call(n, w.identify(record.Request{Op: record.Start, Process: lateReader, Box: w.fresh("box"), Delay: time.Second}))
+					w.must(c.OK(), "a start got %s", c.Exchange)
+					w.follow(c.Key, 10*time.Second)
+				})
+				n.clockError = 0
+				mend()
+				restart()
+			})
+		})
+	}
+}
+
 // Random faults seldom leave one shard dead and another alive for long enough.
 func TestLiveShardsDeliverASignalPastADeadOne(t *testing.T) {
 	t.Parallel()
