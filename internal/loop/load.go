@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,10 @@ import (
 const (
 	shortBeat, longBeat  = 3 * time.Millisecond, 14 * time.Millisecond
 	lightLoad, heavyLoad = 0.15, 0.55
+	// The kernel's part of a turn is not in that load, and where packets are dear it can fill
+	// a core whose loops have little to do. So the beat also follows how full the cores are.
+	lightCores, heavyCores = 0.5, 0.85
+	coresWindow            = 400 * time.Millisecond
 	// loadWindow is how often the load is worked out.
 	loadWindow = 100 * time.Millisecond
 
@@ -34,6 +37,8 @@ type load struct {
 	busySince, opened time.Duration
 	busyFor           time.Duration
 	share             float64
+	// full is the share of the cores' time that anything at all has used.
+	full float64
 	// unhurried counts the busy loops that give way to the others, and quiet is closed
 	// when those leave a core free.
 	unhurried int32
@@ -62,8 +67,27 @@ func (l *load) end(now time.Duration) {
 	if window := now - l.opened; window >= loadWindow {
 		l.share += (float64(l.busyFor)/float64(window) - l.share) / 3
 		l.busyFor, l.opened = 0, now
-		along := math.Min(1, math.Max(0, (l.share-lightLoad)/(heavyLoad-lightLoad)))
+		along := min(1, max(0, (l.share-lightLoad)/(heavyLoad-lightLoad), (l.full-lightCores)/(heavyCores-lightCores)))
 		l.beat.Store(int64(shortBeat) + int64(along*float64(longBeat-shortBeat)))
+	}
+}
+
+func (l *load) watchCores(stop <-chan struct{}) {
+	ticker := time.NewTicker(coresWindow)
+	defer ticker.Stop()
+	for idleBefore, totalBefore := coreTicks(); ; {
+		select {
+		case <-stop:
+			return
+		case <-ticker.C:
+		}
+		idle, total := coreTicks()
+		if total > totalBefore {
+			l.mu.Lock()
+			l.full += (1 - float64(idle-idleBefore)/float64(total-totalBefore) - l.full) / 2
+			l.mu.Unlock()
+		}
+		idleBefore, totalBefore = idle, total
 	}
 }
 

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package loop
+
+func coreTicks() (idle, total int64) { return 0, 0 }
