@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -13,17 +14,11 @@ import (
 const (
 	shortBeat, longBeat  = 3 * time.Millisecond, 14 * time.Millisecond
 	lightLoad, heavyLoad = 0.15, 0.55
-	// The kernel's part of a turn is not in that load, and where packets are dear it can fill
-	// a core whose loops have little to do. So the beat also follows how full the cores are.
-	lightCores, heavyCores = 0.5, 0.85
-	coresWindow            = 400 * time.Millisecond
 	// loadWindow is how often the load is worked out.
 	loadWindow = 100 * time.Millisecond
 
 	// Bulk work that is told to yield waits up to yieldSteps of yieldStep.
 	yieldStep, yieldSteps = time.Millisecond, 12
-	// longestWay is how long an unhurried loop waits before it takes a turn all the same.
-	longestWay = 20 * time.Millisecond
 )
 
 // load measures the share of time in which some control or apply loop has work.
@@ -37,12 +32,6 @@ type load struct {
 	busySince, opened time.Duration
 	busyFor           time.Duration
 	share             float64
-	// full is the share of the cores' time that anything at all has used.
-	full float64
-	// unhurried counts the busy loops that give way to the others, and quiet is closed
-	// when those leave a core free.
-	unhurried int32
-	quiet     chan struct{}
 }
 
 func (l *load) init() {
@@ -62,74 +51,13 @@ func (l *load) end(now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.busy.Add(-1)
-	l.wakeUnhurried()
 	l.busyFor, l.busySince = l.busyFor+now-l.busySince, now
 	if window := now - l.opened; window >= loadWindow {
 		l.share += (float64(l.busyFor)/float64(window) - l.share) / 3
 		l.busyFor, l.opened = 0, now
-		along := min(1, max(0, (l.share-lightLoad)/(heavyLoad-lightLoad), (l.full-lightCores)/(heavyCores-lightCores)))
+		along := math.Min(1, math.Max(0, (l.share-lightLoad)/(heavyLoad-lightLoad)))
 		l.beat.Store(int64(shortBeat) + int64(along*float64(longBeat-shortBeat)))
 	}
-}
-
-func (l *load) watchCores(stop <-chan struct{}) {
-	ticker := time.NewTicker(coresWindow)
-	defer ticker.Stop()
-	for idleBefore, totalBefore := coreTicks(); ; {
-		select {
-		case <-stop:
-			return
-		case <-ticker.C:
-		}
-		idle, total := coreTicks()
-		if total > totalBefore {
-			l.mu.Lock()
-			l.full += (1 - float64(idle-idleBefore)/float64(total-totalBefore) - l.full) / 2
-			l.mu.Unlock()
-		}
-		idleBefore, totalBefore = idle, total
-	}
-}
-
-func (l *load) crowded() bool { return l.busy.Load()-l.unhurried >= l.cores }
-
-func (l *load) wakeUnhurried() {
-	if l.quiet != nil && !l.crowded() {
-		close(l.quiet)
-		l.quiet = nil
-	}
-}
-
-func (l *load) countUnhurried(change int32) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.unhurried += change
-	l.wakeUnhurried()
-}
-
-func (l *load) giveWay() {
-	runtime.Gosched() // The network's goroutines are no loops, and may have work for one.
-	l.mu.Lock()
-	if !l.crowded() {
-		l.mu.Unlock()
-		return
-	}
-	if l.quiet == nil {
-		l.quiet = make(chan struct{})
-	}
-	quiet := l.quiet
-	l.mu.Unlock()
-	select {
-	case <-quiet:
-	case <-time.After(longestWay):
-	}
-}
-
-// Unhurried implements Runtime.
-func (s *System) Unhurried(f func(giveWay func())) {
-	s.load.countUnhurried(1)
-	defer s.load.countUnhurried(-1)
-	f(s.load.giveWay)
 }
 
 // Beat implements Runtime.

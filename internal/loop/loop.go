@@ -18,9 +18,6 @@ type Runtime interface {
 	Beat() time.Duration
 	// Breathe is for a long function to call every millisecond or so, to let other loops run.
 	Breathe()
-	// Unhurried runs f, which nobody waits for, from an Apply loop. f calls giveWay every
-	// millisecond or so, and is then kept waiting a little while other loops need every core.
-	Unhurried(f func(giveWay func()))
 	// NewLoop starts a loop.
 	NewLoop(kind Kind) Loop
 }

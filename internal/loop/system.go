@@ -20,7 +20,6 @@ type System struct {
 func NewSystem() *System {
 	s := &System{start: time.Now(), stop: make(chan struct{})}
 	s.load.init()
-	s.running.Go(func() { s.load.watchCores(s.stop) })
 	return s
 }
 

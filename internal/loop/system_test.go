@@ -71,7 +71,6 @@ func TestStopWaitsForWhatRunsAndDropsWhatIsQueued(t *testing.T) {
 func TestAWrongWallLeavesTheMonotonicClockAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := NewSystem()
-		defer s.Stop()
 		s.SetWallOffset(-time.Hour)
 		require.Equal(t, time.Hour, time.Since(s.Wall()))
 		require.Zero(t, s.Now())

@@ -23,8 +23,6 @@ const (
 	// currentDelay is how far behind a replica may be and still count as caught up.
 	currentDelay = time.Second
 	unfitDelay   = 2 * time.Second
-	// spareDelay is how far a follower lets itself fall behind for the sake of its node's leaders.
-	spareDelay = 700 * time.Millisecond
 
 	// A disk crawls after two slow syncs in a row, or during one that is stuck.
 	slowSync, stuckSync = 250 * time.Millisecond, time.Second
@@ -83,12 +81,6 @@ func (r *run) delay() time.Duration {
 }
 
 func (r *run) current() bool { return r.caughtUp && r.delay() < currentDelay }
-
-// hasTimeToSpare reports whether nobody is likely to need this replica's state before it could catch up.
-func (r *run) hasTimeToSpare() bool {
-	return !r.leading && r.leader != 0 && r.silence <= 2 && r.traits[r.leader]&fitToLead != 0 && r.Move.ID == 0 &&
-		r.caughtUp && r.delay() < spareDelay
-}
 
 func (r *run) busy() bool { return r.host.Runtime.Now()-r.briskAt > busyFor }
 

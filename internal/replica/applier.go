@@ -35,7 +35,6 @@ type applier struct {
 	decision decision
 	noted    *record.Note
 	capture  *capture
-	breathe  func()
 	scratch  [][]byte
 	// These say which flags were set when the replica was opened.
 	wasLost, wasInstalling, wasHollow bool
@@ -46,7 +45,6 @@ type applier struct {
 
 	// Shared with the control loop.
 	hurry       atomic.Bool
-	unhurried   atomic.Bool
 	clockOffset atomic.Int64
 	lateness    atomic.Int64
 }
@@ -182,9 +180,19 @@ func (a *applier) close() {
 func (a *applier) apply(entries []committedEntry, done func()) {
 	a.Post(func() {
 		for _, e := range entries {
-			a.applyAtPace(e)
-			if a.closed {
+			if a.decision.sealed {
+				fail(e.replies, wire.Reply_MOVED)
+				continue
+			}
+			if err := a.applyEntry(e); err != nil {
+				a.closed = true
+				a.host.Fatal(err)
 				return
+			}
+			a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+			if e.lead && !a.decision.sealed {
+				a.machine.Lead()
+				a.leading = true
 			}
 		}
 		a.tell(func(*group) { done() })
@@ -192,40 +200,6 @@ func (a *applier) apply(entries []committedEntry, done func()) {
 			a.checkpoint()
 		}
 	})
-}
-
-// applyAtPace lets a follower that has time to spare give way to this node's leaders. In a
-// storm that gives their timers the whole core, instead of a third.
-func (a *applier) applyAtPace(e committedEntry) {
-	if !a.unhurried.Load() {
-		a.breathe = a.host.Runtime.Breathe
-		a.applyCommitted(e)
-		return
-	}
-	a.host.Runtime.Unhurried(func(giveWay func()) {
-		a.breathe = giveWay
-		giveWay()
-		a.applyCommitted(e)
-	})
-}
-
-func (a *applier) Breathe() { a.breathe() }
-
-func (a *applier) applyCommitted(e committedEntry) {
-	if a.decision.sealed {
-		fail(e.replies, wire.Reply_MOVED)
-		return
-	}
-	if err := a.applyEntry(e); err != nil {
-		a.closed = true
-		a.host.Fatal(err)
-		return
-	}
-	a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
-	if e.lead && !a.decision.sealed {
-		a.machine.Lead()
-		a.leading = true
-	}
 }
 
 func (a *applier) applyEntry(e committedEntry) error {

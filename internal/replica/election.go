@@ -95,7 +95,6 @@ func (r *run) stand() {
 
 func (r *run) tick() {
 	r.notePace()
-	r.applier.unhurried.Store(r.hasTimeToSpare())
 	if r.fitTicks++; !r.fit() {
 		r.fitTicks = 0
 	}

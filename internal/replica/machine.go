@@ -51,8 +51,6 @@ type Seat interface {
 	BackedUp() bool
 	// NearlyFull reports whether starts are refused for want of room on the disk.
 	NearlyFull() bool
-	// Breathe is for Apply to call every millisecond or so, to let other loops run.
-	Breathe()
 	// ReportLateness says how far the machine's own work has fallen behind.
 	ReportLateness(time.Duration)
 }

@@ -206,5 +206,3 @@ func (p *process) Beat() time.Duration {
 }
 
 func (p *process) Breathe() {}
-
-func (p *process) Unhurried(f func(giveWay func())) { f(func() {}) }

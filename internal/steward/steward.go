@@ -18,7 +18,7 @@ import (
 	"github.com/millrace-io/millrace/internal/wire"
 )
 
-const commandsPerBreath = 50
+const commandsPerBreath = 100
 
 // A Node is what a steward needs of the node around it. Its methods are safe on any loop.
 type Node interface {
@@ -101,7 +101,7 @@ func (s *Steward) Apply(at replica.Stamp, commands [][]byte, replies []replica.R
 	s.results = s.results[:0]
 	for i, command := range commands {
 		if i%commandsPerBreath == commandsPerBreath-1 {
-			s.seat.Breathe()
+			s.Runtime.Breathe()
 		}
 		var cmd record.Command
 		if err := cmd.UnmarshalVT(command); err != nil {

@@ -56,8 +56,5 @@ func (m *Manual) Advance(d time.Duration) {
 	m.now = until
 }
 
-// Unhurried implements loop.Runtime.
-func (*Manual) Unhurried(f func(giveWay func())) { f(func() {}) }
-
 // Breathe implements loop.Runtime.
 func (*Manual) Breathe() {}
