@@ -168,7 +168,7 @@ func (g *Group) SetHardState(term, vote, commit uint64) {
 func (g *Group) Reset(index, term uint64) {
 	g.staged.reset, g.staged.entries = &entryID{index, term}, nil
 	g.staged.hard.commit = index
-	g.released = min(g.released, index)
+	g.Keep(index)
 	g.err = nil
 	g.log.pending = true
 }
@@ -194,6 +194,9 @@ func (g *Group) Release(index uint64) {
 	// Only a batch frees the space, and on a disk so full that starts are refused none may come.
 	g.log.pending = g.log.pending || g.log.canDropOldest()
 }
+
+// Keep takes back the release of the entries after index, for a state machine that has gone back that far.
+func (g *Group) Keep(index uint64) { g.released = min(g.released, index) }
 
 // Pins reports whether the group's unreleased entries keep the log above SpareBytes.
 func (g *Group) Pins() bool { return g.needsBefore(g.log.excessEnd()) }

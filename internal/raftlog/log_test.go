@@ -85,6 +85,17 @@ func TestOnlyUnreleasedEntriesPinTheLog(t *testing.T) {
 	require.NoError(t, want.differsFrom(t, r.Group(1)))
 }
 
+func TestKeptEntriesOutliveTheirRelease(t *testing.T) {
+	r := newRig(t)
+	r.grow(1, 10)
+	r.Group(1).Release(10)
+	r.Group(1).Keep(0)
+	r.grow(2, 200)
+	r.Group(2).Release(200)
+	r.grow(2, 1)
+	require.Len(t, allEntries(t, r.Group(1)), 10)
+}
+
 func TestAStuckGroupDoesNotKeepTheOthersEntries(t *testing.T) {
 	r := newRig(t)
 	r.Group(1).SetHardState(7, 3, 0)

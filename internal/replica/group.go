@@ -118,6 +118,7 @@ func (g *group) square() {
 	case logLags:
 		g.resetLog(at)
 	default:
+		g.log.Keep(at.Index) // A store that was thrown away needs again what it had released.
 		g.releaseLog()
 		if g.applier.wasInstalling {
 			g.applier.note(flagInstalling, false, func() {})

@@ -23,6 +23,9 @@ const (
 	tick        = 50 * time.Millisecond
 	// directPings is how many ticks a search keeps to the group's replicas.
 	directPings = 4
+	// hurriedPerTick is how many attempts are repeated early over links that lose frames. A leader
+	// that flaps needs many tries, but a full queue also loses frames, and must not get more of them.
+	hurriedPerTick = 16
 )
 
 // A Request is a call on its way. It may be given to Send again once it is done,
@@ -301,6 +304,7 @@ func (r *Router) tick() {
 func (r *Router) reviewAttempts() {
 	now := r.Runtime.Now()
 	var overdue []*Request
+	hurried := 0
 	for i, req := range r.attempts {
 		if req == nil || now-req.sentAt < tick {
 			continue
@@ -313,7 +317,12 @@ func (r *Router) reviewAttempts() {
 		// A leader that is merely slow answers in the end. One that is replaced, or has
 		// missed a frame, never may.
 		replaced := route.via != 0 && route.via != req.via || route.moved
-		unlikely := now-req.sentAt > 10*tick && (replaced || r.Mesh.LostSince(req.via, req.sentAt))
+		missed := r.Mesh.LostSince(req.via, req.sentAt)
+		unlikely := now-req.sentAt > 10*tick && (replaced || missed)
+		if !unlikely && missed && req.InDoubt && now-req.sentAt > 2*tick && hurried < hurriedPerTick {
+			unlikely = true // It is in doubt already, so another try takes no answer away.
+			hurried++
+		}
 		if lost || unlikely || now >= req.Deadline || r.Mesh.Suspect(req.via) {
 			r.attempts[i], overdue = nil, append(overdue, req)
 		}

@@ -53,6 +53,21 @@ func TestTimersAreOnTimeThroughAFailover(t *testing.T) {
 	}
 }
 
+// Spells this short depose nobody, and most tries through them lose the call or its reply.
+func TestALeaderThatFlapsFastStillAnswers(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "200ms", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		p.linkLatency, p.syncLatency = 10*time.Millisecond, 20*time.Millisecond
+		p.storyGap, p.length = 100*time.Millisecond, time.Minute
+		mustHold(t, p, func(w *world) {
+			w.sleep(5 * time.Second)
+			w.meanwhile(0, w.tellStories)
+			w.flapWithin(200*time.Millisecond, w.byAddress[w.layout().Address(w.layout().Shards[0].Leader)], p.length)
+		})
+	})
+}
+
 func TestAHandOverIsNotUndone(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "slow-syncs", func(t *testing.T, seed uint64) {

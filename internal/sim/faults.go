@@ -190,8 +190,12 @@ func (w *world) block(kind record.Kind, these, those []*node, d time.Duration) {
 }
 
 func (w *world) flap(n *node, d time.Duration) {
+	w.flapWithin(oneOf(w.rand, 200*time.Millisecond, time.Second, 3*time.Second), n, d)
+}
+
+// flapWithin cuts and mends a node's links in spells of up to beat.
+func (w *world) flapWithin(beat time.Duration, n *node, d time.Duration) {
 	defer w.logFault(record.Flap, "", []*node{n}, nil)()
-	beat := oneOf(w.rand, 200*time.Millisecond, time.Second, 3*time.Second)
 	for end := w.now + d; w.now < end; w.sleep(w.between(0, beat)) {
 		heal := w.sever([]*node{n}, w.others(n))
 		w.sleep(w.between(0, beat))
