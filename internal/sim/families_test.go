@@ -68,15 +68,20 @@ func TestFamiliesWithMoves(t *testing.T) {
 
 func runFamilies(t *testing.T, draw func(seed uint64) plan, count uint64) {
 	name := t.Name()
-	for _, seed := range seeds(count) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	run := func(title string, seed uint64, f *families) {
+		t.Run(title, func(t *testing.T) {
 			t.Parallel()
-			f := &families{watching: seed%2 == 1}
 			w := simulate(t, draw(seed), logs(), f.run)
 			replay := fmt.Sprintf("%s\nreplay: go test ./internal/sim -run %s$ -seed %d -log -v", w.plan, name, seed)
 			require.Empty(t, w.failures, replay)
 			require.Empty(t, judgeFamilies(w.history.Instances, f.silentFrom), replay)
 		})
+	}
+	for _, seed := range seeds(count) {
+		run(fmt.Sprint(seed), seed, &families{})
+		if seed%2 == 1 {
+			run(fmt.Sprint(seed, "-watching"), seed, &families{watching: true})
+		}
 	}
 }
 
