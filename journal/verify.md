@@ -64,7 +64,7 @@ Each was judged by someone who had not written the change.
 | 22 rules need no case in the simulation's seeds (`69f9f78`). | As strict. All came with that commit, none has a case in any of the 666 seeds, and a violation of one would still fail a seed. Each must reject a planted violation. But no test demands that a real engine gives each of them a case: `verify` asks that only of each promise. |
 | A shard counts as down by the exact times of its faults (`1c41085`). | Stricter. Three planted violations pass the rule before it, and fail this one. |
 | The longer `--join` list is kept only for a founder with a bad disk and no note of its members. | Stricter than before. It still excuses a wiped and rebooted founder that no member can reach. |
-| The families' odd seeds wait for a signal in the child. | **Another workload** for half of the seeds. As the reviewer asked, they now run both ways. |
+| The families' odd seeds wait for a signal in the child. | **Another workload** for half of the seeds. They now run both ways, which a second reviewer found as strict. |
 
 Two failing seeds went away only because later commits shifted them. Seed 388 was the checker's fault: it took a node for
 stopped through a gap of 51 ms between two pauses. A shard now counts as down only by the exact times of its faults, and a
