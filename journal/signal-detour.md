@@ -46,13 +46,28 @@ request. Kestrel's shipment has none.
 
 The same paths can pass a called decision, the rest of a step that was cut short, a child's start or a child's end. The model now
 marks three goals for each element: a signal wait, a call, and the instance's end. Which of them count is decided for each instance.
-A call counts once the catalog has a callable process that waits for a signal as it starts; nodes say so in their commands, and shards
-in their mail. The end counts if the call said that the parent goes on to such a wait. A cluster without these paths holds nothing.
+Calls count once the catalog has a process that waits for a signal as it is called or after a call, and the end of an instance that a message
+started once it has one that waits as a message starts it. Nodes name these *relays* in their commands, and shards in their mail. A cluster without
+these paths holds nothing.
+
+At first each call told its child whether the parent went on to such a wait. That is more exact, but goes stale when the parent is migrated, and putting it
+right means mail to every descendant and every mailbox that they wait at. A migration's target has to be deployed first, so the catalog knows in time. A wait
+is now filed with the relays that would chain it, and judged when it ends. The price is that one such model slows the acknowledgements around all calls. Holding
+them in every cluster would be simpler still, but any job that ends a child would then be unknown while its parent's shard is down.
 
 A row counts the mail in the outbox that holds an instance, so finding out whether it is held no longer looks at each of its waits.
 
-Two things would deadlock, and are left out. A child's throw is not held while the call is, since each would wait for the other.
-And held mail keeps its place among the 2,048 that may be under way to a shard, so a parent with over 256 open calls holds none.
+Two things would deadlock, and were at first left out. A child's throw cannot be held while the call is, since each would wait for the other. Now it is answered
+at once and sent again as an *echo*, which holds the child's requests but not its call. And held mail kept its place among the 2,048 that may be under way to a shard, so
+a parent with over 256 open calls held none. Now a quarter of those places may wait. Mail beyond them is told at once that it is held, and asks again after 500 ms.
+
+A thrown signal is not followed. Calls form a tree and starts a line, but signals can form any circle, and finding those takes a protocol between all shards.
+
+## One id, two contents
+
+A shard that had one content by a detour used to deliver another that the name's shard had accepted under the same id, since that would be acknowledged. Now
+it declines, and says so in its receipt and in its report, either of which may come first. The signal is then refused if nobody got it, and stays unknown otherwise.
+Always refusing would need the shards to agree before any delivers, which is what a detour is there to avoid.
 
 ## A wrong guess
 

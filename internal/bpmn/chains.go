@@ -79,10 +79,24 @@ func markBackwards(goal Goals, moments []moment, causes map[moment][]moment) {
 
 // ListensAtStart reports whether a call of the process may open a wait for a signal in
 // its child, without anything from outside.
-func (p *Process) ListensAtStart() bool {
+func (p *Process) ListensAtStart() bool { return p.NoneStart != nil && p.listensAfter(p.NoneStart) }
+
+// ListensAtMessageStart reports the same of a message that starts an instance.
+func (p *Process) ListensAtMessageStart() bool {
+	return slices.ContainsFunc(p.Elements, func(e *Element) bool {
+		return e.Kind == StartEvent && e.Scope == p.Elements[0] && e.Trigger != nil && e.Trigger.Kind == Message && p.listensAfter(e)
+	})
+}
+
+// ListensAfterCall reports the same of a child's end or throw, in its parent.
+func (p *Process) ListensAfterCall() bool {
+	return slices.ContainsFunc(p.Elements, func(e *Element) bool { return e.Kind == CallActivity && e.Leads&ToSignal != 0 })
+}
+
+func (p *Process) listensAfter(start *Element) bool {
 	root := p.Elements[0]
-	return p.NoneStart != nil && (p.NoneStart.Leads&ToSignal != 0 || awaitsSignal(root) ||
-		slices.ContainsFunc(root.Catches, func(c *Element) bool { return c.Trigger.Kind == Message && c.Leads&ToSignal != 0 }))
+	return start.Leads&ToSignal != 0 || awaitsSignal(root) ||
+		slices.ContainsFunc(root.Catches, func(c *Element) bool { return c.Trigger.Kind == Message && c.Leads&ToSignal != 0 })
 }
 
 func awaitsSignal(e *Element) bool {

@@ -77,12 +77,12 @@ func (m *Map) binds(b *record.Binding, deployment *record.Change, tag string) bo
 type starts struct {
 	byMessage, bySignal map[string][]uint64
 	// timed has the ids of the processes of which any version has a timer start event.
-	timed          []string
-	childrenListen bool
+	timed  []string
+	relays uint32
 }
 
 func (m *Map) indexStarts() {
-	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses(), childrenListen: m.findListeningChild()}
+	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses(), relays: m.findRelays()}
 	for _, d := range m.definitions {
 		if m.latest(d.Definition.GetProcessId()) != d {
 			continue
@@ -96,20 +96,31 @@ func (m *Map) indexStarts() {
 	}
 }
 
-func (m *Map) findListeningChild() bool {
-	called := map[string]bool{}
+// findRelays looks at all versions, since an instance may be migrated to any.
+func (m *Map) findRelays() (relays uint32) {
+	called, startedAndCalling := map[string]bool{}, false
 	for _, d := range m.definitions {
 		for _, id := range d.Calls {
 			called[id] = true
 		}
+		startedAndCalling = startedAndCalling || len(d.Calls) > 0 && len(d.MessageStarts) > 0
 	}
-	return slices.ContainsFunc(m.definitions, func(d *Definition) bool {
-		return d.ListensAtStart && (called[""] || called[d.Definition.GetProcessId()])
-	})
+	for _, d := range m.definitions {
+		if d.ListensAfterCall || d.ListensAtStart && (called[""] || called[d.Definition.GetProcessId()]) {
+			relays |= record.ByCall
+		}
+		if d.ListensAtMessageStart {
+			relays |= record.BySuccession
+		}
+	}
+	if relays != 0 && startedAndCalling { // Either can lead to the other.
+		return record.ByCall | record.BySuccession
+	}
+	return relays
 }
 
-// ChildrenListen reports whether some process that can be called may wait for a signal as it starts.
-func (m *Map) ChildrenListen() bool { return m.childrenListen }
+// Relays returns the ways in which one instance's step may open another's wait for a signal.
+func (m *Map) Relays() uint32 { return m.relays }
 
 // StartedBy returns the keys of the definitions that a message name starts.
 func (m *Map) StartedBy(name string) []uint64 { return m.byMessage[name] }

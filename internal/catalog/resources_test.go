@@ -54,6 +54,28 @@ func TestDecisionsAndFormsHaveVersions(t *testing.T) {
 	require.Nil(t, before.Resource(firstResourceKey+5), "an earlier map has changed")
 }
 
+func TestRelaysFollowFromWhatIsDeployed(t *testing.T) {
+	for name, test := range map[string]struct {
+		processes []*record.Deployed
+		want      uint32
+	}{
+		"a listener that nobody calls": {[]*record.Deployed{{ListensAtStart: true}, {Calls: []string{"other"}}}, 0},
+		"one that is called":           {[]*record.Deployed{{ListensAtStart: true}, {Calls: []string{"p0"}}}, record.ByCall},
+		"a wait after a call":          {[]*record.Deployed{{Calls: []string{"other"}, ListensAfterCall: true}}, record.ByCall},
+		"a wait after a message start": {[]*record.Deployed{{ListensAtMessageStart: true}, {Calls: []string{"other"}}}, record.BySuccession},
+		"a child that ends a message's instance": {
+			[]*record.Deployed{{ListensAtMessageStart: true}, {Calls: []string{"other"}, MessageStarts: []string{"m"}}}, record.ByCall | record.BySuccession,
+		},
+	} {
+		c := newCatalog(t)
+		for n, p := range test.processes {
+			p.Definition = &api.Definition{ProcessId: fmt.Sprint("p", n)}
+		}
+		c.deployResources("r", &record.Source{Xml: []byte(name), Processes: test.processes})
+		require.Equal(t, test.want, c.Relays(), name)
+	}
+}
+
 func TestABindingPicksADecisionsFile(t *testing.T) {
 	c := newCatalog(t)
 	c.deployResources("r1", source("p", "caller"), dmnSource("g1", "g", "stable", "d"))

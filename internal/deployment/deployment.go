@@ -87,7 +87,9 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		deployed := &record.Deployed{
 			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, VersionTag: process.VersionTag,
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
-			ListensAtStart: process.ListensAtStart(),
+			ListensAtStart:        process.ListensAtStart(),
+			ListensAtMessageStart: process.ListensAtMessageStart(),
+			ListensAfterCall:      process.ListensAfterCall(),
 		}
 		source.Processes = append(source.Processes, deployed)
 		for _, e := range process.Elements {

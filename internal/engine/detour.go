@@ -49,7 +49,7 @@ type detour struct {
 // broadcast runs on any goroutine.
 func (e *Engine) broadcast(cmd *record.Command, op *api.Broadcast, deadline time.Duration, done func(*api.Response)) {
 	r := &errand{home: cmd.Slot, deadline: deadline, done: done, mail: &record.Mail{
-		Variables: op.Variables, Signal: &record.Signal{Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint},
+		Variables: op.Variables, Relays: cmd.Relays, Signal: &record.Signal{Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint},
 	}}
 	e.send(router.Slot(cmd.Slot), wire.Call_WRITE, marshal(cmd), deadline, func(answer *api.Response) {
 		r.answer = answer

@@ -107,7 +107,7 @@ func (e *Engine) read(req *api.Request, done func(*api.Response)) {
 // write takes a request to its group. fresh says that the catalog was asked after the request came.
 func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response)) {
 	m, kind := e.copy.Map(), wire.Call_WRITE
-	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), ChildrenListen: m.ChildrenListen()}
+	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), Relays: m.Relays()}
 	switch op := req.Op.(type) {
 	case *api.Request_Deploy:
 		e.deploy(cmd, op.Deploy, deadline, done)

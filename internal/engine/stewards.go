@@ -86,7 +86,7 @@ func (m *boundMail) deliver(definitions ...uint64) {
 
 func (m *boundMail) send(kind wire.Call_Kind, more *record.Command, done func(*api.Response, *record.Receipt)) {
 	e := m.engine
-	more.ChildrenListen = e.copy.Map().ChildrenListen()
+	more.Relays = e.copy.Map().Relays()
 	// Two encoded messages, one after the other, decode as one.
 	body := slices.Concat(m.command, marshal(more))
 	e.ask(router.Slot(m.slot), kind, body, e.Runtime.Now()+router.Patience, done)

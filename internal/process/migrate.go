@@ -47,10 +47,14 @@ func (r *Runner) Migrate(inst *Instance, c Cause, req *api.Migrate) ([]byte, *Re
 // closeUnmapped also closes the waits that the shard has filed under something that
 // is about to change, and returns the events that open those again.
 func (r *Runner) closeUnmapped(p *plan) (reopened []event) {
+	goals := bpmn.ToSignal | bpmn.ToChild
+	if r.inst.Caller.Instance != 0 || r.inst.StartCorrelationKey != "" {
+		goals |= bpmn.ToParent
+	}
 	for _, w := range slices.Clone(r.inst.waits) {
 		target := p.element(w.element)
 		refiled := target != nil && (w.Kind == MessageWait || w.Kind == SignalWait) &&
-			(target.Leads&^w.Leads()&bpmn.ToSignal != 0 || w.Kind == MessageWait && p.from.ID != p.to.ID)
+			(target.Leads&^w.Leads()&goals != 0 || w.Kind == MessageWait && p.from.ID != p.to.ID)
 		if refiled {
 			e := event{kind: messageWaitOpened, element: target, subject: w.token.id, name: w.Name, correlationKey: w.CorrelationKey}
 			if w.Kind == SignalWait {

@@ -572,9 +572,12 @@ type Deployed struct {
 	// It may wait for a signal as it starts.
 	ListensAtStart bool `protobuf:"varint,33,opt,name=listens_at_start,json=listensAtStart,proto3" json:"listens_at_start,omitempty"`
 	// The processes that it calls, with an empty id for an expression.
-	Calls         []string `protobuf:"bytes,34,rep,name=calls,proto3" json:"calls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Calls []string `protobuf:"bytes,34,rep,name=calls,proto3" json:"calls,omitempty"`
+	// It may wait for a signal as a message starts it, or as a child ends or throws.
+	ListensAtMessageStart bool `protobuf:"varint,35,opt,name=listens_at_message_start,json=listensAtMessageStart,proto3" json:"listens_at_message_start,omitempty"`
+	ListensAfterCall      bool `protobuf:"varint,36,opt,name=listens_after_call,json=listensAfterCall,proto3" json:"listens_after_call,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Deployed) Reset() {
@@ -654,6 +657,20 @@ func (x *Deployed) GetCalls() []string {
 		return x.Calls
 	}
 	return nil
+}
+
+func (x *Deployed) GetListensAtMessageStart() bool {
+	if x != nil {
+		return x.ListensAtMessageStart
+	}
+	return false
+}
+
+func (x *Deployed) GetListensAfterCall() bool {
+	if x != nil {
+		return x.ListensAfterCall
+	}
+	return false
 }
 
 // CatalogCommand asks for a change. Ids, keys and versions are left for the
@@ -987,7 +1004,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\frequirements\x18\n" +
 	" \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
-	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\x9a\x02\n" +
+	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\x81\x03\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -998,7 +1015,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\vversion_tag\x18  \x01(\tR\n" +
 	"versionTag\x12(\n" +
 	"\x10listens_at_start\x18! \x01(\bR\x0elistensAtStart\x12\x14\n" +
-	"\x05calls\x18\" \x03(\tR\x05calls\"\x99\x03\n" +
+	"\x05calls\x18\" \x03(\tR\x05calls\x127\n" +
+	"\x18listens_at_message_start\x18# \x01(\bR\x15listensAtMessageStart\x12,\n" +
+	"\x12listens_after_call\x18$ \x01(\bR\x10listensAfterCall\"\x99\x03\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +

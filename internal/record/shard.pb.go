@@ -145,12 +145,14 @@ type Command struct {
 	Definitions []uint64 `protobuf:"varint,4,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
 	// The definition is deleted, so only a repeat of an earlier request can succeed.
 	Deleted bool `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// The node's catalog says what Meta.children_listen does.
-	ChildrenListen bool `protobuf:"varint,32,opt,name=children_listen,json=childrenListen,proto3" json:"children_listen,omitempty"`
+	// The node's catalog says what Meta.relays does.
+	Relays uint32 `protobuf:"varint,32,opt,name=relays,proto3" json:"relays,omitempty"`
 	// An announcement is to be delivered, but to start nothing until it comes again.
 	PostponeStarts bool `protobuf:"varint,33,opt,name=postpone_starts,json=postponeStarts,proto3" json:"postpone_starts,omitempty"`
 	// A message without a correlation key comes from the slot of its id; see Receipt.referred.
-	Referred      bool            `protobuf:"varint,34,opt,name=referred,proto3" json:"referred,omitempty"`
+	Referred bool `protobuf:"varint,34,opt,name=referred,proto3" json:"referred,omitempty"`
+	// The mail's sender has no room to wait for a reply that is held; see Receipt.held.
+	Impatient     bool            `protobuf:"varint,35,opt,name=impatient,proto3" json:"impatient,omitempty"`
 	Mail          *Mail           `protobuf:"bytes,5,opt,name=mail,proto3" json:"mail,omitempty"`
 	Confirmations []*Confirmation `protobuf:"bytes,6,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	Work          *Work           `protobuf:"bytes,7,opt,name=work,proto3" json:"work,omitempty"`
@@ -226,11 +228,11 @@ func (x *Command) GetDeleted() bool {
 	return false
 }
 
-func (x *Command) GetChildrenListen() bool {
+func (x *Command) GetRelays() uint32 {
 	if x != nil {
-		return x.ChildrenListen
+		return x.Relays
 	}
-	return false
+	return 0
 }
 
 func (x *Command) GetPostponeStarts() bool {
@@ -243,6 +245,13 @@ func (x *Command) GetPostponeStarts() bool {
 func (x *Command) GetReferred() bool {
 	if x != nil {
 		return x.Referred
+	}
+	return false
+}
+
+func (x *Command) GetImpatient() bool {
+	if x != nil {
+		return x.Impatient
 	}
 	return false
 }
@@ -583,10 +592,10 @@ type Mail struct {
 	// The instance that is held until this mail is confirmed. The receiver holds its
 	// reply in turn, until the signal waits that the mail leads to are open.
 	Holds uint64 `protobuf:"fixed64,34,opt,name=holds,proto3" json:"holds,omitempty"`
-	// The sender's Meta.children_listen.
-	ChildrenListen bool `protobuf:"varint,35,opt,name=children_listen,json=childrenListen,proto3" json:"children_listen,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender's Meta.relays.
+	Relays        uint32 `protobuf:"varint,35,opt,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mail) Reset() {
@@ -745,11 +754,11 @@ func (x *Mail) GetHolds() uint64 {
 	return 0
 }
 
-func (x *Mail) GetChildrenListen() bool {
+func (x *Mail) GetRelays() uint32 {
 	if x != nil {
-		return x.ChildrenListen
+		return x.Relays
 	}
-	return false
+	return 0
 }
 
 // Binding is how a model names another resource.
@@ -955,13 +964,11 @@ func (x *Caller) GetDepth() uint32 {
 
 // Call asks for a child instance, or says that its parent no longer waits for it.
 type Call struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Caller     *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	Cancelled  bool                   `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	BusinessId string                 `protobuf:"bytes,3,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
-	Variables  []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
-	// The child's end, or a throw of its, may open a wait for a signal above it.
-	Chained       bool `protobuf:"varint,5,opt,name=chained,proto3" json:"chained,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Caller        *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Cancelled     bool                   `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	BusinessId    string                 `protobuf:"bytes,3,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
+	Variables     []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,13 +1029,6 @@ func (x *Call) GetVariables() []byte {
 		return x.Variables
 	}
 	return nil
-}
-
-func (x *Call) GetChained() bool {
-	if x != nil {
-		return x.Chained
-	}
-	return false
 }
 
 // ChildNews tells a parent how its call stands.
@@ -1118,11 +1118,13 @@ type Throw struct {
 	Wait    uint64 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	From    uint64 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
 	// Without it, the throw goes back to the thrower: nothing interrupts that.
-	To            *Caller `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
-	Escalation    bool    `protobuf:"varint,5,opt,name=escalation,proto3" json:"escalation,omitempty"`
-	Code          string  `protobuf:"bytes,6,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string  `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
-	Variables     []byte  `protobuf:"bytes,8,opt,name=variables,proto3" json:"variables,omitempty"`
+	To         *Caller `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	Escalation bool    `protobuf:"varint,5,opt,name=escalation,proto3" json:"escalation,omitempty"`
+	Code       string  `protobuf:"bytes,6,opt,name=code,proto3" json:"code,omitempty"`
+	Message    string  `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
+	Variables  []byte  `protobuf:"bytes,8,opt,name=variables,proto3" json:"variables,omitempty"`
+	// The parent has had it, and it comes again only for the sake of the reply; see Receipt.early.
+	Echo          bool `protobuf:"varint,9,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1213,13 @@ func (x *Throw) GetVariables() []byte {
 		return x.Variables
 	}
 	return nil
+}
+
+func (x *Throw) GetEcho() bool {
+	if x != nil {
+		return x.Echo
+	}
+	return false
 }
 
 // Schedule is the timer start events of a process. In a command it says which
@@ -1436,7 +1445,13 @@ type Receipt struct {
 	// The mail was not sent at all, and is only to be divided at that slot.
 	Unsent bool `protobuf:"varint,71,opt,name=unsent,proto3" json:"unsent,omitempty"`
 	// Answers a message without a correlation key: it is to be published in the slot of the empty key.
-	Referred      bool `protobuf:"varint,3,opt,name=referred,proto3" json:"referred,omitempty"`
+	Referred bool `protobuf:"varint,3,opt,name=referred,proto3" json:"referred,omitempty"`
+	// Answers an impatient mail: it is logged, but is to be sent again, not confirmed.
+	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	// Answers a throw whose reply could not be held, since its call still was.
+	Early bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
+	// Answers a signal whose id the receiver has had with other content.
+	Declined      bool `protobuf:"varint,6,opt,name=declined,proto3" json:"declined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1506,6 +1521,27 @@ func (x *Receipt) GetReferred() bool {
 	return false
 }
 
+func (x *Receipt) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *Receipt) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
+func (x *Receipt) GetDeclined() bool {
+	if x != nil {
+		return x.Declined
+	}
+	return false
+}
+
 // Past is the signals that a name had when a shard joined its directory.
 type Past struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1571,7 +1607,9 @@ type Taker struct {
 	// clocks are only known within bounds. Doubt goes in the taker's favour.
 	Leeway int64 `protobuf:"varint,4,opt,name=leeway,proto3" json:"leeway,omitempty"`
 	// Taking a message may open a wait for a signal.
-	Chained       bool `protobuf:"varint,5,opt,name=chained,proto3" json:"chained,omitempty"`
+	Chained bool `protobuf:"varint,5,opt,name=chained,proto3" json:"chained,omitempty"`
+	// Those of Meta.relays that would make it so.
+	Relays        uint32 `protobuf:"varint,6,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1639,6 +1677,13 @@ func (x *Taker) GetChained() bool {
 		return x.Chained
 	}
 	return false
+}
+
+func (x *Taker) GetRelays() uint32 {
+	if x != nil {
+		return x.Relays
+	}
+	return 0
 }
 
 // WaitNews tells a mailbox how a wait stands now.
@@ -2198,13 +2243,15 @@ func (x *Heard) GetSlot() uint32 {
 
 // Reached tells a signal's origin that one shard has finished delivering it.
 type Reached struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signal        uint64                 `protobuf:"fixed64,1,opt,name=signal,proto3" json:"signal,omitempty"`
-	FirstSlot     uint32                 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
-	LastSlot      uint32                 `protobuf:"varint,70,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
-	Instances     uint64                 `protobuf:"varint,3,opt,name=instances,proto3" json:"instances,omitempty"`
-	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	RequestId     string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Signal    uint64                 `protobuf:"fixed64,1,opt,name=signal,proto3" json:"signal,omitempty"`
+	FirstSlot uint32                 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot  uint32                 `protobuf:"varint,70,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	Instances uint64                 `protobuf:"varint,3,opt,name=instances,proto3" json:"instances,omitempty"`
+	Name      string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// As in Receipt.
+	Declined      bool `protobuf:"varint,6,opt,name=declined,proto3" json:"declined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2281,6 +2328,13 @@ func (x *Reached) GetRequestId() string {
 	return ""
 }
 
+func (x *Reached) GetDeclined() bool {
+	if x != nil {
+		return x.Declined
+	}
+	return false
+}
+
 // Meta is the shard's one row about itself.
 type Meta struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2309,10 +2363,11 @@ type Meta struct {
 	Generation uint32 `protobuf:"varint,80,opt,name=generation,proto3" json:"generation,omitempty"`
 	// How many slots it has, by which it notices a split.
 	Width uint32 `protobuf:"varint,70,opt,name=width,proto3" json:"width,omitempty"`
-	// Some process that can be called may wait for a signal as it starts. It is never unset.
-	ChildrenListen bool `protobuf:"varint,30,opt,name=children_listen,json=childrenListen,proto3" json:"children_listen,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The ways in which, by what is deployed, one instance's step may open another's wait
+	// for a signal: a set of ByCall and BySuccession. It only grows.
+	Relays        uint32 `protobuf:"varint,30,opt,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -2450,11 +2505,11 @@ func (x *Meta) GetWidth() uint32 {
 	return 0
 }
 
-func (x *Meta) GetChildrenListen() bool {
+func (x *Meta) GetRelays() uint32 {
 	if x != nil {
-		return x.ChildrenListen
+		return x.Relays
 	}
-	return false
+	return 0
 }
 
 // Answer is what a request id was first answered with.
@@ -2540,8 +2595,9 @@ type Mailbox struct {
 	Lanes []*Lane `protobuf:"bytes,4,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	// The latest expiry of all its messages so far.
 	Reach int64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
-	// Some taker has been chained.
-	Chained       bool `protobuf:"varint,6,opt,name=chained,proto3" json:"chained,omitempty"`
+	// Some taker has been chained, and the relays of all its takers so far.
+	Chained       bool   `protobuf:"varint,6,opt,name=chained,proto3" json:"chained,omitempty"`
+	Relays        uint32 `protobuf:"varint,7,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2616,6 +2672,13 @@ func (x *Mailbox) GetChained() bool {
 		return x.Chained
 	}
 	return false
+}
+
+func (x *Mailbox) GetRelays() uint32 {
+	if x != nil {
+		return x.Relays
+	}
+	return 0
 }
 
 // Letter is a message's place in its mailbox.
@@ -3034,7 +3097,9 @@ type Interest struct {
 	// How often the time until a review has doubled.
 	Doublings uint32 `protobuf:"varint,4,opt,name=doublings,proto3" json:"doublings,omitempty"`
 	// Some subscriber may go straight on to another wait for a signal.
-	Chained       bool `protobuf:"varint,5,opt,name=chained,proto3" json:"chained,omitempty"`
+	Chained bool `protobuf:"varint,5,opt,name=chained,proto3" json:"chained,omitempty"`
+	// Those of Meta.relays that would make it so.
+	Relays        uint32 `protobuf:"varint,6,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3104,6 +3169,13 @@ func (x *Interest) GetChained() bool {
 	return false
 }
 
+func (x *Interest) GetRelays() uint32 {
+	if x != nil {
+		return x.Relays
+	}
+	return 0
+}
+
 // Broadcast is a signal at its origin, the shard of its name.
 type Broadcast struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3121,7 +3193,9 @@ type Broadcast struct {
 	// Its thrower may still repeat the announcement.
 	Repeatable bool `protobuf:"varint,31,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
 	// It is delivered, and is to start its processes when it is announced again.
-	StartsDue     bool `protobuf:"varint,32,opt,name=starts_due,json=startsDue,proto3" json:"starts_due,omitempty"`
+	StartsDue bool `protobuf:"varint,32,opt,name=starts_due,json=startsDue,proto3" json:"starts_due,omitempty"`
+	// A shard has declined it, so it can never be acknowledged.
+	Contested     bool `protobuf:"varint,33,opt,name=contested,proto3" json:"contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3229,6 +3303,13 @@ func (x *Broadcast) GetRepeatable() bool {
 func (x *Broadcast) GetStartsDue() bool {
 	if x != nil {
 		return x.StartsDue
+	}
+	return false
+}
+
+func (x *Broadcast) GetContested() bool {
+	if x != nil {
+		return x.Contested
 	}
 	return false
 }
@@ -3405,16 +3486,17 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xe4\x04\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xf1\x04\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12 \n" +
 	"\vdefinitions\x18\x04 \x03(\x04R\vdefinitions\x12\x18\n" +
-	"\adeleted\x18\x1e \x01(\bR\adeleted\x12'\n" +
-	"\x0fchildren_listen\x18  \x01(\bR\x0echildrenListen\x12'\n" +
+	"\adeleted\x18\x1e \x01(\bR\adeleted\x12\x16\n" +
+	"\x06relays\x18  \x01(\rR\x06relays\x12'\n" +
 	"\x0fpostpone_starts\x18! \x01(\bR\x0epostponeStarts\x12\x1a\n" +
-	"\breferred\x18\" \x01(\bR\breferred\x12,\n" +
+	"\breferred\x18\" \x01(\bR\breferred\x12\x1c\n" +
+	"\timpatient\x18# \x01(\bR\timpatient\x12,\n" +
 	"\x04mail\x18\x05 \x01(\v2\x18.millrace.record.v1.MailR\x04mail\x12F\n" +
 	"\rconfirmations\x18\x06 \x03(\v2 .millrace.record.v1.ConfirmationR\rconfirmations\x12,\n" +
 	"\x04work\x18\a \x01(\v2\x18.millrace.record.v1.WorkR\x04work\x12/\n" +
@@ -3443,7 +3525,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\xea\x06\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\xd9\x06\n" +
 	"\x04Mail\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tlast_slot\x18F \x01(\rR\blastSlot\x12\x16\n" +
@@ -3463,8 +3545,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05child\x18  \x01(\v2\x1d.millrace.record.v1.ChildNewsR\x05child\x12/\n" +
 	"\x05throw\x18! \x01(\v2\x19.millrace.record.v1.ThrowR\x05throw\x122\n" +
 	"\x06decide\x18\x14 \x01(\v2\x1a.millrace.record.v1.DecideR\x06decide\x12\x14\n" +
-	"\x05holds\x18\" \x01(\x06R\x05holds\x12'\n" +
-	"\x0fchildren_listen\x18# \x01(\bR\x0echildrenListen\"\xb2\x02\n" +
+	"\x05holds\x18\" \x01(\x06R\x05holds\x12\x16\n" +
+	"\x06relays\x18# \x01(\rR\x06relays\"\xb2\x02\n" +
 	"\aBinding\x124\n" +
 	"\x04kind\x18\n" +
 	" \x01(\x0e2 .millrace.record.v1.Binding.KindR\x04kind\x12\x0e\n" +
@@ -3491,20 +3573,19 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x18\n" +
 	"\aelement\x18\x03 \x01(\x06R\aelement\x12\x14\n" +
-	"\x05depth\x18\x04 \x01(\rR\x05depth\"\xb1\x01\n" +
+	"\x05depth\x18\x04 \x01(\rR\x05depth\"\x9d\x01\n" +
 	"\x04Call\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x1f\n" +
 	"\vbusiness_id\x18\x03 \x01(\tR\n" +
 	"businessId\x12\x1c\n" +
-	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
-	"\achained\x18\x05 \x01(\bR\achained\"\xab\x01\n" +
+	"\tvariables\x18\x04 \x01(\fR\tvariablesJ\x04\b\x05\x10\x06\"\xab\x01\n" +
 	"\tChildNews\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1c\n" +
 	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure\"\xe1\x01\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\"\xf5\x01\n" +
 	"\x05Throw\x12\x18\n" +
 	"\athrower\x18\x01 \x01(\x06R\athrower\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x12\n" +
@@ -3515,7 +3596,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"escalation\x12\x12\n" +
 	"\x04code\x18\x06 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\a \x01(\tR\amessage\x12\x1c\n" +
-	"\tvariables\x18\b \x01(\fR\tvariables\"\xf2\x01\n" +
+	"\tvariables\x18\b \x01(\fR\tvariables\x12\x12\n" +
+	"\x04echo\x18\t \x01(\bR\x04echo\"\xf2\x01\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x1e\n" +
@@ -3535,22 +3617,26 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
-	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"\x97\x01\n" +
+	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"\xdd\x01\n" +
 	"\aReceipt\x12,\n" +
 	"\x04past\x18\x01 \x01(\v2\x18.millrace.record.v1.PastR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
 	"\x04rest\x18F \x01(\rR\x04rest\x12\x16\n" +
 	"\x06unsent\x18G \x01(\bR\x06unsent\x12\x1a\n" +
-	"\breferred\x18\x03 \x01(\bR\breferred\"?\n" +
+	"\breferred\x18\x03 \x01(\bR\breferred\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\bR\x04held\x12\x14\n" +
+	"\x05early\x18\x05 \x01(\bR\x05early\x12\x1a\n" +
+	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"?\n" +
 	"\x04Past\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
-	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\x86\x01\n" +
+	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\x9e\x01\n" +
 	"\x05Taker\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
 	"\topened_at\x18\x03 \x01(\x03R\bopenedAt\x12\x16\n" +
 	"\x06leeway\x18\x04 \x01(\x03R\x06leeway\x12\x18\n" +
-	"\achained\x18\x05 \x01(\bR\achained\"\xc3\x01\n" +
+	"\achained\x18\x05 \x01(\bR\achained\x12\x16\n" +
+	"\x06relays\x18\x06 \x01(\rR\x06relays\"\xc3\x01\n" +
 	"\bWaitNews\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -3600,7 +3686,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
 	"\areached\x18\x03 \x01(\x04R\areached\x12\x12\n" +
-	"\x04slot\x18F \x01(\rR\x04slot\"\xae\x01\n" +
+	"\x04slot\x18F \x01(\rR\x04slot\"\xca\x01\n" +
 	"\aReached\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\x06R\x06signal\x12\x1d\n" +
 	"\n" +
@@ -3609,7 +3695,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tinstances\x18\x03 \x01(\x04R\tinstances\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId\"\x9e\x04\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
+	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"\x8d\x04\n" +
 	"\x04Meta\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x16\n" +
@@ -3631,8 +3718,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18P \x01(\rR\n" +
 	"generation\x12\x14\n" +
-	"\x05width\x18F \x01(\rR\x05width\x12'\n" +
-	"\x0fchildren_listen\x18\x1e \x01(\bR\x0echildrenListen\"{\n" +
+	"\x05width\x18F \x01(\rR\x05width\x12\x16\n" +
+	"\x06relays\x18\x1e \x01(\rR\x06relays\"{\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +
@@ -3640,14 +3727,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
-	"definition\"\xc7\x01\n" +
+	"definition\"\xdf\x01\n" +
 	"\aMailbox\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x122\n" +
 	"\x06newest\x18\x02 \x01(\v2\x1a.millrace.record.v1.LetterR\x06newest\x12\x14\n" +
 	"\x05filed\x18\x03 \x01(\x04R\x05filed\x12.\n" +
 	"\x05lanes\x18\x04 \x03(\v2\x18.millrace.record.v1.LaneR\x05lanes\x12\x14\n" +
 	"\x05reach\x18\x05 \x01(\x03R\x05reach\x12\x18\n" +
-	"\achained\x18\x06 \x01(\bR\achained\"\xb4\x01\n" +
+	"\achained\x18\x06 \x01(\bR\achained\x12\x16\n" +
+	"\x06relays\x18\a \x01(\rR\x06relays\"\xb4\x01\n" +
 	"\x06Letter\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\x06R\amessage\x12 \n" +
@@ -3692,14 +3780,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"deliveries\x12;\n" +
 	"\vunconfirmed\x18\n" +
 	" \x03(\v2\x19.millrace.record.v1.TakerR\vunconfirmed\x12\x1a\n" +
-	"\breferred\x18\v \x01(\bR\breferred\"\x95\x01\n" +
+	"\breferred\x18\v \x01(\bR\breferred\"\xad\x01\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
 	"\n" +
 	"review_due\x18\x03 \x01(\bR\treviewDue\x12\x1c\n" +
 	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12\x18\n" +
-	"\achained\x18\x05 \x01(\bR\achained\"\xd7\x02\n" +
+	"\achained\x18\x05 \x01(\bR\achained\x12\x16\n" +
+	"\x06relays\x18\x06 \x01(\rR\x06relays\"\xf5\x02\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3717,7 +3806,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"repeatable\x18\x1f \x01(\bR\n" +
 	"repeatable\x12\x1d\n" +
 	"\n" +
-	"starts_due\x18  \x01(\bR\tstartsDueJ\x04\b\a\x10\b\"0\n" +
+	"starts_due\x18  \x01(\bR\tstartsDue\x12\x1c\n" +
+	"\tcontested\x18! \x01(\bR\tcontestedJ\x04\b\a\x10\b\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\"\xfc\x01\n" +

@@ -51,6 +51,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Impatient {
+		i--
+		if m.Impatient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Referred {
 		i--
 		if m.Referred {
@@ -75,13 +87,8 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.ChildrenListen {
-		i--
-		if m.ChildrenListen {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Relays != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -527,13 +534,8 @@ func (m *Mail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.ChildrenListen {
-		i--
-		if m.ChildrenListen {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Relays != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -900,16 +902,6 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Chained {
-		i--
-		if m.Chained {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
 	if len(m.Variables) > 0 {
 		i -= len(m.Variables)
 		copy(dAtA[i:], m.Variables)
@@ -1049,6 +1041,16 @@ func (m *Throw) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Echo {
+		i--
+		if m.Echo {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Variables) > 0 {
 		i -= len(m.Variables)
@@ -1342,6 +1344,36 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Declined {
+		i--
+		if m.Declined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Early {
+		i--
+		if m.Early {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Held {
+		i--
+		if m.Held {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Referred {
 		i--
 		if m.Referred {
@@ -1447,6 +1479,11 @@ func (m *Taker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Relays != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Chained {
 		i--
@@ -1998,6 +2035,16 @@ func (m *Reached) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Declined {
+		i--
+		if m.Declined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
 		copy(dAtA[i:], m.RequestId)
@@ -2075,13 +2122,8 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.ChildrenListen {
-		i--
-		if m.ChildrenListen {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Relays != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2251,6 +2293,11 @@ func (m *Mailbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Relays != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Chained {
 		i--
@@ -2703,6 +2750,11 @@ func (m *Interest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Relays != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Chained {
 		i--
 		if m.Chained {
@@ -2789,6 +2841,18 @@ func (m *Broadcast) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if m.Contested {
+		i--
+		if m.Contested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.StartsDue {
 		i--
@@ -3071,13 +3135,16 @@ func (m *Command) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.ChildrenListen {
-		n += 3
+	if m.Relays != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Relays))
 	}
 	if m.PostponeStarts {
 		n += 3
 	}
 	if m.Referred {
+		n += 3
+	}
+	if m.Impatient {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3264,8 +3331,8 @@ func (m *Mail) SizeVT() (n int) {
 	if m.Holds != 0 {
 		n += 10
 	}
-	if m.ChildrenListen {
-		n += 3
+	if m.Relays != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Relays))
 	}
 	if m.LastSlot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSlot))
@@ -3360,9 +3427,6 @@ func (m *Call) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Chained {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3428,6 +3492,9 @@ func (m *Throw) SizeVT() (n int) {
 	l = len(m.Variables)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Echo {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3523,6 +3590,15 @@ func (m *Receipt) SizeVT() (n int) {
 	if m.Referred {
 		n += 2
 	}
+	if m.Held {
+		n += 2
+	}
+	if m.Early {
+		n += 2
+	}
+	if m.Declined {
+		n += 2
+	}
 	if m.Rest != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rest))
 	}
@@ -3569,6 +3645,9 @@ func (m *Taker) SizeVT() (n int) {
 	}
 	if m.Chained {
 		n += 2
+	}
+	if m.Relays != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Relays))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3793,6 +3872,9 @@ func (m *Reached) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Declined {
+		n += 2
+	}
 	if m.LastSlot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSlot))
 	}
@@ -3846,8 +3928,8 @@ func (m *Meta) SizeVT() (n int) {
 	if m.ClosedThrough != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClosedThrough))
 	}
-	if m.ChildrenListen {
-		n += 3
+	if m.Relays != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Relays))
 	}
 	if m.Width != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Width))
@@ -3909,6 +3991,9 @@ func (m *Mailbox) SizeVT() (n int) {
 	}
 	if m.Chained {
 		n += 2
+	}
+	if m.Relays != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Relays))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4095,6 +4180,9 @@ func (m *Interest) SizeVT() (n int) {
 	if m.Chained {
 		n += 2
 	}
+	if m.Relays != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Relays))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4136,6 +4224,9 @@ func (m *Broadcast) SizeVT() (n int) {
 		n += 3
 	}
 	if m.StartsDue {
+		n += 3
+	}
+	if m.Contested {
 		n += 3
 	}
 	if len(m.Delivering) > 0 {
@@ -4617,9 +4708,9 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 32:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChildrenListen", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
 			}
-			var v int
+			m.Relays = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4629,12 +4720,11 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Relays |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.ChildrenListen = bool(v != 0)
 		case 33:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PostponeStarts", wireType)
@@ -4675,6 +4765,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Referred = bool(v != 0)
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Impatient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Impatient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5849,9 +5959,9 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 35:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChildrenListen", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
 			}
-			var v int
+			m.Relays = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5861,12 +5971,11 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Relays |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.ChildrenListen = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastSlot", wireType)
@@ -6420,26 +6529,6 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				m.Variables = []byte{}
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Chained", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Chained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6867,6 +6956,26 @@ func (m *Throw) UnmarshalVT(dAtA []byte) error {
 				m.Variables = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Echo", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Echo = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7455,6 +7564,66 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Referred = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Held = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Early", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Early = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Declined = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rest", wireType)
@@ -7754,6 +7923,25 @@ func (m *Taker) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Chained = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+			}
+			m.Relays = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Relays |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9124,6 +9312,26 @@ func (m *Reached) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequestId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Declined = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastSlot", wireType)
@@ -9461,9 +9669,9 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 			}
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChildrenListen", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
 			}
-			var v int
+			m.Relays = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9473,12 +9681,11 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Relays |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.ChildrenListen = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Width", wireType)
@@ -9837,6 +10044,25 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Chained = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+			}
+			m.Relays = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Relays |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10969,6 +11195,25 @@ func (m *Interest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Chained = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+			}
+			m.Relays = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Relays |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11286,6 +11531,26 @@ func (m *Broadcast) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartsDue = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Contested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Contested = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Delivering", wireType)

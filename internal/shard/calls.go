@@ -42,9 +42,7 @@ func (s *Shard) call(inst *process.Instance, w *process.Wait) {
 	caller, binding, variables := inst.Call(w)
 	m := s.callMail(&record.Call{Caller: callerRecord(caller), BusinessId: inst.BusinessID, Variables: bytes.Clone(variables)})
 	m.Binding = bindingOf(inst, record.Binding_PROCESS, w.Name, binding)
-	// What the child throws may pass this instance by.
-	m.Call.Chained = s.chained(inst, w) || s.instances.get(inst.Key).chained
-	if (m.Call.Chained || s.meta.ChildrenListen) && inst.Count(process.ChildWait) <= maxHeldCalls {
+	if s.meta.Relays&record.ByCall != 0 {
 		m.Holds = inst.Key
 	}
 	s.post(m)
@@ -70,10 +68,7 @@ func (s *Shard) hearCall(slot uint32, call *record.Call, definitions []uint64) (
 		s.forgetCallLater(key)
 	case row == nil:
 		child = s.startChild(slot, call, definitions)
-		if row = numberValue(child); call.Chained {
-			row = append(row, chainedCall)
-		}
-		s.rows.Insert(key, row)
+		s.rows.Insert(key, numberValue(child))
 	case call.Cancelled:
 		if i := s.awake(number(row)); i != nil {
 			s.record(i, s.runner.Terminate(i.Instance, process.Cause{Time: s.meta.Now}))
@@ -82,13 +77,6 @@ func (s *Shard) hearCall(slot uint32, call *record.Call, definitions []uint64) (
 		child = number(row)
 	}
 	return child
-}
-
-// chainedCall follows the child's key in the row of a call that is Chained.
-const chainedCall = 'c'
-
-func (s *Shard) calledChained(child *instance) bool {
-	return len(s.rows.Get(callKey(keys.Slot(child.Key), callerRecord(child.Caller)))) > 8
 }
 
 // awake returns an instance that has had what it is owed and is still active, or nil.
@@ -118,7 +106,6 @@ func (s *Shard) startChild(slot uint32, call *record.Call, definitions []uint64)
 	}
 	c := call.Caller
 	child := s.newInstance(slot, m)
-	child.chained = call.Chained
 	s.createUnasked(child, s.runner.StartByCall(child.Instance, m.definition.Key, process.Cause{Time: s.meta.Now},
 		process.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth}, call.BusinessId, call.Variables))
 	if child.State == api.State_ACTIVE {
@@ -134,7 +121,7 @@ func (s *Shard) childEnded(child *instance) {
 	} else {
 		news.Failure = "its instance was terminated"
 	}
-	s.tellParent(news, child.holds())
+	s.tellParent(news, s.holdOfExit(child))
 }
 
 func (s *Shard) tellParent(news *record.ChildNews, holds uint64) {
@@ -189,10 +176,8 @@ func (s *Shard) forgetCallLater(key rowKey) {
 	s.sweepAt(s.meta.Now+max(s.meta.Settings.DedupWindow, minHeardFor), sweepCall, key)
 }
 
-// forgetCall drops the child from the cache, which would remember more than a replica that loads it anew.
 func (s *Shard) forgetCall(key rowKey) {
-	if row := s.rows.Get(key); row != nil {
-		s.instances.drop(number(row))
+	if s.rows.Get(key) != nil {
 		s.rows.Delete(key)
 	}
 }

@@ -127,10 +127,10 @@ type cluster struct {
 	// startedBy is for the names of messages and of signals alike.
 	startedBy   map[string][]uint64
 	deployments uint64
-	// childrenListen is said of any process, called or not.
-	childrenListen bool
-	dmnFiles       []*record.Model
-	schedules      []*record.Schedule
+	// relays takes any process for one that is called.
+	relays    uint32
+	dmnFiles  []*record.Model
+	schedules []*record.Schedule
 	// committed, if set, sees every commit.
 	committed func(*replica, entry, []Result, *Effects)
 }
@@ -177,7 +177,7 @@ func (c *cluster) deploy(processID, sketch string) {
 	processes, err := bpmn.Parse("sketch.bpmn", xml)
 	require.NoError(c.t, err)
 	c.definitions[processID] = key
-	c.childrenListen = c.childrenListen || processes[0].ListensAtStart()
+	c.noteRelays(processes[0])
 	for _, name := range processes[0].MessageStarts {
 		c.startedBy[name] = append(c.startedBy[name], key)
 	}
@@ -187,6 +187,15 @@ func (c *cluster) deploy(processID, sketch string) {
 	model := &record.Model{Xml: xml, Definition: &api.Definition{Key: key, ProcessId: processID}}
 	if c.everywhere(&record.Command{Model: model}); len(processes[0].TimerStarts) > 0 {
 		c.schedule(&record.Schedule{ProcessId: processID, CatalogVersion: key, Definition: key, Model: model})
+	}
+}
+
+func (c *cluster) noteRelays(p *bpmn.Process) {
+	if p.ListensAtStart() || p.ListensAfterCall() {
+		c.relays |= record.ByCall
+	}
+	if p.ListensAtMessageStart() {
+		c.relays |= record.BySuccession
 	}
 }
 
@@ -214,7 +223,7 @@ func (c *cluster) bound(m *record.Mail) *record.Command {
 
 // command wraps a request as a node does. A start goes to the slot of the name place.
 func (c *cluster) command(id, place string, req *api.Request) *record.Command {
-	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(marshal(req)) | 1, ChildrenListen: c.childrenListen}
+	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(marshal(req)) | 1, Relays: c.relays}
 	req.RequestId = id
 	switch op := req.Op.(type) {
 	case *api.Request_Start:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/record"
 )
@@ -17,6 +18,9 @@ import (
 // reach waits that have opened since. So a shard in a name's directory knows all of
 // that name's request ids: the later ones from having been sent them, and the earlier
 // ones from the receipt for its registration.
+//
+// A shard takes one content for an id, the first that it gets. If the name's shard has
+// given the id to another, the shard declines that, and it is never acknowledged.
 
 // maxPast bounds that receipt. A shard that cannot be told all waits for the name's shard.
 const maxPast = 16 << 10
@@ -90,5 +94,31 @@ func (s *Shard) adopt(signal *record.Signal, heard *record.Heard) {
 			return
 		}
 	}
-	s.reportReach(signal, s.counted(heard))
+	s.post(s.reach(signal, s.counted(heard)))
+}
+
+// decline ends this shard's part in a signal without delivering it. The fingerprint stays
+// that of the signal which it did deliver.
+func (s *Shard) decline(signal *record.Signal, heard *record.Heard) {
+	heard.Key = signal.Key
+	s.rows.Put(heardKey(signal.Name, signal.RequestId), s.encode(heard))
+	m := s.reach(signal, 0)
+	m.Reached.Declined = true
+	s.post(m)
+}
+
+// contested answers a signal that a shard has declined. A refusal would say that nobody got
+// it, and an acknowledgement that everybody did. The hold never ends, so the request is repeated.
+func contested(key uint64, b *record.Broadcast) (result Result) {
+	switch {
+	case b.Delivered > 0:
+		result = refuse(api.Code_UNKNOWN,
+			"request id %q was used with other content while this signal's shard was down, and some instances have had that instead: send it with a new id if all are to get it", b.RequestId)
+	case len(b.Delivering) > 0:
+		result.Hold = key
+	default:
+		result = reused(b.RequestId)
+	}
+	result.Key = key
+	return result
 }

@@ -94,7 +94,9 @@ func (s *Shard) broadcast(slot uint32, op *record.Announcement, cmd *record.Comm
 }
 
 func (s *Shard) broadcastResult(key uint64, b *record.Broadcast) Result {
-	if b.Unlogged > 0 {
+	if b.Contested {
+		return contested(key, b)
+	} else if b.Unlogged > 0 {
 		return Result{Key: key, Hold: key, Provisional: len(b.Started) > 0}
 	}
 	for _, started := range b.Started {

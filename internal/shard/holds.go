@@ -19,41 +19,75 @@ import (
 // holds the publication, the broadcast, the parent or the child that sent it. The mailbox must
 // know of a chained wait for that, so until it does the instance is held too.
 //
-// Parent and child never hold each other. The child's last news withdraws the call, and a
-// throw is not held while the call is.
+// Whether calls, or the ends of instances that messages started, can lead there depends on
+// other models, even on ones deployed later. So a wait is filed with the relays that would
+// chain it, and whoever ends it compares those with what is deployed by then.
+//
+// Parent and child never hold each other. The child's last news withdraws the call. A throw that
+// comes while the call is held is answered at once, and its echo holds the child for all but that call.
+//
+// A signal that an instance throws holds nothing. Its takers may be throwing to that instance in turn.
 //
 // Models without chained waits pay for none of this.
 
-// maxHeldCalls is the most open calls with which an instance still passes holds on. Held mail
-// stays under way, and thousands of it would leave no room for the mail that it waits for.
-const maxHeldCalls = 256
+// forCaller is added to a child's key in the hold of its call. No key has this bit.
+const forCaller = 1 << 63
 
 // Holds reports whether a Result.Hold still stands.
 func (s *Shard) Holds(key uint64) bool {
 	defer s.instances.release()
-	return s.held(s.instance(key)) || s.broadcastRow(key).GetUnlogged() > 0 || s.passes.chaining(key) || s.messageHeld(key)
+	if key&forCaller != 0 {
+		return s.holdsCall(s.instance(key &^ forCaller))
+	}
+	b := s.broadcastRow(key)
+	return b.GetUnlogged() > 0 || b.GetContested() || s.held(s.instance(key)) || s.passes.chaining(key) || s.messageHeld(key)
 }
 
+// exits returns the relays that an instance's end, or a throw of its, may set off.
+func exits(inst *process.Instance) uint32 {
+	switch {
+	case inst.Caller.Instance != 0:
+		return record.ByCall
+	case inst.StartCorrelationKey != "":
+		return record.BySuccession
+	}
+	return 0
+}
+
+// relays returns those that the end of a wait may set off.
+func relays(inst *process.Instance, w *process.Wait) (relays uint32) {
+	if w.Leads()&bpmn.ToChild != 0 {
+		relays = record.ByCall
+	}
+	if w.Leads()&bpmn.ToParent != 0 {
+		relays |= exits(inst)
+	}
+	return relays
+}
+
+// relayed reports whether one of some relays may lead to a wait for a signal.
+func (s *Shard) relayed(relays uint32) bool { return s.meta.Relays&relays != 0 }
+
 // goals returns those by which an instance's course may open a wait for a signal.
-func (s *Shard) goals(i *instance) bpmn.Goals {
+func (s *Shard) goals(inst *process.Instance) bpmn.Goals {
 	goals := bpmn.ToSignal
-	if s.meta.ChildrenListen {
+	if s.relayed(record.ByCall) {
 		goals |= bpmn.ToChild
 	}
-	if i.chained {
+	if s.relayed(exits(inst)) {
 		goals |= bpmn.ToParent
 	}
 	return goals
 }
 
-// chained reports whether the end of a wait of a running instance may open one for a signal.
+// chained reports whether the end of a wait may open one for a signal.
 func (s *Shard) chained(inst *process.Instance, w *process.Wait) bool {
-	return w.Leads()&s.goals(s.instances.get(inst.Key)) != 0
+	return w.Leads()&s.goals(inst) != 0
 }
 
 // hold returns the key that a reply about an instance may have to wait for, or zero.
 func (s *Shard) hold(i *instance) uint64 {
-	if i != nil && (i.chained || i.nears&s.goals(i) != 0) {
+	if i != nil && (s.relayed(exits(i.Instance)) || i.nears&s.goals(i.Instance) != 0) {
 		return i.Key
 	}
 	return 0
@@ -61,7 +95,12 @@ func (s *Shard) hold(i *instance) uint64 {
 
 // held is only right between commits, when no local mail is under way.
 func (s *Shard) held(i *instance) bool {
-	return s.hold(i) != 0 && (i.HeadsFor(s.goals(i)) || s.rows.Get(annex(i.Key, annexHolds)) != nil)
+	return s.holdsCall(i) || s.hold(i) != 0 && s.rows.Get(annex(i.Key, annexEchoes)) != nil
+}
+
+// holdsCall reports whether an instance is held by anything but echoes.
+func (s *Shard) holdsCall(i *instance) bool {
+	return s.hold(i) != 0 && (i.HeadsFor(s.goals(i.Instance)) || s.rows.Get(annex(i.Key, annexHolds)) != nil)
 }
 
 // countHolding notes that a mail has entered or left the outbox.
@@ -70,6 +109,9 @@ func (s *Shard) countHolding(m *record.Mail, entered bool) {
 		return
 	}
 	key, count := annex(m.Holds, annexHolds), uint64(0)
+	if m.Throw.GetEcho() {
+		key = annex(m.Holds, annexEchoes)
+	}
 	if row := s.rows.Get(key); row != nil {
 		count = number(row)
 	}
@@ -95,21 +137,27 @@ func (s *Shard) stopHolding(key rowKey) {
 	}
 }
 
-// holdOfParent returns what the reply to a child's mail has to wait for.
-func (s *Shard) holdOfParent(m *record.Mail, c *record.Caller) uint64 {
-	if m.Holds == 0 {
-		return 0
+// answerThrow holds the reply to a throw for the parent, unless that waits for this reply.
+func (s *Shard) answerThrow(m *record.Mail) Result {
+	switch t := m.Throw; {
+	case m.Holds == 0:
+		return Result{}
+	case !t.Echo && s.pendingCall(t.To).GetHolds() != 0:
+		return Result{Receipt: &record.Receipt{Early: true}}
+	default:
+		return Result{Hold: s.hold(s.instance(t.To.Instance))}
 	}
-	parent := s.instance(c.Instance)
-	if parent == nil || parent.Count(process.ChildWait) > maxHeldCalls || s.pendingCall(c).GetHolds() != 0 {
-		return 0
-	}
-	return s.hold(parent)
 }
 
-// holds returns what the mail of an instance to its parent is to hold.
-func (i *instance) holds() uint64 {
-	if i.chained {
+// echo sends a throw once more. Only its reply matters.
+func (s *Shard) echo(m *record.Mail) {
+	t := m.Throw
+	s.post(&record.Mail{Slot: m.Slot, Holds: m.Holds, Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: t.From, To: t.To, Echo: true}})
+}
+
+// holdOfExit returns what the mail of an instance's end or throw is to hold.
+func (s *Shard) holdOfExit(i *instance) uint64 {
+	if s.relayed(exits(i.Instance)) {
 		return i.Key
 	}
 	return 0
@@ -124,7 +172,11 @@ func (s *Shard) reviewHolds() {
 	for len(s.reviews) > 0 {
 		slices.Sort(s.reviews)
 		for _, key := range slices.Compact(s.reviews) {
-			if !s.held(s.instance(key)) {
+			i := s.instance(key)
+			if (i == nil || i.Caller.Instance != 0) && !s.holdsCall(i) {
+				s.effects.Released = append(s.effects.Released, key|forCaller)
+			}
+			if !s.held(i) {
 				s.releaseInstance(key)
 			}
 			s.instances.release()

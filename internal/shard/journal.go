@@ -35,6 +35,7 @@ const (
 	annexTook     = 't' // wait → the last message that it took, while it stays open
 	annexThrow    = 'e' // thrower, wait
 	annexHolds    = 'h' // → how much mail in the outbox holds it
+	annexEchoes   = 'o' // → the same of the echoes of throws
 	annexTask     = 'u' // user task → the task as it ended
 )
 
@@ -48,9 +49,8 @@ type instance struct {
 	row    []byte
 	tailAt int
 	head   head
-	// nears is as of its last recorded step, and chained is as its call said; see holds.go.
-	nears   bpmn.Goals
-	chained bool
+	// nears is as of its last recorded step; see holds.go.
+	nears bpmn.Goals
 	// noted is the version that the commit order has for it.
 	noted uint64
 	// weight is what the cache has counted for it.
@@ -101,7 +101,7 @@ func (s *Shard) instance(key uint64) *instance {
 	}
 	s.fold(i, key)
 	i.noted = i.Version
-	i.nears, i.chained = i.Nears(), i.Caller.Instance != 0 && s.calledChained(i)
+	i.nears = i.Nears()
 	s.instances.add(i)
 	return i
 }

@@ -65,7 +65,7 @@ func (s *Shard) post(m *record.Mail) {
 func (s *Shard) file(m *record.Mail) {
 	variables := m.Variables
 	m.Serial, m.Variables = s.nextSerial(), nil
-	m.ChildrenListen = s.meta.ChildrenListen
+	m.Relays = s.meta.Relays
 	s.countHolding(m, true)
 	key := outboxKey(in(tableOutbox), m)
 	if replaced := load[record.Mail](s.rows, key); replaced == nil {
@@ -116,7 +116,7 @@ func (s *Shard) receive(m *record.Mail, cmd *record.Command) (result Result) {
 			result.Hold = s.hold(s.instance(m.Offer.Taker.Instance))
 		}
 	case m.Vacancy != nil:
-		s.hearOfVacancy(m.Slot, m.Vacancy)
+		result = s.hearOfVacancy(m)
 	case m.Interest != nil:
 		result.Receipt = s.hearOfInterest(m.Interest)
 	case m.Signal != nil && m.Signal.Key == 0:
@@ -126,7 +126,9 @@ func (s *Shard) receive(m *record.Mail, cmd *record.Command) (result Result) {
 		result.Receipt = s.rest(m)
 	case m.Signal != nil:
 		result.Receipt = s.rest(m)
-		if s.hearSignal(m); s.passes.chaining(m.Signal.Key) {
+		if !s.hearSignal(m) {
+			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Declined: true}
+		} else if s.passes.chaining(m.Signal.Key) {
 			result.Hold = m.Signal.Key
 		}
 	case m.Announcement != nil:
@@ -136,15 +138,17 @@ func (s *Shard) receive(m *record.Mail, cmd *record.Command) (result Result) {
 	case m.Decide != nil:
 		result.Provisional = s.decide(m.Decide, definitions)
 	case m.Call != nil:
-		if child := s.hearCall(m.Slot, m.Call, definitions); m.Holds != 0 {
-			result.Hold = s.hold(s.instance(child))
+		if child := s.hearCall(m.Slot, m.Call, definitions); m.Holds != 0 && s.hold(s.instance(child)) != 0 {
+			result.Hold = child | forCaller
 		}
 	case m.Child != nil:
 		s.hearOfChild(m.Child)
-		result.Hold = s.holdOfParent(m, m.Child.Caller)
+		if m.Holds != 0 {
+			result.Hold = s.hold(s.instance(m.Child.Caller.Instance))
+		}
 	case m.Throw != nil:
 		s.hearThrow(m.Throw)
-		result.Hold = s.holdOfParent(m, m.Throw.To)
+		result = s.answerThrow(m)
 	}
 	return result
 }
@@ -172,6 +176,8 @@ func (s *Shard) confirmed(m *record.Mail, receipt *record.Receipt) {
 		s.reachConfirmed(m.Reached)
 	case m.Child != nil:
 		s.childNewsConfirmed(m.Child)
+	case receipt.GetEarly():
+		s.echo(m)
 	}
 }
 

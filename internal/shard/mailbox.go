@@ -34,6 +34,7 @@ func (s *Shard) mailbox(slot uint32, name, correlationKey, messageID string) *ma
 	if b.stored = b.Mailbox != nil; !b.stored {
 		b.Mailbox = new(record.Mailbox)
 	}
+	b.Chained = b.Chained || s.relayed(b.Relays)
 	return b
 }
 
@@ -127,10 +128,10 @@ func (s *Shard) hearOfWait(slot uint32, news *record.WaitNews) (hold uint64) {
 		s.removeTaker(b, l, news.Taker)
 	case news.Took == 0:
 		// However the two shards' clocks differ, the wait is open by now.
-		taker := &record.Taker{Instance: news.Taker.Instance, Wait: news.Taker.Wait, OpenedAt: news.Taker.OpenedAt, Chained: news.Taker.Chained}
+		taker := &record.Taker{Instance: news.Taker.Instance, Wait: news.Taker.Wait, OpenedAt: news.Taker.OpenedAt, Chained: news.Taker.Chained, Relays: news.Taker.Relays}
 		taker.Leeway = max(news.Taker.Leeway, taker.OpenedAt-s.meta.Now)
 		s.addTaker(b, l, taker)
-		b.Chained = b.Chained || taker.Chained
+		b.Chained, b.Relays = b.Chained || taker.Chained, b.Relays|taker.Relays
 	}
 	s.advance(b, l)
 	s.saveMailbox(b)
@@ -149,7 +150,7 @@ func (s *Shard) advance(b *mailbox, l *record.Lane) {
 	if t := l.First; t != nil {
 		if letter, msg := s.nextForWait(b, l, t.OpenedAt-t.Leeway); letter != nil {
 			l.OfferedTo, l.OfferedMessage, l.OfferedPosition = t, letter.Message, letter.Position
-			if t.Chained {
+			if t.Chained = t.Chained || s.relayed(t.Relays); t.Chained {
 				s.awaitConfirmation(letter.Message, msg, t)
 			}
 			s.post(&record.Mail{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
@@ -193,18 +194,29 @@ func (s *Shard) taken(l *record.Lane, position, key uint64, msg *record.Message,
 // as mail, since that mailbox may be the one running the instance right now.
 func (s *Shard) vacate(i *instance) {
 	if i.StartCorrelationKey != "" {
-		s.post(&record.Mail{Slot: keys.Slot(i.Key), Vacancy: &record.Vacancy{
+		s.post(&record.Mail{Slot: keys.Slot(i.Key), Holds: s.holdOfExit(i), Vacancy: &record.Vacancy{
 			Name: i.StartMessage, CorrelationKey: i.StartCorrelationKey, ProcessId: i.ModelAt(1).ID, Instance: i.Key, Since: s.meta.Now,
 		}})
 	}
 }
 
-func (s *Shard) hearOfVacancy(slot uint32, v *record.Vacancy) {
-	b := s.mailbox(slot, v.Name, v.CorrelationKey, "")
-	if l := b.lane(v.ProcessId); l.Started == v.Instance {
+func (s *Shard) hearOfVacancy(m *record.Mail) Result {
+	v := m.Vacancy
+	b := s.mailbox(m.Slot, v.Name, v.CorrelationKey, "")
+	l := b.lane(v.ProcessId)
+	if l.Started == v.Instance {
 		l.Started, l.VacantSince = 0, v.Since
 		s.advance(b, l)
+		b.Chained = b.Chained || m.Holds != 0 && l.OfferedTo != nil
 		s.saveMailbox(b)
+	}
+	switch {
+	case m.Holds == 0:
+		return Result{}
+	case l.Started == 0: // A start may yet follow the answer to an offer.
+		return Result{Hold: l.OfferedMessage, Provisional: l.OfferedTo != nil}
+	default:
+		return Result{Hold: s.hold(s.instance(l.Started))}
 	}
 }
 

@@ -136,6 +136,12 @@ func (s *script) gist(m *record.Mail) string {
 		return s.names[m.Child.Child] + " has started"
 	case m.Throw != nil && m.Throw.To == nil:
 		return "the throw goes back to " + s.names[m.Throw.Thrower]
+	case m.Throw.GetEcho():
+		return "echo of the throw of " + s.names[m.Throw.Thrower]
+	case m.Vacancy != nil:
+		return s.names[m.Vacancy.Instance] + " has made room"
+	case m.Reached.GetDeclined():
+		return s.names[m.Reached.Signal] + " is declined"
 	case m.Throw != nil:
 		return m.Throw.Code + " of " + s.names[m.Throw.Thrower] + " goes up to " + s.names[m.Throw.To.Instance]
 	case m.Announcement.GetConfirmed():

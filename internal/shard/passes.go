@@ -84,31 +84,37 @@ func (s *Shard) savePasses() {
 
 func heardKey(name, requestID string) rowKey { return in(tableHeard).text(name).text(requestID) }
 
-func (s *Shard) hearSignal(m *record.Mail) {
+// hearSignal reports false if the shard declines the signal, because a detour has brought it another with that id.
+func (s *Shard) hearSignal(m *record.Mail) bool {
 	signal := m.Signal
 	heard := load[record.Heard](s.rows, heardKey(signal.Name, signal.RequestId))
 	// An id that is used again, once it has been forgotten, gets a greater key.
 	if heard.GetKey() >= signal.Key {
-		return
+		return heard.Key > signal.Key || heard.Fingerprint == signal.Fingerprint
 	}
 	if heard != nil && heard.Key == 0 {
 		s.rows.Delete(OutboxKey(s.announcement(signal, nil)))
-		if heard.Fingerprint == signal.Fingerprint {
-			s.adopt(signal, heard)
-			return
+		if heard.Fingerprint != signal.Fingerprint {
+			s.decline(signal, heard)
+			return false
 		}
+		s.adopt(signal, heard)
+		return true
 	}
 	if s.interest(signal.Name) == nil {
 		// A late copy of an old registration may have put this shard back in the directory.
 		s.post(s.directoryMail(signal.Name, s.nextSerial(), true))
 	}
 	s.beginSignal(m)
+	return true
 }
 
 func (s *Shard) beginSignal(m *record.Mail) {
 	signal := m.Signal
 	s.rows.Put(heardKey(signal.Name, signal.RequestId), s.encode(&record.Heard{Key: signal.Key, Fingerprint: signal.Fingerprint}))
-	s.beginPass(&record.Pass{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: s.Slots.First, Chained: s.interest(signal.Name).GetChained()})
+	interest := s.interest(signal.Name)
+	chained := interest.GetChained() || s.relayed(interest.GetRelays())
+	s.beginPass(&record.Pass{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: s.Slots.First, Chained: chained})
 }
 
 // reachConfirmed schedules the end of a signal's receipt. Its origin knows by now
@@ -191,14 +197,14 @@ func (s *Shard) endPass(p *pass) {
 		if p.Chained {
 			s.effects.Released = append(s.effects.Released, p.Signal.Key)
 		}
-		s.reportReach(p.Signal, p.Reached)
+		s.post(s.reach(p.Signal, p.Reached))
 	}
 }
 
-func (s *Shard) reportReach(signal *record.Signal, instances uint64) {
-	s.post(&record.Mail{Slot: keys.Slot(signal.Key), Reached: &record.Reached{
+func (s *Shard) reach(signal *record.Signal, instances uint64) *record.Mail {
+	return &record.Mail{Slot: keys.Slot(signal.Key), Reached: &record.Reached{
 		Signal: signal.Key, Name: signal.Name, RequestId: signal.RequestId, FirstSlot: s.Slots.First, LastSlot: s.Slots.Last, Instances: instances,
-	}})
+	}}
 }
 
 // deliverOwed gives an instance the signals that it is owed, in the order they

@@ -225,6 +225,12 @@ func (s *script) request(verb string, l line) *api.Request {
 		return &api.Request{Op: &api.Request_AssignUserTask{AssignUserTask: &api.AssignUserTask{UserTaskKey: target, Assignee: l.words[1], OnlyIfUnassigned: true}}}
 	case "update":
 		return updateJob(target, int32(l.number(l.take("retries", "1"))))
+	case "migrate":
+		op := &api.Migrate{InstanceKey: target, DefinitionKey: s.definitions[l.words[1]]}
+		for _, id := range l.words[2:] {
+			op.Mappings = append(op.Mappings, &api.ElementMapping{SourceId: id, TargetId: id})
+		}
+		return &api.Request{Op: &api.Request_Migrate{Migrate: op}}
 	case "resolve":
 		return resolve(target)
 	}

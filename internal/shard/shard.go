@@ -46,6 +46,8 @@ type Result struct {
 	Hold uint64
 	// Provisional says that another hold may follow this one, or that there was no time for the work, so the command is to be repeated.
 	Provisional bool
+	// Impatient says that the sender would rather hear of a hold than wait for its end.
+	Impatient bool
 	// NeedsModel, if set, is a definition of the command's that the shard has not
 	// logged. Nothing was done.
 	NeedsModel uint64
@@ -157,7 +159,7 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 			return Result{NeedsModel: key}
 		}
 	}
-	s.meta.ChildrenListen = s.meta.ChildrenListen || cmd.ChildrenListen || cmd.Mail.GetChildrenListen()
+	s.meta.Relays |= cmd.Relays | cmd.Mail.GetRelays()
 	var result Result
 	switch {
 	case cmd.Request != nil:
@@ -167,6 +169,7 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 			s.suspectGhost(news)
 		}
 		result = s.receive(cmd.Mail, cmd)
+		result.Impatient = cmd.Impatient
 	case cmd.Work != nil:
 		s.fireTimers(int(cmd.Work.Timers), cmd.Work.PostponeStarts)
 		s.runPasses(int(cmd.Work.Deliveries))

@@ -49,6 +49,7 @@ func divide(b *record.Broadcast, slot uint32) {
 // signalConfirmed ends a signal's mail, and sends others for the slots that it did not reach.
 func (s *Shard) signalConfirmed(m *record.Mail, receipt *record.Receipt) {
 	b := s.broadcastRow(m.Signal.Key)
+	b.Contested = b.Contested || receipt.GetDeclined()
 	if rest := receipt.GetRest(); rest != 0 {
 		unreached := keys.Range{First: rest, Last: m.LastSlot}
 		if receipt.Unsent {
@@ -90,7 +91,7 @@ func (s *Shard) hearOfReach(r *record.Reached) {
 	divide(b, reached.First)
 	divide(b, reached.Last+1)
 	b.Delivering = slices.DeleteFunc(b.Delivering, func(span *record.Span) bool { return reached.Contains(span.First) })
-	b.Delivered += r.Instances
+	b.Delivered, b.Contested = b.Delivered+r.Instances, b.Contested || r.Declined
 	for _, m := range recalled {
 		s.mailSpans(b, m.Signal, keys.Range{First: m.Slot, Last: m.LastSlot})
 		s.logged(r.Signal, b)

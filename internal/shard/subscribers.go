@@ -50,10 +50,10 @@ func (s *Shard) subscribe(inst *process.Instance, w *process.Wait) {
 	s.rows.Insert(subscriptionKey(inst.Key, w), numberValue(seen))
 	if interest := s.interest(w.Name); interest == nil {
 		epoch := s.nextSerial()
-		s.saveInterest(w.Name, &record.Interest{Epoch: epoch, Chained: s.chained(inst, w)})
+		s.saveInterest(w.Name, &record.Interest{Epoch: epoch, Chained: s.chained(inst, w), Relays: relays(inst, w)})
 		s.post(s.directoryMail(w.Name, epoch, false))
-	} else if !interest.Chained && s.chained(inst, w) {
-		interest.Chained = true
+	} else if !interest.Chained && (s.chained(inst, w) || relays(inst, w)&^interest.Relays != 0) {
+		interest.Chained, interest.Relays = s.chained(inst, w), interest.Relays|relays(inst, w)
 		s.saveInterest(w.Name, interest)
 	}
 }

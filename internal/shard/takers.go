@@ -20,7 +20,7 @@ func (s *Shard) waitNews(inst *process.Instance, w *process.Wait) *record.Mail {
 			Name:           w.Name,
 			CorrelationKey: w.CorrelationKey,
 			ProcessId:      w.ProcessID(),
-			Taker:          &record.Taker{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, Chained: s.chained(inst, w)},
+			Taker:          &record.Taker{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, Chained: s.chained(inst, w), Relays: relays(inst, w)},
 		},
 	}
 }

@@ -22,7 +22,7 @@ func (x *indexer) Throw(inst *process.Instance, waitID uint64, thrown process.Th
 }
 
 func (s *Shard) throwUp(from *instance, t *record.Throw) {
-	s.post(&record.Mail{Slot: keys.Slot(from.Caller.Instance), Holds: from.holds(), Throw: &record.Throw{
+	s.post(&record.Mail{Slot: keys.Slot(from.Caller.Instance), Holds: s.holdOfExit(from), Throw: &record.Throw{
 		Thrower: t.Thrower, Wait: t.Wait, From: from.Key, To: callerRecord(from.Caller),
 		Escalation: t.Escalation, Code: t.Code, Message: t.Message, Variables: t.Variables,
 	}})
@@ -30,7 +30,9 @@ func (s *Shard) throwUp(from *instance, t *record.Throw) {
 
 func (s *Shard) hearThrow(t *record.Throw) {
 	cause := process.Cause{Time: s.meta.Now}
-	if t.To == nil {
+	if t.Echo {
+		return
+	} else if t.To == nil {
 		if i := s.awake(t.Thrower); i != nil && i.Wait(t.Wait) != nil {
 			s.record(i, s.runner.ThrowReturned(i.Instance, cause, t.Wait, t.Message))
 		}

@@ -102,10 +102,13 @@ func (l *lead) tick() {
 func (l *lead) committed(at replica.Stamp, results []shard.Result, replies []replica.Reply, effects *shard.Effects) {
 	for i, reply := range replies {
 		// A hold can begin and end within one commit.
-		if r := results[i]; r.Hold != 0 && l.shard.Holds(r.Hold) {
-			l.held[r.Hold] = append(l.held[r.Hold], heldReply{reply, replyTo(r), l.Runtime.Now()})
-		} else {
+		switch r := results[i]; {
+		case r.Hold == 0 || !l.shard.Holds(r.Hold):
 			reply(replyTo(r))
+		case r.Impatient:
+			reply(replyTo(shard.Result{Receipt: &record.Receipt{Held: true}}))
+		default:
+			l.held[r.Hold] = append(l.held[r.Hold], heldReply{reply, replyTo(r), l.Runtime.Now()})
 		}
 	}
 	for _, key := range effects.Released {

@@ -13,10 +13,14 @@ import (
 // and holds up no other's mail.
 const window = 2048
 
+// maxPatient is the part of the window that may wait for the replies that hold instances. More
+// would leave no room for the mail that those wait for, so the rest asks again after askAgainAfter.
+const maxPatient, askAgainAfter = window / 4, 500 * time.Millisecond
+
 const (
 	// postponeFor is how long calls stay in the outbox after a shard has refused one.
 	postponeFor = 500 * time.Millisecond
-	// maxPassedOver bounds those that one reading of the outbox looks at.
+	// maxPassedOver bounds the mail that one reading of the outbox looks at and does not send.
 	maxPassedOver = 4 * window
 )
 
@@ -35,7 +39,8 @@ type postman struct {
 
 type round struct {
 	slots keys.Range
-	load  int
+	// patient is the part of the load that maxPatient bounds.
+	load, patient int
 	// missed says that the outbox has mail for these slots which is not under way.
 	// It is then read from the start, as far as cursor so far.
 	missed, reading bool
@@ -49,7 +54,8 @@ type parcel struct {
 	round  *round
 	slot   uint32
 	serial uint64
-	weight int
+	// patient is the weight again, or zero.
+	weight, patient int
 }
 
 func newPostman(l *lead) *postman {
@@ -103,9 +109,14 @@ func (p *postman) send(mail []*record.Mail) {
 }
 
 func (p *postman) dispatch(r *round, m *record.Mail) {
-	command, _ := (&record.Command{Mail: m}).MarshalVT()
-	sent := parcel{r, m.Slot, m.Serial, 1 + len(command)/1024}
-	r.load += sent.weight
+	cmd, sent := &record.Command{Mail: m}, parcel{round: r, slot: m.Slot, serial: m.Serial, weight: 1 + m.SizeVT()/1024}
+	if m.Holds != 0 && r.patient+sent.weight > maxPatient {
+		cmd.Impatient = true
+	} else if m.Holds != 0 {
+		sent.patient = sent.weight
+	}
+	command, _ := cmd.MarshalVT()
+	r.load, r.patient = r.load+sent.weight, r.patient+sent.patient
 	p.underWay[m.Serial] = struct{}{}
 	if m.LastSlot > r.slots.Last {
 		p.confirm(sent, m, shard.ProbableBorder(r.slots.Last+1))
@@ -113,10 +124,12 @@ func (p *postman) dispatch(r *round, m *record.Mail) {
 	}
 	p.Node.Deliver(m.Slot, m.Binding, command, func(receipt *record.Receipt, outcome Outcome) {
 		p.after(0, func() {
-			switch outcome {
-			case Logged:
+			switch {
+			case receipt.GetHeld():
+				p.setAside(sent)
+			case outcome == Logged:
 				p.confirm(sent, m, receipt)
-			case Postponed:
+			case outcome == Postponed:
 				p.postpone(sent)
 			default:
 				p.settle(sent, false)
@@ -136,6 +149,14 @@ func (p *postman) postpone(sent parcel) {
 		r.postponed = true
 		p.after(postponeFor, func() { r.postponed, r.missed = false, true })
 	}
+}
+
+// setAside gives up a mail's place in the window, and keeps it from being sent for a while.
+func (p *postman) setAside(sent parcel) {
+	sent.round.load -= sent.weight
+	sent.weight = 0
+	p.after(askAgainAfter, func() { p.settle(sent, false) })
+	p.catchUp(sent.round)
 }
 
 func (p *postman) confirm(sent parcel, m *record.Mail, receipt *record.Receipt) {
@@ -164,6 +185,7 @@ func (p *postman) logConfirmations() {
 func (p *postman) release(sent parcel) {
 	delete(p.underWay, sent.serial)
 	sent.round.load -= sent.weight
+	sent.round.patient -= sent.patient
 }
 
 func (p *postman) settle(sent parcel, confirmed bool) {
@@ -192,9 +214,9 @@ func (p *postman) catchUp(r *round) {
 	r.reading = false
 	passedOver := 0
 	p.shard.Outbox(r.slots, r.cursor, func(m *record.Mail) bool {
-		if _, sent := p.underWay[m.Serial]; r.postpones(m) {
+		if _, sent := p.underWay[m.Serial]; sent || r.postpones(m) {
 			passedOver++
-		} else if !sent {
+		} else {
 			p.dispatch(r, m)
 		}
 		if r.load >= window || passedOver == maxPassedOver {
