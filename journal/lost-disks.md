@@ -64,3 +64,32 @@ so the usual catching up is unchanged.
 Our first design let any replica skip. On paper it loses data: C skips while B is away, then B skips while C is away, and
 what C skipped is on one disk. So the leader that lets C skip notes that on its own disk, and lets nobody else until C is whole.
 `TestOnlyOneReplicaIsHollowAtATime` fails without that note.
+
+At first only a replica with a proven disk could skip, since one that has lost data may have been one of the two that hold what is
+skipped. But refusing it brings no copy back. It now skips as soon as all the others have answered, and stays held to their floor.
+If the last full copy is lost as well, the hollow replica has the longest log, so the shard waits instead of forgetting.
+
+`TestOnlyOneReplicaIsHollowAtATime` raced restarts against snapshots, and lost the race in 1 of 12 seeds before this change and 2 after,
+failing on its own precondition. It now also stalls the snapshots, holds in all 12, and still fails without the note.
+
+## Later: the copy of the catalog forgets too
+
+With the catalog down, a node that had just started took the word of whoever answered. If a deployment had missed those, a wiped or
+restored node started the version before. `TestAForgetfulNodeDoesNotBelieveStalePeers` shows it. The options, weighed on paper:
+
+1. **Wait for the catalog.** Right, but then any restart during its outage stops starts through that node.
+2. **Ask a majority of the catalog's replicas.** If they answer, the catalog is rarely down, and their copies may lag their logs.
+3. **Ask a majority of the members.** An old copy has an old list of members, whose majority need not meet the deployment's.
+4. **A mark, and failing that the other replicas of one shard.** Chosen. A shard's replicas never change, so its list cannot be old
+   unless it has ended, which one read shows. It is the proof that the node's own replicas need after a reboot anyway.
+
+The mark holds the latest version that the node has shown, so it also tells a wiped node how much to fetch. The fourth option needs
+a deployment to leave a witness: a node that alone got it in one of its shards is named as unreached.
+
+## Later: a founder that goes on alone
+
+That cannot be prevented; [the guarantees](../docs/guarantees.md#edges) say why. It can be noticed. An invitation from another cluster
+stops a node that founded its own alone and still joins only itself. Other nodes ignore such invitations, or one stray node could stop a
+sound cluster. And news now names the group that holds the catalog. A later one stops a node that is running the only replica of
+an earlier one, and the others take no changes from it. We stop it rather than let it rejoin, because only an operator can
+tell its clients that their writes are gone.

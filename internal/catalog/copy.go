@@ -39,11 +39,12 @@ type Copy struct {
 	// ahead is the catalog once all that is being written is on disk.
 	ahead    outline
 	watchers []func()
+	marks    marks
 }
 
 // OpenCopy reads the copy in dir, as far as it is sound. The rest comes again from other nodes.
-func OpenCopy(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog.Logger) (*Copy, error) {
-	c := &Copy{fs: fs, dir: dir, control: control, disk: disk, logger: logger}
+func OpenCopy(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog.Logger, markFiles ...MarkFile) (*Copy, error) {
+	c := &Copy{fs: fs, dir: dir, control: control, disk: disk, logger: logger, marks: readMarks(markFiles)}
 	if err := folder.Make(fs, dir); err != nil {
 		return nil, err
 	}
@@ -90,14 +91,21 @@ func (c *Copy) Add(after uint64, changes []*record.Change) {
 
 // save runs on the disk loop.
 func (c *Copy) save(after uint64, changes []*record.Change) {
-	for i, change := range changes {
-		if err := c.write(after+uint64(i)+1, change); err != nil {
-			c.logger.Error("cannot save the catalog; trying again", "error", err)
-			c.disk.After(time.Second, func() { c.save(after, changes) })
-			return
-		}
+	if err := c.writeAll(after, changes); err != nil {
+		c.logger.Error("cannot save the catalog; trying again", "error", err)
+		c.disk.After(time.Second, func() { c.save(after, changes) })
+		return
 	}
 	c.control.Post(func() { c.show(after, changes) })
+}
+
+func (c *Copy) writeAll(after uint64, changes []*record.Change) error {
+	for i, change := range changes {
+		if err := c.write(after+uint64(i)+1, change); err != nil {
+			return err
+		}
+	}
+	return c.marks.raise(after + uint64(len(changes)))
 }
 
 func (c *Copy) show(after uint64, changes []*record.Change) {
@@ -112,10 +120,16 @@ func (c *Copy) show(after uint64, changes []*record.Change) {
 	}
 }
 
+// heading returns news without changes.
+func (c *Copy) heading() *wire.News {
+	m := c.Map()
+	return &wire.News{Version: m.Version(), Catalog: m.Catalog.GetId()}
+}
+
 // news returns the copy's version, and the first of the changes after another.
 func (c *Copy) news(after uint64) *wire.News {
-	m := c.Map()
-	news := &wire.News{Version: m.Version(), After: after}
+	m, news := c.Map(), c.heading()
+	news.After = after
 	for size := 0; after < m.Version() && size < pageBytes; after++ {
 		news.Changes, size = append(news.Changes, m.Changes[after]), size+m.Changes[after].SizeVT()
 	}

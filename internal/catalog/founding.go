@@ -50,6 +50,10 @@ type GreeterConfig struct {
 	Found func(cluster uint64, founders []*record.Member) *record.Change
 	// Admit asks the catalog to take a node in. It is only called on a member.
 	Admit func(*record.Member)
+	// WentOn reports whether the node has taken its replica of a group for sound.
+	WentOn func(group uint64) bool
+	// Outrun stops a node that went on alone, now that a member of its true cluster has reached it.
+	Outrun func(member string)
 }
 
 // A Greeter brings a node into its cluster, and later welcomes others.
@@ -69,6 +73,8 @@ type Greeter struct {
 	nextLog  time.Duration
 	// listensUntil is the earliest that it takes itself to be alone.
 	listensUntil time.Duration
+	// latestCatalog is the latest group that a member has said holds the catalog.
+	latestCatalog uint64
 }
 
 type sighting struct {
@@ -132,7 +138,8 @@ func (g *Greeter) sayHello() {
 // Invite tells a member that does not answer where its cluster is. It may have
 // been wiped, and have only its own address to join.
 func (g *Greeter) Invite(address string) {
-	g.send(address, wire.Greeting_WELCOME, "", &wire.News{Cluster: g.Copy.Map().Cluster})
+	m := g.Copy.Map()
+	g.send(address, wire.Greeting_WELCOME, "", &wire.News{Cluster: m.Cluster, Catalog: m.Catalog.GetId()})
 }
 
 // Receive takes a frame that begins with GreetingFrame.
@@ -143,6 +150,12 @@ func (g *Greeter) Receive(frame []byte) {
 	}
 	from, news, ours := greeting.From, greeting.News, g.Copy.ahead.cluster
 	if theirs := news.GetCluster(); theirs != 0 && ours != 0 && theirs != ours {
+		if greeting.Kind == wire.Greeting_WELCOME && g.invitedElsewhere(news) {
+			g.Outrun(from.PeerAddress)
+		}
+		return
+	}
+	if g.outrun(from.PeerAddress, news) {
 		return
 	}
 	switch seen := (sighting{from, g.Runtime.Now()}); {
@@ -153,7 +166,7 @@ func (g *Greeter) Receive(frame []byte) {
 	case g.member() || g.founding:
 	case greeting.Kind == wire.Greeting_WELCOME:
 		g.host = from.PeerAddress
-		g.Copy.Add(news.GetAfter(), news.GetChanges())
+		g.Copy.take(news)
 	case g.host != "" || ours != 0 || news.GetVersion() > 0:
 		// There is a cluster, and this node has nothing to say of it yet.
 	case greeting.Kind == wire.Greeting_HELLO:
@@ -174,7 +187,7 @@ func (g *Greeter) catchUp(host string, news *wire.News) {
 	if m := g.Copy.Map(); news.GetVersion() == 0 {
 		g.send(host, wire.Greeting_HELLO, host, &wire.News{Version: m.Version(), Cluster: m.Cluster})
 	} else if news.Cluster == m.Cluster {
-		g.Copy.Add(news.After, news.Changes)
+		g.Copy.take(news)
 	}
 }
 

@@ -43,6 +43,7 @@ func (l *lobby) boot(expect int, join []string, addresses ...string) {
 		l.nodes[address] = NewGreeter(GreeterConfig{
 			Runtime: l, Loop: l, Network: l, Rand: rand.New(rand.NewPCG(l.boots, 0)), Logger: quiet,
 			Copy: openCopy(l.t, vfs.NewMem(), &l.Manual), Self: &record.Member{PeerAddress: address}, Join: join, Expect: expect,
+			WentOn: func(uint64) bool { return true }, Outrun: func(string) { delete(l.nodes, address) },
 			Found: Found, Admit: func(m *record.Member) { l.admitted[m.PeerAddress] = true },
 		})
 	}
@@ -88,6 +89,16 @@ func TestANodeOfAnotherClusterIsNotAdmitted(t *testing.T) {
 	l.boot(1, nil, "a")
 	l.nodes["a"].Receive(greeting(wire.Greeting_HELLO, "stranger", &wire.News{Version: 1, Cluster: l.cluster("a") + 1}))
 	require.Empty(t, l.admitted)
+}
+
+func TestOnlyALoneFounderStopsForAnotherClustersInvitation(t *testing.T) {
+	l := newLobby(t)
+	l.boot(1, nil, "alone")
+	l.boot(2, []string{"a"}, "a", "b")
+	for _, address := range []string{"alone", "a", "b"} {
+		l.nodes[address].Receive(greeting(wire.Greeting_WELCOME, "stranger", &wire.News{Cluster: l.cluster(address) + 1}))
+		require.Equal(t, address == "alone", l.nodes[address] == nil, address)
+	}
 }
 
 func greeting(kind wire.Greeting_Kind, from string, news *wire.News) []byte {

@@ -44,6 +44,8 @@ type Newsroom struct {
 	// refreshing says that the catalog is being asked, and next waits for the answer after.
 	refreshing bool
 	next       []func(ok bool)
+
+	settling settling
 }
 
 // A versionWait lasts until some nodes have a version.
@@ -65,7 +67,9 @@ func NewNewsroom(config NewsroomConfig) *Newsroom {
 
 func (n *Newsroom) tell(node uint64, haste mesh.Haste, wantReply bool) {
 	if node != n.Self {
-		n.Mesh.Send(node, mesh.News, haste, &wire.News{Version: n.Copy.Map().Version(), WantReply: wantReply})
+		news := n.Copy.heading()
+		news.WantReply = wantReply
+		n.Mesh.Send(node, mesh.News, haste, news)
 	}
 }
 
@@ -88,13 +92,17 @@ func (n *Newsroom) gossip() {
 }
 
 func (n *Newsroom) receive(from uint64, news *wire.News) {
+	if n.Greeter.outrun(n.Copy.Map().Member(from).GetPeerAddress(), news) {
+		return
+	}
 	n.has[from] = news.Version
+	n.witness(from, news)
 	switch mine := n.Copy.Map().Version(); {
 	case len(news.Changes) > 0:
 		if news.After+uint64(len(news.Changes)) > mine && !slices.Contains(n.sources, from) {
 			n.sources = append(n.sources, from)
 		}
-		n.Copy.Add(news.After, news.Changes)
+		n.Copy.take(news)
 	case news.Version < mine:
 		n.Mesh.Send(from, mesh.News, mesh.Now, n.Copy.news(news.Version))
 	case news.Version > mine || news.WantReply:
@@ -136,9 +144,12 @@ func (n *Newsroom) review() {
 	n.has[n.Self] = n.Copy.Map().Version()
 	var ended []*versionWait
 	n.waits = slices.DeleteFunc(n.waits, func(w *versionWait) bool {
-		w.nodes = slices.DeleteFunc(w.nodes, func(node uint64) bool { return n.has[node] >= w.version })
-		if len(w.nodes) > 0 && n.Runtime.Now() < w.deadline {
-			return false
+		// Late news does not count, even if this node was paused; see Settle.
+		if n.Runtime.Now() < w.deadline {
+			w.nodes = slices.DeleteFunc(w.nodes, func(node uint64) bool { return n.has[node] >= w.version })
+			if len(w.nodes) > 0 {
+				return false
+			}
 		}
 		ended = append(ended, w)
 		return true
@@ -148,8 +159,8 @@ func (n *Newsroom) review() {
 	}
 }
 
-// Announce brings a version to every node, and names those not reached in time. It does not
-// wait for those that are gone, nor for those of the catalog's members that this node's copy lacks.
+// Announce brings a version to every node, and names those not reached in time, or without a witness.
+// It does not wait for those that are gone, nor for those of the catalog's members that this node's copy lacks.
 func (n *Newsroom) Announce(version uint64, members []uint64, done func(unreached []uint64)) {
 	began := n.Runtime.Now()
 	n.await(version, []uint64{n.Self}, AnnounceFor, func([]uint64) {
@@ -165,7 +176,9 @@ func (n *Newsroom) Announce(version uint64, members []uint64, done func(unreache
 			// A node that had it may have lost it with its disk.
 			delete(n.has, member.Id)
 		}
-		n.await(version, everyone, began+AnnounceFor-n.Runtime.Now(), func(lacking []uint64) { done(append(lacking, away...)) })
+		n.await(version, everyone, began+AnnounceFor-n.Runtime.Now(), func(lacking []uint64) {
+			done(m.withUnwitnessed(append(lacking, away...)))
+		})
 	})
 }
 
@@ -180,7 +193,7 @@ func (n *Newsroom) Canvass() (unsure []uint64, behind bool) {
 			n.tell(member.Id, mesh.Soon, true)
 		}
 	}
-	return unsure, behind || len(m.Members) == 1 && n.Greeter.Listening()
+	return unsure, behind || n.Greeter.latestCatalog > m.Catalog.Id || len(m.Members) == 1 && n.Greeter.Listening()
 }
 
 // Refresh makes the copy as new as the catalog is now, and says whether it could.
@@ -211,26 +224,5 @@ func (n *Newsroom) refresh() {
 			}
 			n.await(reply.Response.Key, []uint64{n.Self}, AnnounceFor, func(lacking []uint64) { finish(len(lacking) == 0) })
 		},
-	})
-}
-
-// Settle calls done once a node that has just started may trust its copy, which
-// may have come from an older disk. The catalog's word settles that. With the
-// catalog down, it takes the word of every node that answers, and of one at least.
-func (n *Newsroom) Settle(done func()) {
-	m := n.Copy.Map()
-	for _, node := range append(m.Neighbours(n.Self), m.Catalog.Replicas...) {
-		n.tell(node, mesh.Now, true)
-	}
-	n.Refresh(func(ok bool) {
-		newest, heard := uint64(0), false
-		for node, version := range n.has {
-			newest, heard = max(newest, version), heard || node != n.Self
-		}
-		if ok || heard && n.Copy.Map().Version() >= newest {
-			done()
-		} else {
-			n.Settle(done)
-		}
 	})
 }

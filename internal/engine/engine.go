@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/millrace-io/millrace/internal/catalog"
@@ -119,6 +120,9 @@ type Engine struct {
 
 // Start reads what is on disk and starts the engine's loops.
 func Start(config Config) (*Engine, error) {
+	if err := checkNotOutrun(config.FS, config.Dir); err != nil {
+		return nil, err
+	}
 	e := &Engine{
 		Config:     config,
 		loop:       config.Runtime.NewLoop(loop.Control),
@@ -131,7 +135,7 @@ func Start(config Config) (*Engine, error) {
 	if e.origin, err = e.openOrigin(); err != nil {
 		return nil, err
 	}
-	if e.copy, err = catalog.OpenCopy(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger); err != nil {
+	if e.copy, err = catalog.OpenCopy(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger, e.catalogMarks()...); err != nil {
 		return nil, err
 	}
 	former := e.recallFellows()
@@ -140,11 +144,23 @@ func Start(config Config) (*Engine, error) {
 		e.greeter = catalog.NewGreeter(catalog.GreeterConfig{
 			Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Rand: e.rand, Logger: e.Logger, Copy: e.copy,
 			Self: e.Self, Join: e.Join, Expect: e.Expect, Former: former, Found: e.found, Admit: e.admit,
+			WentOn: func(group uint64) bool { return e.host != nil && e.host.Proven(group) }, Outrun: e.stopOutrun,
 		})
 		e.copy.Watch(e.joinIfMember)
 		e.joinIfMember()
 	})
 	return e, nil
+}
+
+// catalogMarks go by the node's address, which is all that it knows of itself when it is wiped.
+// A disk that is trusted never to be an older copy can keep a mark through a reboot.
+func (e *Engine) catalogMarks() []catalog.MarkFile {
+	name := fmt.Sprintf("catalog-%016x", xxhash.Sum64String(e.Self.PeerAddress))
+	marks := []catalog.MarkFile{{FS: e.MarkFS, Path: e.MarkFS.PathJoin(e.MarkDir, name)}}
+	if e.TrustDisks {
+		marks = append(marks, catalog.MarkFile{FS: e.FS, Path: e.FS.PathJoin(e.Dir, name)})
+	}
+	return marks
 }
 
 // Receive takes a frame from the network. It is safe on any goroutine, and calls

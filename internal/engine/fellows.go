@@ -60,6 +60,28 @@ func (e *Engine) noteFellows() {
 	}
 }
 
+// outrunFile keeps a node stopped, or whatever restarts it would have it serve until the next invitation.
+const outrunFile = "OUTRUN"
+
+func outrunError(dir string) error {
+	return fmt.Errorf("this node went on alone with an empty or older disk while its cluster was out of reach, and that cluster has nothing "+
+		"that it acknowledged since: move %s aside, add a member to --join, and start it again", dir)
+}
+
+func (e *Engine) stopOutrun(member string) {
+	e.Fatal(errors.Join(
+		fmt.Errorf("%w (%s is a member)", outrunError(e.Dir), member),
+		replaceFile(e.FS, e.FS.PathJoin(e.Dir, outrunFile), member),
+	))
+}
+
+func checkNotOutrun(fs vfs.FS, dir string) error {
+	if _, err := fs.Stat(fs.PathJoin(dir, outrunFile)); err == nil {
+		return outrunError(dir)
+	}
+	return nil
+}
+
 func replaceFile(fs vfs.FS, path, text string) error {
 	if err := fs.MkdirAll(fs.PathDir(path), 0o755); err != nil {
 		return err

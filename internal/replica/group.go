@@ -71,6 +71,16 @@ func (g *group) open(between func() error) {
 	})
 }
 
+// reopen is open for a change that forgets no promise. Proving anew would cost the group an
+// election, and need all the others again.
+func (g *group) reopen(between func() error) {
+	proof := g.proof
+	g.open(between)
+	if g.proof.lost = proof.lost; proof.bound {
+		g.proof = proof
+	}
+}
+
 // recover reopens a store that has failed. A damaged one is thrown away first, and
 // the log or the other replicas fill it again.
 func (g *group) recover(cause error) {

@@ -59,7 +59,8 @@ type heldMessage struct {
 	payload []byte
 }
 
-func (g *group) unborn() bool { return g.Origin.inherits() && g.durable.Index == 0 }
+// unborn is false for an heir that has skipped, whose log has gone on from a later snapshot.
+func (g *group) unborn() bool { return g.Origin.inherits() && g.durable.Index == 0 && !g.hollow }
 
 // dormant reports whether nothing is expected of this replica yet, or any more.
 func (g *group) dormant() bool {

@@ -23,7 +23,10 @@ import (
 // one skip first notes on its disk that it covers for it. Until it has heard that the hole
 // is filled, it neither lets the other skip, nor skips itself.
 //
-// A replica that has lost data never skips, since it may have been one of those two.
+// A replica whose disk is in doubt may skip once it has heard from all the others, and stays
+// held to their floor; see proof. If it has lost writes, those have one copy fewer until its
+// snapshot has come, whether it skips or not. Should the last copy go too, its longer log
+// keeps the third replica from leading without them, and it is stranded.
 
 // stallTicks is how long nothing is committed before a leader lets a replica skip.
 const stallTicks = 3
@@ -61,8 +64,9 @@ func (g *group) logBase() uint64 {
 	return first - 1
 }
 
+// maySkip leaves out an heir whose first rows are about to come from its own node.
 func (g *group) maySkip() bool {
-	return g.covered == 0 && g.log.Proven() && !g.proof.bound && !g.unborn()
+	return g.covered == 0 && !(g.unborn() && (g.Origin.Pending || g.forking || g.seeding != nil))
 }
 
 // stranded reports whether a hollow replica has long had nobody to pass the lead to. Then
@@ -110,7 +114,7 @@ func (r *run) skip(offer *raftpb.Message) bool {
 	}
 	g.logger.Warn("needed for a majority; going on with the log before the snapshot has come", "index", at.GetIndex())
 	a := g.applier
-	g.open(func() error { return a.setFlag(flagHollow, true) })
+	g.reopen(func() error { return a.setFlag(flagHollow, true) })
 	g.skipTo, g.transfers.installed = store.Position{Index: at.GetIndex(), Term: at.GetTerm()}, true
 	return true
 }

@@ -200,6 +200,12 @@ func (g *group) tickProof() {
 	}
 }
 
+// Proven reports whether this node trusts its replica of a group that has not ended.
+func (h *Host) Proven(id uint64) bool {
+	g := h.byID[id]
+	return g != nil && g.log.Proven() && !g.decision.sealed
+}
+
 // AcceptLoss lets a replica that waits for proof go on without the answers that it
 // lacks. Writes that only the silent replicas hold are then lost. It returns those
 // nodes, whose disks must be wiped before they come back.

@@ -295,14 +295,13 @@ func (g *group) staged(f *fetching, c *wire.Chunk, err error) {
 	}
 }
 
-// install reopens the replica on other rows. They forget no promise, and proving anew
-// would cost the group an election.
+// install reopens the replica on other rows.
 //
 // It is tried once, since the rows may be half moved after a failure, or gone with their
 // parent. The replica then opens as it was, and comes by its rows again.
 func (g *group) install(rows *store.Import) {
-	proof, a := g.proof, g.applier
-	g.open(func() error {
+	a := g.applier
+	g.reopen(func() error {
 		err := a.setFlag(flagInstalling, true)
 		if err == nil {
 			err = rows.Install()
@@ -313,7 +312,4 @@ func (g *group) install(rows *store.Import) {
 		}
 		return nil
 	})
-	if g.proof.lost = proof.lost; proof.bound {
-		g.proof = proof
-	}
 }

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -41,5 +44,45 @@ func TestAFounderDoesNotReviveTheGroupsThatItHeldAlone(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// Nothing can tell the founder better while it is cut off. What it has answered meanwhile is
+// void, and that must not pass in silence.
+func TestAFounderThatWentOnAloneStopsWhenItsClusterReachesIt(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"wiped", "knowing-0", "knowing-1"} {
+		eachSeed(t, disk, func(t *testing.T, seed uint64) {
+			var healed bool
+			w := simulate(t, movingPlan(seed, 1), logs(), func(w *world) {
+				w.open()
+				w.awaitReady()
+				w.wellConnected = true // It is not, but the operator names no member.
+				founder := w.nodes[0]
+				if disk == "knowing-1" {
+					w.join(1)
+					w.must(w.eventually(10*time.Second, func() bool { return len(w.catalog().Members) > 1 }), "nobody joins")
+				}
+				older := founder.backUp()
+				if disk == "wiped" {
+					older = nil
+				}
+				w.join(3 - len(w.nodes))
+				w.sleep(time.Second)
+				w.settle(settleLimit)
+				heal := w.sever([]*node{founder}, w.others(founder))
+				w.comeBack(record.Reboot, founder, older)
+				w.must(w.eventually(10*time.Second, founder.ready), "the founder does not go on alone")
+				healed = true
+				heal()
+				w.sleep(10 * time.Second)
+			})
+			require.True(t, healed, w.failures)
+			require.NotEmpty(t, w.failures, "it goes on")
+			require.Regexp(t, "n1 stopped: .*went on alone", w.failures[0])
+
+			_, err := engine.Start(engine.Config{FS: &volume{root: w.nodes[0].disk}, Dir: dataDir})
+			require.ErrorContains(t, err, "went on alone", "a restart must not hide it")
+		})
 	}
 }

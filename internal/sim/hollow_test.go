@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/loop"
+	"github.com/millrace-io/millrace/internal/replica"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -78,6 +81,17 @@ func TestAHollowReplicaPassesItsLogOn(t *testing.T) {
 	}
 }
 
+// stallBackground keeps a node from staging snapshots until it is restarted.
+func (w *world) stallBackground(n *node) {
+	w.must(w.eventually(10*time.Second, n.votesEverywhere), "%s does not start", n)
+	for _, l := range n.process.loops {
+		if l.kind == loop.Background {
+			w.must(w.eventually(10*time.Second, func() bool { return !l.scheduled }), "%s never rests", n)
+			l.scheduled = true
+		}
+	}
+}
+
 // If B skipped as well, A would have the only copy of what C has skipped.
 func TestOnlyOneReplicaIsHollowAtATime(t *testing.T) {
 	t.Parallel()
@@ -85,10 +99,12 @@ func TestOnlyOneReplicaIsHollowAtATime(t *testing.T) {
 		mustHold(t, slowSnapshots(seed), func(w *world) {
 			b, c := w.nodes[1], w.nodes[2]
 			starts, restartB := w.hollowOut()
-			// Each restart begins C's snapshots anew, so A lets go of the log that B lacks.
+			// C's snapshots never come, so A lets go of the log that B lacks.
+			w.stallBackground(c)
 			for range 8 {
 				all(w, make([]int, 10), func(int) { w.startWaiters() })
 				w.stop(record.Kill, c)()
+				w.stallBackground(c)
 			}
 			w.startWaiters()
 			hollow := hollowGroups(c)
@@ -106,4 +122,47 @@ func TestOnlyOneReplicaIsHollowAtATime(t *testing.T) {
 			w.mustKeep(starts)
 		})
 	})
+}
+
+// C has the others' word on what it may have promised, and loses B before its snapshots have come.
+func TestAReplicaWithAnUnprovenDiskCountsBeforeItsSnapshotHasCome(t *testing.T) {
+	t.Parallel()
+	for _, founders := range []int{3, 1} {
+		for _, wiped := range []bool{false, true} {
+			eachSeed(t, fmt.Sprint(founders, "-founders-wiped-", wiped), func(t *testing.T, seed uint64) {
+				p := slowSnapshots(seed)
+				p.size, p.joinList, p.reshapes = founders, founders, founders < 3
+				mustHold(t, p, func(w *world) {
+					if p.reshapes { // All groups are then heirs.
+						w.join(2)
+						w.sleep(time.Second)
+						w.settle(settleLimit)
+						w.awaitReady()
+					}
+					a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+					restartC := w.stop(record.Reboot, c)
+					all(w, make([]int, 60), func(int) { w.startWaiters() })
+					if w.sleep(10 * time.Second); wiped {
+						w.comeBack(record.Reboot, c, nil)
+					}
+					restartC()
+					w.must(w.eventually(10*time.Second, c.votesEverywhere), "C does not hear from the others")
+					restartB := w.stop(record.Kill, b)
+					starts := w.startWaiters()
+					w.must(len(hollowGroups(c)) > 0, "the starts waited for C's snapshots")
+
+					// Only C can tell B of those.
+					restartA := w.stop(record.Kill, a)
+					restartB()
+					w.mustKeep(starts)
+					restartA()
+				})
+			})
+		}
+	}
+}
+
+func (n *node) votesEverywhere() bool {
+	health, _ := n.health()
+	return len(health.Replicas) == len(n.world.groups()) && !slices.ContainsFunc(health.Replicas, func(r replica.Status) bool { return r.Term == 0 })
 }

@@ -985,7 +985,12 @@ type News struct {
 	After   uint64           `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	Changes []*record.Change `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Only in a greeting, which the mesh has not checked.
-	Cluster       uint64 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster uint64 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// A nonce asks for news that echoes it, and so cannot be old.
+	Nonce uint64 `protobuf:"fixed64,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Echo  uint64 `protobuf:"fixed64,7,opt,name=echo,proto3" json:"echo,omitempty"`
+	// The group that holds the catalog, by the sender's copy.
+	Catalog       uint64 `protobuf:"varint,8,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1051,6 +1056,27 @@ func (x *News) GetChanges() []*record.Change {
 func (x *News) GetCluster() uint64 {
 	if x != nil {
 		return x.Cluster
+	}
+	return 0
+}
+
+func (x *News) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *News) GetEcho() uint64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
+func (x *News) GetCatalog() uint64 {
+	if x != nil {
+		return x.Catalog
 	}
 	return 0
 }
@@ -1518,14 +1544,17 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aSTALLED\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +
 	"\aCURRENT\x10\x02\x12\t\n" +
-	"\x05READY\x10\x03\"\xa5\x01\n" +
+	"\x05READY\x10\x03\"\xe9\x01\n" +
 	"\x04News\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"want_reply\x18\x02 \x01(\bR\twantReply\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x124\n" +
 	"\achanges\x18\x04 \x03(\v2\x1a.millrace.record.v1.ChangeR\achanges\x12\x18\n" +
-	"\acluster\x18\x05 \x01(\x06R\acluster\"\xde\x01\n" +
+	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x14\n" +
+	"\x05nonce\x18\x06 \x01(\x06R\x05nonce\x12\x12\n" +
+	"\x04echo\x18\a \x01(\x06R\x04echo\x12\x18\n" +
+	"\acatalog\x18\b \x01(\x04R\acatalog\"\xde\x01\n" +
 	"\bGreeting\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.millrace.wire.v1.Greeting.KindR\x04kind\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.millrace.record.v1.MemberR\x04from\x12\x16\n" +
