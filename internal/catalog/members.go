@@ -78,7 +78,12 @@ func (m *Machine) amend(id uint64, change func(*record.Member)) *api.Response {
 
 func (m *Machine) drain(op *api.Drain) *api.Response {
 	others := slices.DeleteFunc(m.current.active(), func(member *record.Member) bool { return member.Id == op.Node })
-	if needed := len(m.current.Catalog.Replicas); !op.Cancel && len(others) < needed && m.current.Member(op.Node) != nil {
+	// A move under way may be giving a group more replicas, and no group ever gets fewer.
+	needed := 0
+	for _, group := range m.current.Groups() {
+		needed = max(needed, len(group.Replicas))
+	}
+	if !op.Cancel && len(others) < needed && m.current.Member(op.Node) != nil {
 		return api.Failure(api.Code_INVALID_STATE,
 			"each shard has %d replicas, and only %d other nodes can hold one: add a node before draining this one", needed, len(others))
 	}
