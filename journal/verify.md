@@ -70,3 +70,14 @@ Two failing seeds went away only because later commits shifted them. Seed 388 wa
 stopped through a gap of 51 ms between two pauses. A shard now counts as down only by the exact times of its faults, and a
 script keeps the case. Seed 131 with moves, at `b7dc3dd`, was the engine's: a wiped node said that it was ready
 between the end of a shard and the fork of its heir. With `c49ae9e` applied there, that seed meets the same wipe and holds.
+
+## Three seeds with moves
+
+**11738 broke `ids-spread`:** one of 19 shards had 7 of 48 business ids, where its share was 1.14. The rule allowed five standard deviations,
+meaning 3 false alarms in ten million. But a fair hash deals such a shard 7 or more 1,400 times in ten million, and ten thousand seeds
+have far more such shards than it takes. The old limit stays. A count above it passes only if the exact binomial tail at that same level allows it,
+which matters for shares of a few ids. Shards whose share is under one id were not judged, and now are.
+
+**29443 and 65002 broke `replicas-apart`.** In both, no node was running when a drain was to be cancelled, and the simulation dropped the order.
+The rule is unchanged. Once the faults are over, such a drain must have been carried out; then it is cancelled, and the rule applies. Up to
+there every run is as it was. The new demand failed 29443 again, and this time the engine was wrong: it had accepted a drain that could never end.

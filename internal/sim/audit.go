@@ -23,6 +23,7 @@ func (w *world) close() {
 	w.closing = true
 	if w.awaitReady(); w.reshapes {
 		w.settle(settleLimit)
+		w.cancelDrains()
 	}
 	w.must(w.eventually(time.Minute, w.tellers.idle), "requests are still under way a minute after all nodes were ready")
 	for _, r := range w.settled {

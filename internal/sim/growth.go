@@ -81,8 +81,23 @@ func (w *world) shrink() {
 	w.reshape(record.Drain, []*node{n}, func() {
 		w.drain(n, false)
 		w.sleep(2*time.Second + w.spell())
-		w.drain(n, true)
+		if !w.drain(n, true) {
+			w.uncancelled = append(w.uncancelled, n)
+		}
 	})
+}
+
+// cancelDrains is for a cluster at rest. A drain that could not be called off in its time, as when
+// no node was running, must have been carried out. Then its node has to take its share again.
+func (w *world) cancelDrains() {
+	for _, n := range w.uncancelled {
+		m := w.catalog()
+		member := m.MemberAt(n.address)
+		w.must(!member.Draining || !slices.ContainsFunc(m.Groups(), func(p *stored.Placement) bool { return slices.Contains(p.Replicas, member.Id) }),
+			"%s is drained and the cluster at rest, but it still holds a replica", n)
+		w.reshape(record.Drain, []*node{n}, func() { w.must(w.drain(n, true), "the drain of %s cannot be cancelled", n) })
+		w.settle(settleLimit)
+	}
 }
 
 func (w *world) drain(n *node, cancel bool) (accepted bool) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
 // Each script is played twice, to show that only the sabotage makes it fail.
@@ -51,5 +53,34 @@ func TestTheChecksCatchReplicasThatDiffer(t *testing.T) {
 			n.revive()
 		})
 		require.Contains(t, v.details, "of group 1 differ")
+	})
+}
+
+// A second node is drained before the shards have moved onto it.
+func TestTheChecksCatchADrainThatOutlastsItsCancellation(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "lone-founder", func(t *testing.T, seed uint64) {
+		drainSecond := func(w *world) *node {
+			n := w.join(1)[0]
+			w.must(w.eventually(time.Minute, func() bool { return w.catalog().MemberAt(n.address) != nil }), "%s has not joined", n)
+			w.reshape(record.Drain, []*node{n}, func() { w.must(w.drain(n, false), "%s may not be drained", n) })
+			return n
+		}
+		mustHold(t, movingPlan(seed, 1), func(w *world) { w.uncancelled = []*node{drainSecond(w)} })
+		v := play(t, movingPlan(seed, 1), func(w *world) { drainSecond(w) })
+		require.NotZero(t, v.rules["replicas-apart"].Violations, v.details)
+	})
+}
+
+func TestTheChecksCatchADrainThatIsNotCarriedOut(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "four-nodes", func(t *testing.T, seed uint64) {
+		v := play(t, movingPlan(seed, 4), func(w *world) {
+			w.uncancelled = w.nodes[:1]
+			w.must(w.drain(w.nodes[0], false), "n1 may not be drained")
+			w.eventually(time.Minute, func() bool { return w.catalog().MemberAt(w.nodes[0].address).Draining })
+			w.cancelDrains()
+		})
+		require.Contains(t, v.details, "still holds a replica")
 	})
 }
