@@ -187,3 +187,32 @@ func TestANodeThatReachesNoReplicaGoesThroughANeighbour(t *testing.T) {
 		})
 	})
 }
+
+// Only its two neighbours can relay for the outsider. Each dies in turn, while starts are on their way.
+func TestADeadRelayCostsNoAnswer(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 6), func(w *world) {
+			cell := w.groups()[1].nodes
+			outsider, relays := w.others(cell...)[0], w.others(cell...)[1:]
+			w.meanwhile(0, func() { w.block(record.Partition, []*node{outsider}, cell, time.Minute) })
+			w.sleep(2 * time.Second)
+			for _, relay := range relays {
+				var restart func()
+				callers := crew{scheduler: &w.scheduler}
+				for i := range 200 {
+					callers.spawn(func() {
+						c := w.call(outsider, w.waiter())
+						w.must(c.OK(), "with %s killed, a start got %s", relay, c.Exchange)
+					})
+					if w.sleep(w.linkLatency); i == 100 {
+						restart = w.stop(record.Kill, relay)
+					}
+				}
+				w.eventually(time.Minute, callers.idle)
+				restart()
+				w.sleep(5 * time.Second)
+			}
+		})
+	})
+}

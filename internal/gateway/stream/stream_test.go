@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
@@ -21,13 +23,13 @@ import (
 )
 
 // connect serves backend in memory to a client that has none of our options.
-func connect(t *testing.T, backend api.Backend) *grpc.ClientConn {
+func connect(t *testing.T, backend api.Backend, opts ...grpc.DialOption) *grpc.ClientConn {
 	listener := bufconn.Listen(1 << 20)
 	server := grpc.NewServer(ServerOptions()...)
 	Register(server, backend)
 	go server.Serve(listener)
-	conn, err := grpc.NewClient("passthrough:///node", grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return listener.Dial() }))
+	conn, err := grpc.NewClient("passthrough:///node", append(opts, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return listener.Dial() }))...)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		conn.Close()
@@ -63,6 +65,17 @@ func TestEveryRequestIsAnsweredEvenAfterTheClientHalfCloses(t *testing.T) {
 		}
 		_, err := rpc.Recv()
 		require.Equal(t, io.EOF, err)
+	})
+}
+
+func TestTheKeepAlivesOfStockClientsAreNoReasonToHangUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn := connect(t, nil, grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 45 * time.Second, PermitWithoutStream: true}))
+		conn.Connect()
+		synctest.Wait()
+		patience, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		require.False(t, conn.WaitForStateChange(patience, connectivity.Ready), "the connection is %s", conn.GetState())
 	})
 }
 
