@@ -111,6 +111,12 @@ func TestAStalledViewIsNamedAndHoldsNothingUp(t *testing.T) {
 	require.EqualValues(t, 1, read[rest.Counts](d, "/api/v1/counts").Definitions[0].Completed)
 }
 
+func TestTheBenchmarkOfViewsGetsWholeAnswers(t *testing.T) {
+	t.Parallel()
+	output := found(t, 3).door(0).run("bench", "views", "--rate", "20", "--duration", "1s", "--residents", "100")
+	require.Regexp(t, `(?s)\ncounts +20 +0 +0 .*\nfirstPage +20 +0 +0 `, output)
+}
+
 func TestAPageIsFullEvenIfOneShardHasAllOfIt(t *testing.T) {
 	t.Parallel()
 	d, variables := found(t, 3).door(0), object{}

@@ -22,7 +22,12 @@ const (
 	// The results of the jobs that a storm or a closure creates are shown but not
 	// judged, since those scenarios ask what becomes of the shipments beside them.
 	kindBurst kind = "burstJob"
+	// These two ask every shard, and have a limit of their own.
+	kindPage   kind = "firstPage"
+	kindCounts kind = "counts"
 )
+
+func (k kind) asksEveryShard() bool { return k == kindPage || k == kindCounts }
 
 // A counter names something that is counted.
 type counter string

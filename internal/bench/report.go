@@ -11,6 +11,7 @@ import (
 // The limits within which a rate counts.
 const (
 	latencyLimit = 100 * time.Millisecond
+	searchLimit  = 200 * time.Millisecond
 	failureLimit = 0.001
 	lateLimit    = 5 * time.Second
 	// growthLimit is where a longer wait at the end of a trial than at its
@@ -176,7 +177,7 @@ func (t *tally) figures() RequestFigures {
 
 func (m *meter) worstP99() (worst float64) {
 	for k, t := range m.Requests {
-		if k != kindBurst {
+		if k != kindBurst && !k.asksEveryShard() {
 			worst = max(worst, t.Latency.percentile(99))
 		}
 	}
@@ -220,7 +221,11 @@ func (r *Report) addNodes(nodes []NodeLoad) {
 }
 
 func (f RequestFigures) missed(k kind) (missed []string) {
-	if f.P99Ms > millis(latencyLimit) {
+	limit := latencyLimit
+	if k.asksEveryShard() {
+		limit = searchLimit
+	}
+	if f.P99Ms > millis(limit) {
 		missed = append(missed, fmt.Sprintf("p99 of %s is %.0f ms", k, f.P99Ms))
 	}
 	if failed := f.Refused + f.TimedOut; float64(failed) > failureLimit*float64(f.Sent) {

@@ -38,6 +38,7 @@ var Scenarios = []Scenario{
 	{"storm", "Fire many cold timers at one instant, while shipments go on", time.Minute, 100_000, 0, (*run).storm},
 	{"fanout", "Close a port on many cold shipments, while others go on", time.Minute, 0, 100_000, (*run).fanout},
 	{"signals", "Send many signals with a few subscribers each", holdDuration, 0, 3, (*run).signals},
+	{"views", "Search and count the residents, while shipments go on", time.Minute, 0, 0, (*run).views},
 }
 
 // A run is one scenario on one cluster, from one generator. What keeps it from
