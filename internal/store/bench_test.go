@@ -10,22 +10,36 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// The tables lie as a shard's do.
 const (
-	journals = 1 + iota
+	meta = 1 + iota
+	starts
+	mailboxes
 	messages
-	requests
-	subscriptions
-	timers = Ordered | 1
-	jobs   = Ordered | 2
+	journals
 )
 
-// shipments imitates the rows of a workflow of three steps. One step of each
-// kind makes 12 writes and 8 reads.
+const (
+	changes = Ordered | (1 + iota)
+	sweeps
+	subscriptions
+	timers
+	jobs
+	pages = Local | Ordered | 1
+)
+
+const (
+	ports, residents = 200, 200_000
+	// perCommit is how many shipments begin between two commits.
+	perCommit = 16
+)
+
+// shipments imitates the rows that a shard keeps for the main job, in three steps.
 type shipments struct {
 	*Store
-	gap    int // shipments between one's steps
-	random *rand.ChaCha8
-	key    []byte
+	gap         int // shipments between one's steps
+	random      *rand.ChaCha8
+	key, buffer []byte
 }
 
 func (s *shipments) byAge(table byte, n int) []byte {
@@ -34,51 +48,70 @@ func (s *shipments) byAge(table byte, n int) []byte {
 }
 
 func (s *shipments) byHash(table byte, n int) []byte {
-	s.key = binary.BigEndian.AppendUint64(s.byAge(table, n*0x1E3779B97F4A7C15), uint64(n))
+	s.key = append(s.byAge(table, n*0x1E3779B97F4A7C15), "a name, and the rest of an id"...)
 	return s.key
 }
 
-func (s *shipments) value(n int) []byte {
-	value := make([]byte, n)
-	_, _ = s.random.Read(value)
-	return value
+func (s *shipments) byPort(n int) []byte {
+	s.key = binary.BigEndian.AppendUint64(append(s.byAge(subscriptions, n%ports), "port-closed"...), uint64(n))
+	return s.key
+}
+
+// value appends random bytes to a copy of old.
+func (s *shipments) value(old []byte, n int) []byte {
+	s.buffer = append(append(s.buffer[:0], old...), make([]byte, n)...)
+	_, _ = s.random.Read(s.buffer[len(old):])
+	return s.buffer
+}
+
+// reside stores a shipment that goes on waiting.
+func (s *shipments) reside(n int) {
+	s.Get(s.byHash(starts, n))
+	s.Insert(s.byHash(starts, n), s.value(nil, 56))
+	s.Insert(s.byAge(journals, n), s.value(nil, 550))
+	s.Get(s.byHash(mailboxes, n))
+	s.Insert(s.byHash(mailboxes, n), s.value(nil, 40))
+	s.Insert(s.byPort(n), s.value(nil, 8))
 }
 
 func (s *shipments) step(n int) {
-	s.Get(s.byHash(requests, n))
-	s.Insert(s.byHash(requests, n), s.value(24))
-	s.Insert(s.byAge(journals, n), s.value(400))
-	s.Insert(s.byHash(subscriptions, n), s.value(16))
-	s.Insert(s.byAge(timers, n), nil)
-
-	// One shipment in a hundred gets its message long after the others.
-	if n%100 == 0 && n > 0 {
-		s.extend(n - int(s.random.Uint64()%uint64(min(n, 500_000))) - 1)
-	}
-	if n -= s.gap; n < 0 {
-		return
-	}
-	s.Get(s.byHash(subscriptions, n))
-	s.Delete(s.byHash(subscriptions, n))
-	s.Get(s.byHash(requests, -n-1))
-	s.Insert(s.byAge(messages, n), s.value(200))
-	s.Get(s.byAge(timers, n))
-	s.Delete(s.byAge(timers, n))
+	s.reside(n)
 	s.Insert(s.byAge(jobs, n), nil)
-	s.extend(n)
-
-	if n -= s.gap; n < 0 {
+	if n%perCommit == 0 {
+		s.commit(n)
+	}
+	if n -= s.gap; n < residents {
 		return
 	}
-	s.Get(s.byAge(jobs, n))
 	s.Delete(s.byAge(jobs, n))
-	s.Get(s.byAge(messages, n))
-	s.extend(n)
+	s.Put(s.byHash(mailboxes, n), s.value(s.Get(s.byHash(mailboxes, n)), 70))
+	s.Insert(s.byAge(messages, n), s.value(nil, 250))
+	s.Delete(s.byPort(n))
+	s.Insert(s.byAge(timers, n), nil)
+	s.extend(n, 300)
+
+	if n -= s.gap; n < residents {
+		return
+	}
+	s.Delete(s.byAge(timers, n))
+	s.extend(n, 100)
 }
 
-func (s *shipments) extend(n int) {
+func (s *shipments) extend(n, bytes int) {
 	key := s.byAge(journals, n)
-	s.Put(key, append(s.Get(key), s.value(100)...))
+	s.Put(key, s.value(s.Get(key), bytes))
+}
+
+func (s *shipments) commit(n int) {
+	s.Put([]byte{meta}, s.value(nil, 100))
+	s.Insert(s.byAge(changes, n), s.value(nil, 60*perCommit))
+	s.Insert(s.byAge(sweeps, n), s.value(nil, 10*perCommit))
+	s.Insert(s.byAge(sweeps, n+1<<40), s.value(nil, 10*perCommit))
+	s.Put(s.byAge(pages, 0), s.value(nil, 10))
+	s.Put(s.byAge(pages, 1+n/64), s.value(nil, 800))
+	first := func(_, _ []byte) bool { return false }
+	s.Scan([]byte{timers}, s.byAge(timers, max(0, n-2*s.gap)), first)
+	s.Scan([]byte{jobs}, nil, first)
 }
 
 func cpuMicroseconds(b *testing.B) float64 {
@@ -89,27 +122,26 @@ func cpuMicroseconds(b *testing.B) float64 {
 
 // BenchmarkShipment wants many checkpoints: run it with -benchtime 2000000x.
 func BenchmarkShipment(b *testing.B) {
-	b.Run("hot", func(b *testing.B) { benchmarkShipments(b, 500) })
+	b.Run("hot", func(b *testing.B) { benchmarkShipments(b, 4000) })
 	b.Run("cold", func(b *testing.B) { benchmarkShipments(b, 100_000) })
 }
 
 func benchmarkShipments(b *testing.B, gap int) {
-	cache := NewCache(256 << 20)
+	cache := NewCache(128 << 20)
 	defer cache.Close()
 	store, err := Open(b.TempDir(), Options{Cache: cache})
 	require.NoError(b, err)
 	defer store.Close()
 	s := shipments{Store: store, gap: gap, random: rand.NewChaCha8([32]byte{})}
-	first := func(_, _ []byte) bool { return false }
 	b.ReportAllocs()
 	cpu := cpuMicroseconds(b)
 	for n := 1; b.Loop(); n++ {
-		s.step(n)
-		if n%40 == 0 {
-			s.Scan([]byte{timers}, s.byAge(timers, max(0, n-gap)), first)
-			s.Scan([]byte{jobs}, nil, first)
+		if n < residents {
+			s.reside(n)
+		} else {
+			s.step(n)
 		}
-		if n%15_000 == 0 {
+		if n%30_000 == 0 {
 			checkpoint(b, store)
 		}
 	}

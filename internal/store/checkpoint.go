@@ -51,6 +51,7 @@ func (s *Store) Finish(c *Checkpoint) {
 		panic(fmt.Sprintf("store: finishing checkpoint %v, which is unwritten or not the outstanding one", c.at))
 	}
 	s.closeReaders() // The readers see the disk as it was before.
+	s.sieve.expire()
 	clear(s.diskGaps)
 	s.recent, s.recentFor = s.frozen, recentCalls
 	s.durable, s.frozen, s.checkpoint, c.rows = c.at, new(layer), nil, nil

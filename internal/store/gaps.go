@@ -9,9 +9,6 @@ import (
 // maxGaps allows for one table holding the queues of many job types.
 const maxGaps = 1024
 
-// fewGaps is where a table is too full for Get to be worth learning its gaps.
-const fewGaps = 256
-
 // gaps are ranges of one table in which a run is known to have no row. Queues
 // are scanned from their heads, which is where deleted rows pile up; without
 // gaps every scan would cross them all again.

@@ -107,6 +107,7 @@ type Store struct {
 	scans  int
 	seek   []byte
 
+	sieve *sieve
 	// readers serve Get. Each table has its own because an iterator is only
 	// cheap to reuse while it stays in the same files.
 	readers    [tableCount]*pebble.Iterator
@@ -126,6 +127,7 @@ func Open(dir string, opts Options) (*Store, error) {
 	}
 	s := &Store{
 		disk:       d,
+		sieve:      newSieve(d, opts.Cache),
 		active:     new(layer),
 		frozen:     new(layer),
 		recent:     new(layer),
@@ -155,17 +157,20 @@ func (s *Store) Get(key []byte) []byte {
 	return s.read(key)
 }
 
-// read goes through an iterator because Pebble's Get skips the bloom filters
-// of the bottom level, and most reads that come this far find nothing.
+// read goes through an iterator because Pebble's Get skips the filters of the bottom level.
 func (s *Store) read(key []byte) []byte {
+	if !s.sieve.mayHave(key) {
+		return nil
+	}
 	it := s.readers[key[0]]
 	if it == nil {
 		it = s.openTable(key[0])
 		s.readers[key[0]] = it
 	}
 	// Pebble would keep the key, and so move every caller's to the heap.
-	if s.seek = append(s.seek[:0], key...); !s.seekRow(it, s.seek) {
+	if s.seek = append(s.seek[:0], key...); !it.SeekPrefixGE(s.seek) {
 		s.check(it.Error())
+		s.sieve.missed(key)
 		return nil
 	}
 	stored, err := it.ValueAndErr()
@@ -175,27 +180,6 @@ func (s *Store) read(key []byte) []byte {
 	value := make([]byte, len(stored))
 	copy(value, stored)
 	return value
-}
-
-// seekRow moves to a row, if the disk has it. An ordered table that is nearly empty
-// there, as most queues are, soon has its few gaps known and needs no more seeks.
-func (s *Store) seekRow(it *pebble.Iterator, key []byte) bool {
-	if key[0]&Ordered == 0 {
-		return it.SeekPrefixGE(key)
-	}
-	known := gapsOf(s.diskGaps, key[0])
-	switch {
-	case known.endOf(key) != nil:
-		return false
-	case len(known.spans) > fewGaps:
-		return it.SeekPrefixGE(key)
-	case it.SeekGE(key):
-		known.add(key, it.Key())
-		return bytes.Equal(key, it.Key())
-	case it.Error() == nil:
-		known.add(key, nil)
-	}
-	return false
 }
 
 func (s *Store) openTable(table byte) *pebble.Iterator {
@@ -301,6 +285,7 @@ func (s *Store) Health() Health {
 // Checkpoint.Write, Export.Next and digests that are running; later ones fail.
 func (s *Store) Close() error {
 	s.closeReaders()
+	s.sieve.empty()
 	s.active, s.frozen, s.recent = new(layer), new(layer), new(layer)
 	return s.disk.close()
 }

@@ -2,9 +2,9 @@ package store
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
@@ -12,21 +12,23 @@ const (
 	// Raising pebbleFormat locks older releases out, so raise formatVersion too.
 	pebbleFormat = pebble.FormatTableFormatV6
 
-	bytesPerSync    = 1 << 20
-	bloomBitsPerKey = 10
-	openFiles       = 8192
-	openFileShards  = 2
+	bytesPerSync   = 1 << 20
+	openFiles      = 8192
+	openFileShards = 2
 )
 
-// A Cache holds the blocks and open files of all of a node's stores.
+// A Cache holds the blocks, filters and open files of all of a node's stores.
 type Cache struct {
-	blocks *pebble.Cache
-	files  *pebble.FileCache
+	blocks     *pebble.Cache
+	files      *pebble.FileCache
+	filterRoom atomic.Int64
 }
 
-// NewCache returns a cache for that many bytes of blocks.
+// NewCache returns a cache for that many bytes of blocks, and half as many of filters.
 func NewCache(bytes int64) *Cache {
-	return &Cache{pebble.NewCache(bytes), pebble.NewFileCache(openFileShards, openFiles)}
+	c := &Cache{blocks: pebble.NewCache(bytes), files: pebble.NewFileCache(openFileShards, openFiles)}
+	c.filterRoom.Store(bytes / 2)
+	return c
 }
 
 // Close frees the cache as soon as the stores that use it are closed as well.
@@ -56,7 +58,7 @@ func tuning() *pebble.Options {
 	}
 	o.TargetFileSizes = [...]int64{4 << 20, 4 << 20, 8 << 20, maxPartBytes, maxPartBytes, maxPartBytes, maxPartBytes}
 	for i := range o.Levels {
-		o.Levels[i].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+		o.Levels[i].FilterPolicy = filterPolicy{}
 		o.Levels[i].IndexBlockSize = 32 << 10
 		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}

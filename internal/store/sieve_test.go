@@ -1,0 +1,112 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+const sievedRows = 20_000
+
+// interleaved gives a store the even rows, in checkpoints that all overlap.
+func interleaved(t *testing.T, s *Store, checkpoints int) {
+	for c := range checkpoints {
+		for i := c; i < sievedRows; i += checkpoints {
+			s.Put(numbered(plain, 2*i), []byte("row"))
+		}
+		checkpoint(t, s)
+		synctest.Wait()
+	}
+}
+
+// readAll checks the rows and those between, and returns for how many of the latter Pebble was asked.
+func readAll(t *testing.T, s *Store) (asked int) {
+	for range recentCalls {
+		s.Idle()
+	}
+	for i := range sievedRows {
+		if s.sieve.mayHave(numbered(plain, 2*i+1)) {
+			asked++
+		}
+		require.Nil(t, s.Get(numbered(plain, 2*i+1)))
+		require.NotNil(t, s.Get(numbered(plain, 2*i)))
+	}
+	return asked
+}
+
+func TestMissesSeldomReachPebble(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, vfs.NewMem())
+		interleaved(t, s, 4)
+		require.Less(t, readAll(t, s), sievedRows/100)
+	})
+}
+
+func TestRowsThatAreFoundTakeNoRoomForFilters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, vfs.NewMem())
+		interleaved(t, s, 2)
+		require.NotNil(t, s.Get(numbered(plain, 100)))
+		require.EqualValues(t, ownFilterBytes, s.sieve.room.Load())
+	})
+}
+
+func TestTheSieveFollowsACompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, vfs.NewMem())
+		interleaved(t, s, 2)
+		require.NoError(t, s.sieve.list())
+		require.NoError(t, s.disk.db.Compact(t.Context(), []byte{plain}, []byte{plain + 1}, false))
+		synctest.Wait()
+		require.Less(t, readAll(t, s), sievedRows/100)
+	})
+}
+
+func TestFiltersKeepToTheirRoomAndGiveItBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := NewCache(2)
+		defer cache.Close()
+		s, err := Open(testDir, Options{FS: vfs.NewMem(), Cache: cache})
+		require.NoError(t, err)
+		interleaved(t, s, 2)
+		require.Greater(t, readAll(t, s), sievedRows*9/10, "the second filter has no room")
+		require.Negative(t, cache.filterRoom.Load())
+		require.NoError(t, s.Close())
+		require.EqualValues(t, 1, cache.filterRoom.Load())
+	})
+}
+
+// A release that read them differently would miss rows that are there.
+func TestFiltersNeverChange(t *testing.T) {
+	var w filterWriter
+	w.AddKey([]byte("order-17"))
+	const stored = "0000000020000000000000000000001008000000000000000000100000000000" +
+		"0000000020000000000000000000002000000000000000800000000000400000"
+	require.Equal(t, stored, fmt.Sprintf("%x", w.Finish(nil)))
+}
+
+func TestADamagedFilterHidesNoRow(t *testing.T) {
+	want := generation("old", 8, 4)
+	start := storeWith(t, want).CrashClone(vfs.CrashCloneCfg{})
+	name := names(t, start, testDir, ".sst")[0]
+	for at := range fileBytes(t, start, name) {
+		fs := start.CrashClone(vfs.CrashCloneCfg{})
+		fileBytes(t, fs, name)[at] ^= 0xFF
+		s, err := Open(testDir, Options{FS: fs})
+		if err == nil {
+			err = failureOf(func() {
+				for key, value := range want {
+					require.Nil(t, s.Get([]byte(key+"?")))
+					require.Equal(t, value, string(s.Get([]byte(key))), "byte %d", at)
+				}
+			})
+			require.NoError(t, s.Close())
+		}
+		if err != nil {
+			require.ErrorIs(t, err, ErrCorrupt, "byte %d", at)
+		}
+	}
+}
