@@ -91,6 +91,7 @@ type harness struct {
 
 	live, replayed *Instance
 	journal        []byte
+	bookmark       []byte
 	open           map[uint64]Wait
 	reader         journalReader
 }
@@ -151,6 +152,10 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 	inst, step, refusal := in(h.runner, h.live, c)
 	_, restoredStep, restoredRefusal := in(NewRunner(quietHost{}), restored, c)
 	require.Equal(h.t, refusal, restoredRefusal)
+	if h.mayResume() {
+		_, resumedStep, _ := in(NewRunner(quietHost{}), h.bookmarked(), c)
+		require.True(h.t, bytes.Equal(step, resumedStep), "a resumed instance took another step")
+	}
 	require.True(h.t, bytes.Equal(step, restoredStep), "a restored instance took another step")
 	if refusal != nil {
 		require.True(h.t, h.live == nil || bytes.Equal(before, h.live.Snapshot()), "a refusal changed the instance")
@@ -171,6 +176,9 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 func (h *harness) follow(step []byte) []*api.Event {
 	step = bytes.Clone(step)
 	h.journal = append(h.journal, step...)
+	if bookmark, ok := h.live.AppendBookmark(nil, h.journal, len(h.journal)-len(step)); ok {
+		h.bookmark = bookmark
+	}
 	events, err := h.live.Events(step, h.replayed.Version+1)
 	require.NoError(h.t, err)
 	require.NoError(h.t, h.replayed.Replay(step))
@@ -191,6 +199,15 @@ func (h *harness) restore(snapshot []byte) *Instance {
 	inst, err := Restore(testKey, h.live.Model, snapshot)
 	require.NoError(h.t, err)
 	inst.Models = h.models
+	return inst
+}
+
+// mayResume passes over journals far longer than any that a shard bookmarks.
+func (h *harness) mayResume() bool { return h.bookmark != nil && len(h.journal) < 16<<10 }
+
+func (h *harness) bookmarked() *Instance {
+	inst := h.blank()
+	require.NoError(h.t, inst.Resume(h.journal, h.bookmark))
 	return inst
 }
 
@@ -236,6 +253,9 @@ func counts(inst *Instance) []any {
 
 func (h *harness) checkState() {
 	snapshot, described := h.live.Snapshot(), h.live.Describe()
+	if h.mayResume() {
+		require.Equal(h.t, snapshot, h.bookmarked().Snapshot(), "resumed from a bookmark")
+	}
 	for _, other := range []*Instance{h.replayed, h.restore(snapshot)} {
 		require.True(h.t, bytes.Equal(snapshot, other.Snapshot()), "snapshots differ")
 		require.True(h.t, proto.Equal(described, other.Describe()), "descriptions differ")

@@ -83,6 +83,8 @@ type execution struct {
 	byKey map[uint64]uint64
 	// pause is the timer after which a step that was cut short goes on.
 	pause *Wait
+	// strait is the last that the latest step passed.
+	strait strait
 
 	// spare is the last token removed, which the next element will use.
 	spare *token

@@ -115,13 +115,19 @@ func (c *cursor) corrupt() error {
 	return fmt.Errorf("journal of instance %d at version %d: %w", c.at.instanceKey, c.at.version, errCorrupt)
 }
 
+const allVersions = math.MaxUint64
+
 // Replay folds the steps that follow the instance's version. After an error the
 // instance is of no use.
-func (inst *Instance) Replay(steps []byte) error { return inst.ReplayUntil(steps, math.MaxUint64) }
+func (inst *Instance) Replay(steps []byte) error { return inst.ReplayUntil(steps, allVersions) }
 
 // ReplayUntil stops at a version. If that is inside a step, the instance is only fit to be described.
 func (inst *Instance) ReplayUntil(steps []byte, version uint64) error {
 	c := inst.cursor(steps, inst.Version+1)
+	return inst.fold(&c, version)
+}
+
+func (inst *Instance) fold(c *cursor, version uint64) error {
 	for inst.Version < version && c.more() {
 		if err := c.advance(); err != nil {
 			return err

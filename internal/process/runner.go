@@ -98,6 +98,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.inst, r.now, r.work, r.mailDue = inst, c.Time, 0, inst.paused()
 	r.step, r.brief = beginStep(r.step, inst.Key, c), c.Brief
 	r.closings.before, inst.closings = inst.Version, &r.closings
+	inst.strait = strait{}
 }
 
 func (r *Runner) emit(e *event) {
@@ -135,6 +136,7 @@ func (r *Runner) run() {
 			r.pause()
 			return
 		case len(inst.arrivals) > 0:
+			r.noteStrait()
 			r.arrive(inst.arrivals[0])
 		default:
 			r.takeMail()

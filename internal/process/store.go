@@ -12,7 +12,7 @@ import (
 
 // Beyond these, scanning a store's documents costs more than indexing them.
 const (
-	maxLayers     = 6
+	maxLayers     = 16
 	maxLayerBytes = 2048
 )
 
@@ -47,7 +47,7 @@ func (s *store) set(doc []byte) {
 		s.setIndexed(doc)
 	case len(s.layers) < maxLayers && s.bound+len(doc) <= maxLayerBytes:
 		if s.layers == nil {
-			s.layers = make([][]byte, 0, maxLayers/2)
+			s.layers = make([][]byte, 0, 3)
 		}
 		s.layers = append(s.layers, doc)
 		s.bound += len(doc)

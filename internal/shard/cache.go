@@ -59,7 +59,7 @@ func (c *instanceCache) blank() *instance {
 		return &instance{Instance: new(process.Instance)}
 	}
 	i := c.spare[n]
-	*i, c.spare = instance{Instance: i.Instance, row: i.row[:0]}, c.spare[:n]
+	*i, c.spare = instance{Instance: i.Instance, row: i.row[:0], bookmark: i.bookmark[:0]}, c.spare[:n]
 	return i
 }
 

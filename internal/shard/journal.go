@@ -19,6 +19,8 @@ import (
 // that outgrows maxTail moves to a chunk in the annex. Once the chunks since the
 // last snapshot outweigh the state itself, a new snapshot is taken. So neither a
 // step nor a load costs more for a long history.
+//
+// A journal that is all in its row has a bookmark instead, from which the fold begins.
 const (
 	maxTail         = 4 << 10
 	minSnapshotSpan = 16 << 10
@@ -48,7 +50,9 @@ type instance struct {
 	// because the instance's variables are slices of it.
 	row    []byte
 	tailAt int
-	head   head
+	// bookmark is stored after the tail, and its length in the row's last byte.
+	bookmark []byte
+	head     head
 	// nears is as of its last recorded step; see holds.go.
 	nears bpmn.Goals
 	// noted is the version that the commit order has for it.
@@ -91,7 +95,10 @@ func (s *Shard) instance(key uint64) *instance {
 		return nil
 	}
 	i := s.instances.blank()
-	i.row = append(slices.Grow(i.row, len(row)+stepRoom), row...)
+	last := len(row) - 1
+	tailEnd := last - int(row[last])
+	i.row = append(slices.Grow(i.row, len(row)+stepRoom), row[:tailEnd]...)
+	i.bookmark = append(i.bookmark, row[tailEnd:last]...)
 	for _, f := range i.head.fields() {
 		value, n := binary.Uvarint(row[i.tailAt:])
 		if n <= 0 {
@@ -122,7 +129,7 @@ func (s *Shard) fold(i *instance, key uint64) {
 			return true
 		})
 	}
-	check(i.Replay(i.tail()))
+	check(i.Resume(i.tail(), i.bookmark))
 }
 
 // chunks visits an instance's chunks, beginning with the one that holds version.
@@ -155,10 +162,13 @@ func (s *Shard) record(i *instance, step []byte) {
 	if len(i.tail()) > maxTail {
 		s.spill(i)
 	}
+	i.moveBookmark(len(step))
+	row := append(append(i.row, i.bookmark...), byte(len(i.bookmark)))
+	i.row = row[:len(i.row)]
 	if first {
-		s.rows.Insert(in(tableInstance).key(i.Key), i.row)
+		s.rows.Insert(in(tableInstance).key(i.Key), row)
 	} else {
-		s.rows.Put(in(tableInstance).key(i.Key), i.row)
+		s.rows.Put(in(tableInstance).key(i.Key), row)
 	}
 	s.noteStep(i)
 
@@ -172,6 +182,18 @@ func (s *Shard) record(i *instance, step []byte) {
 		if i.Caller.Instance != 0 {
 			s.childEnded(i)
 		}
+	}
+}
+
+// moveBookmark follows a step. An instance that has ended is seldom loaded, and long kept.
+func (i *instance) moveBookmark(stepSize int) {
+	if i.head.chunked > 0 || i.State != api.State_ACTIVE {
+		i.bookmark = i.bookmark[:0]
+		return
+	}
+	var room [process.MaxBookmark]byte
+	if bookmark, ok := i.AppendBookmark(room[:0], i.tail(), len(i.tail())-stepSize); ok {
+		i.bookmark = append(i.bookmark[:0], bookmark...)
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 )
 
 // format is the version of the rows that this build reads and writes.
-const format = 1
+const format = 2
 
 // restoreGap is the blocks of keys that a restored shard skips. Those after the backup's last
 // were handed out too, and a worker that still has one must not reach another job with it.

@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/examples/models"
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/store"
+)
+
+// A depot carries the main job's shipments through three shards, a beat at a time.
+type depot struct {
+	*cluster
+	// queued has each shard's next entry, and booked the references of each beat's bookings.
+	queued map[*replica][][]byte
+	booked [][]string
+	ids    int
+
+	applying                      time.Duration
+	commands, bytes, mail, timers uint64
+}
+
+const shipmentsPerBeat, beat = 60, 10
+
+func newDepot(b *testing.B) *depot {
+	d := &depot{cluster: newCluster(b), queued: map[*replica][][]byte{}}
+	for _, r := range d.shards {
+		require.NoError(b, r.store.Close())
+		var err error
+		r.store, err = store.Open(r.dir, store.Options{FS: r.fs}) // Strict would be much of the cost.
+		require.NoError(b, err)
+		r.rows = r.store
+	}
+	d.configure(24*time.Hour, 24*time.Hour)
+	d.definitions["shipment"] = 1
+	d.everywhere(&record.Command{Model: &record.Model{Xml: models.Shipment, Definition: &api.Definition{Key: 1, ProcessId: "shipment"}}})
+	return d
+}
+
+func (d *depot) id() string {
+	d.ids++
+	return fmt.Sprintf("%036d", d.ids)
+}
+
+func (d *depot) queue(r *replica, cmd *record.Command) {
+	d.queued[r] = append(d.queued[r], marshal(cmd))
+}
+
+func (d *depot) send(place string, req *api.Request) {
+	cmd := d.command(d.id(), place, req)
+	d.queue(d.owner(cmd.Slot), cmd)
+}
+
+func (d *depot) beat() {
+	d.now += beat
+	for n := range shipmentsPerBeat {
+		number := d.id()[12:]
+		d.send(number, start("shipment", number, fmt.Appendf(nil,
+			`{"consignee":"%s","hold":"PT2S","manifest":"%s","port":"0123456789-%d","returnWindow":"PT2S","sender":"%[1]s"}`,
+			strings.Repeat("c", 60), strings.Repeat("m", 200), n)))
+	}
+	if d.booked = append(d.booked, nil); len(d.booked) > int(second/beat) {
+		for _, reference := range d.booked[0] {
+			d.send("", publish("customs-cleared", reference, hour, fmt.Appendf(nil, `{"declaration":"%084d"}`, 0)))
+		}
+		d.booked = d.booked[1:]
+	}
+	for _, r := range d.shards {
+		d.queue(r, work(512, 512, 256))
+		e := entry{d.now, d.now, d.queued[r]}
+		d.queued[r] = nil
+		for _, command := range e.commands {
+			d.commands, d.bytes = d.commands+1, d.bytes+uint64(len(command))
+		}
+		began := time.Now()
+		_, effects := r.apply(e)
+		d.applying += time.Since(began)
+		d.react(r, effects)
+	}
+}
+
+// react is the workers and the postman.
+func (d *depot) react(r *replica, effects *Effects) {
+	for _, job := range effects.Jobs {
+		if job.Queued {
+			reference, last := d.id(), len(d.booked)-1
+			d.booked[last] = append(d.booked[last], reference)
+			d.send("", complete(job.Place.Key, []byte(`{"customsRef":"`+reference+`"}`)))
+		}
+	}
+	confirming := new(record.Command)
+	for _, m := range effects.Mail {
+		d.queue(d.owner(m.Slot), &record.Command{Mail: m})
+		confirming.Confirmations = append(confirming.Confirmations, &record.Confirmation{OutboxKey: OutboxKey(m), Serial: m.Serial})
+	}
+	d.queue(r, confirming)
+	d.mail += uint64(len(effects.Mail))
+	for _, fired := range effects.Tally.Timers {
+		d.timers += fired
+	}
+}
+
+// BenchmarkShipment reports what one replica does for a shipment, with 30,000 under way.
+func BenchmarkShipment(b *testing.B) {
+	d := newDepot(b)
+	for range 6 * second / beat {
+		d.beat()
+	}
+	d.applying, d.commands, d.bytes, d.mail, d.timers = 0, 0, 0, 0, 0
+	for b.Loop() {
+		d.beat()
+	}
+	shipments := float64(b.N * shipmentsPerBeat)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(d.applying)/shipments, "ns/shipment")
+	b.ReportMetric(float64(d.commands)/shipments, "commands/shipment")
+	b.ReportMetric(float64(d.bytes)/shipments, "log-bytes/shipment")
+	b.ReportMetric(float64(d.mail)/shipments, "mails/shipment")
+	b.ReportMetric(float64(d.timers)/shipments, "timers/shipment")
+}
