@@ -1374,10 +1374,12 @@ func (x *StartTimer) GetCycle() string {
 
 // Confirmation says that the receiver has committed a mail.
 type Confirmation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OutboxKey     []byte                 `protobuf:"bytes,1,opt,name=outbox_key,json=outboxKey,proto3" json:"outbox_key,omitempty"`
-	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	Receipt       *Receipt               `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	OutboxKey []byte                 `protobuf:"bytes,1,opt,name=outbox_key,json=outboxKey,proto3" json:"outbox_key,omitempty"`
+	Serial    uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Receipt   *Receipt               `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Nothing follows from it but the deletion of the row, which so need not be decoded.
+	Plain         bool `protobuf:"varint,4,opt,name=plain,proto3" json:"plain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1431,6 +1433,13 @@ func (x *Confirmation) GetReceipt() *Receipt {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *Confirmation) GetPlain() bool {
+	if x != nil {
+		return x.Plain
+	}
+	return false
 }
 
 // Receipt is what the receiver of a mail has to say in return.
@@ -3612,12 +3621,13 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"StartTimer\x12\x18\n" +
 	"\aelement\x18\x01 \x01(\rR\aelement\x12\x15\n" +
 	"\x06due_at\x18\x02 \x01(\x03R\x05dueAt\x12\x14\n" +
-	"\x05cycle\x18\x03 \x01(\tR\x05cycle\"|\n" +
+	"\x05cycle\x18\x03 \x01(\tR\x05cycle\"\x92\x01\n" +
 	"\fConfirmation\x12\x1d\n" +
 	"\n" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
-	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"\xdd\x01\n" +
+	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x14\n" +
+	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xdd\x01\n" +
 	"\aReceipt\x12,\n" +
 	"\x04past\x18\x01 \x01(\v2\x18.millrace.record.v1.PastR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +

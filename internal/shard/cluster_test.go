@@ -90,8 +90,9 @@ func (r *replica) restart() {
 func (r *replica) apply(e entry) (results []Result, effects *Effects) {
 	r.index++
 	r.Begin(e.earliest, e.latest)
+	cmd := new(record.Command)
 	for _, command := range e.commands {
-		cmd := new(record.Command)
+		*cmd = record.Command{}
 		decode(command, cmd)
 		results = append(results, r.Apply(cmd))
 	}
@@ -264,7 +265,7 @@ func (r *replica) confirmation(m *record.Mail, result Result) *record.Command {
 	if result.Provisional || result.Hold != 0 && r.Holds(result.Hold) {
 		return nil
 	}
-	return &record.Command{Confirmations: []*record.Confirmation{{OutboxKey: OutboxKey(m), Serial: m.Serial, Receipt: result.Receipt}}}
+	return &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, result.Receipt)}}
 }
 
 // detour is a broadcast as a node sends it to a shard, past the shard of its name.

@@ -141,7 +141,7 @@ func (s *Shard) walk(b *mailbox, position uint64, since int64, want func(*record
 	s.letters(b, position, func(letter *record.Letter) bool {
 		if letter.ExpiresAt < since {
 			passed(letter.Position, letter.ExpiresAt)
-		} else if msg = s.message(letter.Message); want(msg) {
+		} else if msg = s.messageOf(b, letter); want(msg) {
 			found = letter
 		} else {
 			passed(letter.Position, 0)

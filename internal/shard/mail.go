@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/record"
@@ -153,12 +155,34 @@ func (s *Shard) receive(m *record.Mail, cmd *record.Command) (result Result) {
 	return result
 }
 
+// Confirmation returns what the sender of a mail is to log once the receiver has.
+func Confirmation(m *record.Mail, receipt *record.Receipt) *record.Confirmation {
+	plain := receipt == nil && m.Holds == 0 && (m.Wait != nil || m.Offer != nil && !m.Offer.Taker.Chained)
+	return &record.Confirmation{OutboxKey: OutboxKey(m), Serial: m.Serial, Receipt: receipt, Plain: plain}
+}
+
 func (s *Shard) confirm(c *record.Confirmation) {
-	if m := load[record.Mail](s.rows, c.OutboxKey); m != nil && m.Serial == c.Serial {
+	switch row := s.rows.Get(c.OutboxKey); {
+	case row == nil || serialOf(row) != c.Serial:
+	case c.Plain:
+		s.rows.Delete(c.OutboxKey)
+	default:
+		m := new(record.Mail)
+		decode(row, m)
 		s.rows.Delete(c.OutboxKey)
 		s.countHolding(m, false)
 		s.confirmed(m, c.Receipt)
 	}
+}
+
+// serialOf reads Mail.serial from a row of the outbox, where at most the slot comes before it.
+func serialOf(row []byte) uint64 {
+	const serialField = 2
+	if field, _, size := protowire.ConsumeField(row); field < serialField {
+		row = row[size:]
+	}
+	serial, _ := protowire.ConsumeVarint(row[protowire.SizeTag(serialField):])
+	return serial
 }
 
 func (s *Shard) confirmed(m *record.Mail, receipt *record.Receipt) {

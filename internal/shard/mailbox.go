@@ -17,23 +17,43 @@ import (
 // a message whose taker had left could pass to an instance that has already taken
 // a later one.
 type mailbox struct {
-	*record.Mailbox
+	record.Mailbox
 	key                  rowKey
 	name, correlationKey string
 	stored               bool
+	// published is the newest letter's message, while that is being published and is as stored.
+	published *record.Message
+}
+
+// mailboxRoom is the memory of the few mailboxes that a command uses. The next command
+// finds it in the processor's cache.
+type mailboxRoom struct {
+	boxes [4]mailbox
+	used  int
+}
+
+func (r *mailboxRoom) blank() *mailbox {
+	if r.used == len(r.boxes) {
+		return new(mailbox)
+	}
+	b := &r.boxes[r.used]
+	*b = mailbox{Mailbox: record.Mailbox{Lanes: b.Lanes[:0]}, key: b.key[:0]}
+	r.used++
+	return b
 }
 
 // mailbox loads a mailbox or makes an empty one. A message without a correlation key
 // has one of its own, named by its id, unless it was referred; see keyless.go.
+// It is valid until the next command.
 func (s *Shard) mailbox(slot uint32, name, correlationKey, messageID string) *mailbox {
-	b := &mailbox{key: in(tableMailbox).slot(slot).text(name).text(correlationKey), name: name, correlationKey: correlationKey}
+	b := s.mailboxes.blank()
+	b.key, b.name, b.correlationKey = append(b.key, tableMailbox).slot(slot).text(name).text(correlationKey), name, correlationKey
 	if correlationKey == "" && messageID != "" {
 		b.key = b.key.text(messageID)
 	}
-	b.Mailbox = load[record.Mailbox](s.rows, b.key)
-	if b.stored = b.Mailbox != nil; !b.stored {
-		b.Mailbox = new(record.Mailbox)
-	}
+	row := s.rows.Get(b.key)
+	decode(row, b)
+	b.stored = row != nil
 	b.Chained = b.Chained || s.relayed(b.Relays)
 	return b
 }
@@ -73,6 +93,13 @@ func (s *Shard) message(key uint64) *record.Message {
 	return load[record.Message](s.rows, in(tableMessage).key(key))
 }
 
+func (s *Shard) messageOf(b *mailbox, letter *record.Letter) *record.Message {
+	if b.published != nil && letter == b.Newest {
+		return b.published
+	}
+	return s.message(letter.Message)
+}
+
 func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 	id := cmd.Request.RequestId
 	boxID := id
@@ -92,10 +119,11 @@ func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 
 	key, expiresAt := s.newKey(cmd.Slot), s.meta.Now+op.TimeToLive
 	s.addLetter(b, &record.Letter{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id, ExpiresAt: expiresAt})
-	s.rows.Insert(in(tableMessage).key(key), s.encode(&record.Message{
+	b.published = &record.Message{
 		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
 		PublishedAt: s.meta.Now, ExpiresAt: expiresAt, Position: b.Last, Starts: cmd.Definitions, Referred: cmd.Referred,
-	}))
+	}
+	s.rows.Insert(in(tableMessage).key(key), s.encode(b.published))
 	s.sweepAt(expiresAt+s.meta.Settings.DedupWindow, sweepMessage, numberValue(key))
 
 	for _, definition := range cmd.Definitions {
@@ -116,7 +144,7 @@ func (s *Shard) hearOfWait(slot uint32, news *record.WaitNews) (hold uint64) {
 	l := b.lane(news.ProcessId)
 	if sameWait(l.OfferedTo, news.Taker) && (news.Closed || news.Took == l.OfferedMessage) {
 		if news.Took == l.OfferedMessage {
-			s.taken(l, l.OfferedPosition, l.OfferedMessage, s.message(l.OfferedMessage), news.Taker.Instance)
+			s.taken(l, l.OfferedPosition, l.OfferedMessage, news.Taker.Instance)
 		}
 		if b.Chained {
 			s.effects.Released = append(s.effects.Released, l.OfferedMessage)
@@ -165,7 +193,8 @@ func (s *Shard) advance(b *mailbox, l *record.Lane) {
 	}
 	if letter, msg := s.nextForStart(b, l); letter != nil {
 		i := s.startByMessage(s.startedBy(msg, l.ProcessId), letter.Message, msg)
-		s.taken(l, letter.Position, letter.Message, msg, i.Key)
+		s.taken(l, letter.Position, letter.Message, i.Key)
+		b.published = nil
 		if b.correlationKey != "" {
 			l.Started = i.Key
 		}
@@ -182,9 +211,13 @@ func (s *Shard) startedBy(msg *record.Message, processID string) *model {
 	return nil
 }
 
-func (s *Shard) taken(l *record.Lane, position, key uint64, msg *record.Message, instance uint64) {
-	msg.Deliveries = append(msg.Deliveries, &api.Delivery{ProcessId: l.ProcessId, InstanceKey: instance})
-	s.rows.Put(in(tableMessage).key(key), s.encode(msg))
+func (s *Shard) taken(l *record.Lane, position, key, instance uint64) {
+	// Two encoded messages, one after the other, decode as one.
+	delivery, err := (&record.Message{Deliveries: []*api.Delivery{{ProcessId: l.ProcessId, InstanceKey: instance}}}).MarshalVT()
+	check(err)
+	row := in(tableMessage).key(key)
+	s.encoded = append(append(s.encoded[:0], s.rows.Get(row)...), delivery...)
+	s.rows.Put(row, s.encoded)
 	if position == l.Cursor+1 {
 		l.Cursor = position
 	}

@@ -85,8 +85,9 @@ type Shard struct {
 	interests map[string]*record.Interest
 	passes    passList
 
-	encoded  []byte
-	listener func(uint64, *process.Instance)
+	encoded   []byte
+	mailboxes mailboxRoom
+	listener  func(uint64, *process.Instance)
 
 	// The commit under way.
 	effects      Effects
@@ -152,13 +153,14 @@ func (s *Shard) Begin(earliest, latest int64) {
 	}
 }
 
-// Apply runs one command of the commit.
+// Apply runs one command of the commit. It may keep the command's parts, but not the command.
 func (s *Shard) Apply(cmd *record.Command) Result {
 	for _, key := range cmd.Definitions {
 		if !s.hasLogged(key) {
 			return Result{NeedsModel: key}
 		}
 	}
+	s.mailboxes.used = 0
 	s.meta.Relays |= cmd.Relays | cmd.Mail.GetRelays()
 	var result Result
 	switch {

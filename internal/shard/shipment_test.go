@@ -97,7 +97,7 @@ func (d *depot) react(r *replica, effects *Effects) {
 	confirming := new(record.Command)
 	for _, m := range effects.Mail {
 		d.queue(d.owner(m.Slot), &record.Command{Mail: m})
-		confirming.Confirmations = append(confirming.Confirmations, &record.Confirmation{OutboxKey: OutboxKey(m), Serial: m.Serial})
+		confirming.Confirmations = append(confirming.Confirmations, Confirmation(m, nil))
 	}
 	d.queue(r, confirming)
 	d.mail += uint64(len(effects.Mail))

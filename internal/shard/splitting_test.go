@@ -72,7 +72,7 @@ func (s *storm) divide() {
 	for _, m := range r.outbox() {
 		if m.LastSlot > m.Slot {
 			border := ProbableBorder(m.Slot + 1 + s.Uint32N(m.LastSlot-m.Slot))
-			s.enqueue(r, &record.Command{Confirmations: []*record.Confirmation{{OutboxKey: OutboxKey(m), Serial: m.Serial, Receipt: border}}})
+			s.enqueue(r, &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, border)}})
 			return
 		}
 	}

@@ -164,7 +164,7 @@ func (p *postman) confirm(sent parcel, m *record.Mail, receipt *record.Receipt) 
 		p.after(0, p.logConfirmations)
 	}
 	p.confirming = append(p.confirming, sent)
-	p.confirmations = append(p.confirmations, &record.Confirmation{OutboxKey: shard.OutboxKey(m), Serial: m.Serial, Receipt: receipt})
+	p.confirmations = append(p.confirmations, shard.Confirmation(m, receipt))
 }
 
 func (p *postman) logConfirmations() {

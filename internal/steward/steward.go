@@ -99,11 +99,12 @@ func (s *Steward) Apply(at replica.Stamp, commands [][]byte, replies []replica.R
 	s.shard.Behaviour = s.seat.Behaviour()
 	s.shard.Begin(at.Earliest, at.Latest)
 	s.results = s.results[:0]
+	var cmd record.Command
 	for i, command := range commands {
 		if i%commandsPerBreath == commandsPerBreath-1 {
 			s.Runtime.Breathe()
 		}
-		var cmd record.Command
+		cmd = record.Command{}
 		if err := cmd.UnmarshalVT(command); err != nil {
 			s.results = append(s.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
 		} else {
