@@ -143,6 +143,7 @@ func benchmarkShipments(b *testing.B, gap int) {
 		}
 		if n%30_000 == 0 {
 			checkpoint(b, store)
+			require.NoError(b, store.Health().Err)
 		}
 	}
 	total := store.disk.db.Metrics().Total()

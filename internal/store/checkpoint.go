@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sort"
 	"sync"
 )
@@ -10,6 +11,9 @@ import (
 // ownFileBytes is the least data that deserves a file to itself. Pebble never
 // merges files that overlap nothing, so smaller ones would pile up.
 const ownFileBytes = 1 << 20
+
+// manyTombstones in one table would slow its scans, were they to wait for the next compaction.
+const manyTombstones = 1 << 15
 
 // A Checkpoint is a frozen overlay on its way to the disk.
 type Checkpoint struct {
@@ -69,6 +73,9 @@ func (c *Checkpoint) Write() error {
 	err := c.disk.use(func() error {
 		parts := newParts(c.disk.fs, c.disk.dir, c.disk.yield)
 		defer parts.remove()
+		if !slices.ContainsFunc(c.rows.tables[:], func(t *table) bool { return t != nil && t.tombstones >= manyTombstones }) {
+			parts.options = unhurried(parts.options)
+		}
 		if err := c.fill(parts); err != nil {
 			return err
 		}

@@ -43,6 +43,7 @@ type disk struct {
 
 	failed atomic.Pointer[error] // the first failure, or ErrClosed
 	urgent atomic.Bool           // see Store.Fork
+	large  atomic.Bool           // see spanOf
 	fenced atomic.Bool           // see fencedFS
 
 	inUse  sync.RWMutex // held for reading by other goroutines' calls
@@ -94,6 +95,7 @@ func (d *disk) open(cache *Cache) error {
 	o.ErrorIfNotExists = exists
 	o.Lock = d.lock
 	o.Experimental.CompactionScheduler = &d.compactions
+	o.Experimental.SpanPolicyFunc = d.spanOf
 	if cache != nil {
 		o.Cache, o.FileCache = cache.blocks, cache.files
 	}

@@ -66,7 +66,9 @@ type table struct {
 	layer *layer
 	slots []slot // a power of two, at most half full
 	rows  int
-	order *order // of the rows that have a value; nil unless Ordered
+	// tombstones counts the rows below that have been deleted, even if some were written again.
+	tombstones int
+	order      *order // of the rows that have a value; nil unless Ordered
 }
 
 type slot struct {
@@ -121,7 +123,9 @@ func (t *table) set(key, value []byte, flags byte) {
 	if old == nil {
 		t.slots[at] = slot{hash, arena.add(key, value, flags)}
 		t.list(t.slots[at].row, value)
-		t.count(1)
+		if t.count(1); value == nil {
+			t.tombstones++
+		}
 		return
 	}
 

@@ -17,17 +17,18 @@ const (
 // parts writes rows, given in order, to the sorted files of one ingestion.
 // After its first error it does nothing more.
 type parts struct {
-	fs     vfs.FS
-	dir    string
-	yield  func()
-	paths  []string
-	writer *sstable.Writer // nil between files
-	bytes  int             // given to writer
-	err    error
+	fs      vfs.FS
+	dir     string
+	yield   func()
+	options sstable.WriterOptions
+	paths   []string
+	writer  *sstable.Writer // nil between files
+	bytes   int             // given to writer
+	err     error
 }
 
 func newParts(fs vfs.FS, dir string, yield func()) *parts {
-	return &parts{fs: fs, dir: dir, yield: yield}
+	return &parts{fs: fs, dir: dir, yield: yield, options: partOptions()}
 }
 
 // add writes a row, or a tombstone if value is nil.
@@ -64,7 +65,7 @@ func (p *parts) begin() error {
 	}
 	// Writing back as we go keeps the final sync from holding up the Raft log's.
 	file = vfs.NewSyncingFile(&yieldingFile{File: file, yield: p.yield}, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-	p.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), partOptions())
+	p.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.options)
 	return nil
 }
 

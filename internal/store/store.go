@@ -274,6 +274,7 @@ func (s *Store) Health() Health {
 	}
 	s.disk.compactions.resume()
 	m := s.disk.db.Metrics()
+	s.disk.large.Store(m.DiskSpaceUsage() >= largeBytes)
 	return Health{
 		L0Sublevels:    int(m.Levels[0].Sublevels),
 		CompactionDebt: m.Compact.EstimatedDebt,

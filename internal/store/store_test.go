@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -116,7 +117,7 @@ func TestQuietStoreKeepsFewFiles(t *testing.T) {
 			checkpoint(t, s)
 			synctest.Wait()
 		}
-		require.Less(t, len(names(t, fs, testDir, ".sst")), 8)
+		require.Less(t, len(names(t, fs, testDir, ".sst")), 12)
 	})
 }
 
@@ -165,5 +166,40 @@ func TestCloseWithWorkOutstanding(t *testing.T) {
 			}
 		}
 		require.ErrorIs(t, failureOf(func() { s.Get([]byte{plain}) }), ErrClosed)
+	}
+}
+
+func TestOnlyManyTombstonesAreCompactedAtOnce(t *testing.T) {
+	for deleted, compacts := range map[int]bool{manyTombstones / 4: false, manyTombstones: true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := open(t, vfs.NewMem())
+			for i := range 2 * manyTombstones {
+				s.Insert(numbered(queue, i), nil)
+			}
+			checkpoint(t, s)
+			for i := range deleted {
+				s.Delete(numbered(queue, i))
+			}
+			checkpoint(t, s)
+			synctest.Wait()
+			require.Equal(t, compacts, s.disk.db.Metrics().Total().TableBytesCompacted > 0, "%d deleted", deleted)
+		})
+	}
+}
+
+func TestALargeStoreCompactsItsTablesIntoFilesOfTheirOwn(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	s.Put(numbered(3, 0), make([]byte, largeBytes))
+	for range 2 {
+		s.Put(numbered(1, 0), nil)
+		s.Put(numbered(2, 0), nil)
+		checkpoint(t, s)
+	}
+	require.NoError(t, s.Health().Err)
+	require.NoError(t, s.disk.db.Compact(t.Context(), []byte{0}, positionKey, false))
+	levels, err := s.disk.db.SSTables()
+	require.NoError(t, err)
+	for _, file := range slices.Concat(levels...) {
+		require.Equal(t, file.Smallest.UserKey[0], file.Largest.UserKey[0])
 	}
 }

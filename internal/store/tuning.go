@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -12,7 +13,10 @@ const (
 	// Raising pebbleFormat locks older releases out, so raise formatVersion too.
 	pebbleFormat = pebble.FormatTableFormatV6
 
-	bytesPerSync   = 1 << 20
+	bytesPerSync = 1 << 20
+	// largeBytes is the size from which a store can afford a file for each table and level.
+	largeBytes = 32 << 20
+
 	openFiles      = 8192
 	openFileShards = 2
 )
@@ -46,14 +50,16 @@ func tuning() *pebble.Options {
 		// and is never stalled.
 		DisableWAL:   true,
 		MemTableSize: 16 << 10,
-		// Pebble compacts at half this many sublevels: every fourth checkpoint.
-		L0CompactionThreshold: 8,
+		// Pebble compacts at half this many sublevels: every eighth checkpoint. The sieve
+		// makes that depth cheap. It stops only writes, but insists on the second figure.
+		L0CompactionThreshold: 16,
+		L0StopWritesThreshold: 16,
 		// In a table keyed by age each checkpoint overlaps only the last few, so its
 		// files form a long shallow chain that never reaches that depth. Their number
 		// has to tell, or deleted rows would keep their room for 500 files.
 		L0CompactionFileThreshold: 32,
-		// Either compaction rewrites most of the level below, so keep it small.
-		LBaseMaxBytes:       16 << 20,
+		// About what level 0 holds when it is compacted, which rewrites all of this.
+		LBaseMaxBytes:       64 << 20,
 		MaxManifestFileSize: 4 << 20,
 	}
 	o.TargetFileSizes = [...]int64{4 << 20, 4 << 20, 8 << 20, maxPartBytes, maxPartBytes, maxPartBytes, maxPartBytes}
@@ -75,6 +81,22 @@ var partOptions = sync.OnceValue(func() sstable.WriterOptions {
 	o.EnsureDefaults()
 	return o.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
 })
+
+// unhurried keeps Pebble from noticing a file's tombstones. It would carry them to the
+// bottom level at once, and rewrite up to forty times their bytes there.
+func unhurried(o sstable.WriterOptions) sstable.WriterOptions {
+	o.NumDeletionsThreshold, o.DeletionSizeRatioThreshold = math.MaxInt, math.MaxFloat32
+	return o
+}
+
+// spanOf has the compactions of a large store end a file with each table. Otherwise a
+// few new rows in one table would have its neighbours rewritten too.
+func (d *disk) spanOf(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if d.large.Load() && key[0] <= lastTable {
+		end = []byte{key[0] + 1}
+	}
+	return pebble.SpanPolicy{}, end, nil
+}
 
 func tableBounds(table byte) *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: []byte{table}, UpperBound: []byte{table + 1}, UseL6Filters: true}
