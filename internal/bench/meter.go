@@ -63,6 +63,7 @@ const (
 	timerSeen      series = "timerSeen"
 	stormLate      series = "stormLate"
 	stormSeen      series = "stormSeen"
+	burstDone      series = "burstDone"
 	signalAck      series = "signalAck"
 	signalDelivery series = "signalDelivery"
 	signalSeen     series = "signalSeen"

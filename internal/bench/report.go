@@ -72,6 +72,8 @@ type Report struct {
 	CensusTaken       bool  `json:"censusTaken"`
 	ForeignJobs       int64 `json:"foreignJobs"`
 
+	// BurstJobsMs runs from the first result of a storm's or a closure's jobs to the last.
+	BurstJobsMs float64 `json:"burstJobsMs,omitempty"`
 	*StormFigures
 	*SignalFigures
 	*OverloadFigures
@@ -186,6 +188,7 @@ func (m *meter) worstP99() (worst float64) {
 
 func (r *Report) addScenarioFigures(m *meter) {
 	counts, samples := m.Counts, m.Samples
+	r.BurstJobsMs = round(samples[burstDone].Max - samples[burstDone].Min)
 	if journals, seen := samples[stormLate], samples[stormSeen]; journals.Count+seen.Count > 0 {
 		r.StormFigures = &StormFigures{counts[countSubjects], journals.Min, max(journals.Max, seen.Max), seen.Min, seen.Max}
 	}

@@ -76,7 +76,7 @@ func TestDuplicateMustGetTheFirstAnswer(t *testing.T) {
 
 func TestForeignJobIsLeftAlone(t *testing.T) {
 	r, m := scriptedRun(t), newMeter()
-	r.work(m, client.Job{Type: bookCarrier, BusinessID: "KP-000001"}, time.Now())
+	r.work(r.ctx, m, client.Job{Type: bookCarrier, BusinessID: "KP-000001"}, time.Now())
 	require.Empty(t, m.Requests)
 	require.EqualValues(t, 1, m.Counts[countForeignJobs])
 }

@@ -19,7 +19,7 @@ func (r *run) fanout() *meter {
 
 	var sent time.Time
 	t := r.shipmentTrial(r.rate, r.cfg.Duration)
-	t.jobTypes = append(t.jobTypes, reroute)
+	t.burstType = reroute
 	t.drive = append(t.drive, func(m *meter) {
 		sent = m.Start.Add(r.eventOffset())
 		r.closePort(m, sent)

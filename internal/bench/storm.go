@@ -31,7 +31,7 @@ func (r *run) storm() *meter {
 	r.chill()
 
 	t := r.shipmentTrial(r.rate, r.cfg.Duration)
-	t.start, t.jobTypes = start, append(t.jobTypes, release)
+	t.start, t.burstType = start, release
 	t.drive = append(t.drive, func(m *meter) { r.watchStorm(m, c) })
 	t.audits = append(t.audits, func(m *meter) {
 		m.add(countSubjects, len(c.keys))

@@ -14,6 +14,9 @@ import (
 // Arrivals beyond it are not sent, and count as timed out.
 const mostUnanswered = 200_000
 
+// strainDelay is how late an arrival is sent by a generator that is short of CPU.
+const strainDelay = 15 * time.Millisecond
+
 // A schedule is one generator's Poisson arrivals.
 type schedule struct {
 	rate         float64
@@ -57,14 +60,16 @@ func (r *run) offer(m *meter, s schedule, k kind, c *cohort, send func(i int, pl
 		if !r.sleepUntil(planned) {
 			return
 		}
-		m.add(countOffered, 1)
+		// This loop takes no lock: waiting its turn at one for each arrival, it would never catch up.
 		if len(room) == cap(room) {
+			m.add(countOffered, 1)
 			m.firstAttempt(k, planned, &client.Error{Outcome: client.Unknown})
 			continue
 		}
 		room <- struct{}{}
 		unanswered.Go(func() {
-			m.time(sendingDelay, time.Since(planned))
+			r.noteSendingDelay(m, time.Since(planned))
+			m.add(countOffered, 1)
 			key, err := send(i, planned)
 			if err == nil {
 				m.add(countAccepted, 1)
@@ -76,6 +81,13 @@ func (r *run) offer(m *meter, s schedule, k kind, c *cohort, send func(i int, pl
 			<-room
 		})
 	}
+}
+
+func (r *run) noteSendingDelay(m *meter, delay time.Duration) {
+	if delay > strainDelay {
+		r.strainedUntil.Store(time.Now().Add(strainDelay).UnixNano())
+	}
+	m.time(sendingDelay, delay)
 }
 
 func (r *run) offerShipments(m *meter, s schedule, c *cohort) {
@@ -91,6 +103,8 @@ type trial struct {
 	// start is zero for as soon as possible.
 	start    time.Time
 	jobTypes []string
+	// burstType, if set, is that of the jobs which a storm or a closure creates.
+	burstType string
 	// drive runs side by side from the start. All that it sets off must be over when it returns.
 	drive []func(*meter)
 	// audits run afterwards, when the servers' CPU time no longer counts.
@@ -99,7 +113,7 @@ type trial struct {
 
 func (r *run) conduct(t trial) *meter {
 	m := newMeter()
-	r.withWorkers(m, t.jobTypes, func() {
+	r.withWorkers(m, t.jobTypes, t.burstType, func() {
 		if m.Start, m.Duration = t.start, t.duration; !t.start.IsZero() {
 			r.awaitStart(t.start)
 		}

@@ -30,24 +30,61 @@ const (
 
 // withWorkers keeps workers on every door while during runs. Then it sees
 // through the jobs that they hold, which may be another generator's.
-func (r *run) withWorkers(m *meter, jobTypes []string, during func()) {
+func (r *run) withWorkers(m *meter, jobTypes []string, burstType string, during func()) {
 	polling, stop := context.WithCancel(r.ctx)
+	calling, finish := context.WithCancel(r.ctx)
+	defer finish()
+	// A burst's results are ten times as many as the shipments' requests, which are not to wait at their locks.
+	var apart []*meter
 	for _, d := range r.doors {
 		for _, jobType := range jobTypes {
-			room := semaphore.NewWeighted(jobsPerWorker)
-			for range pollsPerWorker {
-				r.pending.Go(func() { r.poll(polling, m, d, jobType, room) })
-			}
+			r.employ(polling, &worker{ctx: r.ctx, meter: m, door: d, jobType: jobType})
+		}
+		if burstType != "" {
+			apart = append(apart, newMeter())
+			r.employ(polling, &worker{ctx: calling, meter: apart[len(apart)-1], door: d, jobType: burstType, yields: true})
 		}
 	}
 	during()
 	stop()
 	r.pending.Wait()
+	for _, other := range apart {
+		m.absorb(other)
+	}
 }
 
-func (r *run) poll(polling context.Context, m *meter, d door, jobType string, room *semaphore.Weighted) {
+// A worker takes the jobs of one type from one node.
+type worker struct {
+	ctx     context.Context
+	meter   *meter
+	door    door
+	jobType string
+	// yields says that it takes no more jobs while the generator is behind its plan, or the
+	// shipments' latency would be that of the generator.
+	yields bool
+	room   *semaphore.Weighted
+}
+
+func (r *run) employ(polling context.Context, w *worker) {
+	w.room = semaphore.NewWeighted(jobsPerWorker)
+	for range pollsPerWorker {
+		r.pending.Go(func() { r.poll(polling, w) })
+	}
+}
+
+func (r *run) awaitEase() {
+	for time.Now().UnixNano() < r.strainedUntil.Load() {
+		time.Sleep(strainDelay/2 + rand.N(strainDelay))
+	}
+}
+
+func (r *run) poll(polling context.Context, w *worker) {
+	m, d, jobType, room := w.meter, w.door, w.jobType, w.room
 	activation := client.ActivateJobsRequest{Type: jobType, Worker: "bench-" + r.run, Timeout: lease, MaxJobs: jobsPerPoll, RequestTimeout: pollWait}
 	for pause := firstPause; room.Acquire(polling, jobsPerPoll) == nil; {
+		if w.yields {
+			r.awaitEase()
+		}
 		sent := time.Now()
 		// A poll is never cut short, or its jobs would wait out their leases.
 		jobs, err := d.ActivateJobs(r.ctx, activation)
@@ -60,7 +97,7 @@ func (r *run) poll(polling context.Context, m *meter, d door, jobType string, ro
 		room.Release(int64(jobsPerPoll - len(jobs)))
 		for _, job := range jobs {
 			r.pending.Go(func() {
-				r.work(m, job, received)
+				r.work(w.ctx, m, job, received)
 				room.Release(1)
 			})
 		}
@@ -75,7 +112,7 @@ func (r *run) poll(polling context.Context, m *meter, d door, jobType string, ro
 	}
 }
 
-func (r *run) work(m *meter, job client.Job, received time.Time) {
+func (r *run) work(ctx context.Context, m *meter, job client.Job, received time.Time) {
 	it, ours := r.recognise(job.BusinessID)
 	if !ours {
 		m.add(countForeignJobs, 1)
@@ -86,7 +123,7 @@ func (r *run) work(m *meter, job client.Job, received time.Time) {
 	}
 	result := r.result(it, job.Type)
 	result.JobKey = job.Key
-	complete := func(d door) (int64, error) { return 0, d.CompleteJob(r.ctx, result) }
+	complete := func(d door) (int64, error) { return 0, d.CompleteJob(ctx, result) }
 	k := kindComplete
 	if it.role == stored || it.role == stranded {
 		k = kindBurst
@@ -95,6 +132,8 @@ func (r *run) work(m *meter, job client.Job, received time.Time) {
 		return
 	}
 	switch it.role {
+	case stored, stranded:
+		m.sample(burstDone, float64(time.Now().UnixMilli()))
 	case parked:
 		r.clearCustoms(m, it, time.Now())
 	case travelling:
