@@ -18,6 +18,11 @@ type Runtime interface {
 	Beat() time.Duration
 	// Breathe is for a long function to call every millisecond or so, to let other loops run.
 	Breathe()
+	// Rush runs f, for which callers wait.
+	Rush(f func())
+	// Unhurried runs f, for which nobody waits. It calls giveWay in place of Breathe, and is then
+	// kept waiting a little while every core has such a function or a rushed one.
+	Unhurried(f func(giveWay func()))
 	// NewLoop starts a loop.
 	NewLoop(kind Kind) Loop
 }

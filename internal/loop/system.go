@@ -8,12 +8,13 @@ import (
 
 // System is the Runtime of a real node.
 type System struct {
-	start   time.Time
-	offset  atomic.Int64
-	stopped atomic.Bool
-	stop    chan struct{}
-	running sync.WaitGroup
-	load    load
+	start      time.Time
+	offset     atomic.Int64
+	stopped    atomic.Bool
+	stop       chan struct{}
+	running    sync.WaitGroup
+	precedence precedence
+	load       load
 }
 
 // NewSystem returns a Runtime on goroutines and the machine's clocks.

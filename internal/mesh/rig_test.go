@@ -57,10 +57,12 @@ func (r *rig) boot(id uint64) {
 	r.nodes[id] = n
 }
 
-func (n *node) Now() time.Duration  { return n.rig.Now() - n.bootedAt }
-func (n *node) Wall() time.Time     { return n.rig.Wall().Add(n.skew) }
-func (n *node) Beat() time.Duration { return 4 * time.Millisecond }
-func (n *node) Breathe()            {}
+func (n *node) Now() time.Duration               { return n.rig.Now() - n.bootedAt }
+func (n *node) Wall() time.Time                  { return n.rig.Wall().Add(n.skew) }
+func (n *node) Beat() time.Duration              { return 4 * time.Millisecond }
+func (n *node) Breathe()                         {}
+func (n *node) Unhurried(f func(giveWay func())) { f(func() {}) }
+func (n *node) Rush(f func())                    { f() }
 
 func (n *node) Send(address string, frame []byte) {
 	id, _ := strconv.Atoi(address)

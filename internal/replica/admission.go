@@ -13,7 +13,8 @@ import (
 // refused on the first of them, since every start brings several steps after it.
 // Other writes are refused only to keep the queue bounded.
 const (
-	startLateness  = 700 * time.Millisecond
+	// A storm makes timers late whatever else goes on, so this is half of their bound.
+	startLateness  = 2500 * time.Millisecond
 	startSublevels = 20
 
 	writeDelay  = 2 * time.Second
@@ -58,7 +59,7 @@ func (r *run) notePace() {
 	if r.mark != 0 && r.applied < r.mark {
 		return
 	}
-	if r.mark == 0 || now-r.markAt < busyDelay {
+	if r.mark == 0 || now-r.markAt < r.briskDelay() {
 		r.briskAt = now
 	}
 	if r.leader != 0 && (r.applied >= r.committed || r.mark != 0 && now-r.markAt < currentDelay) {
@@ -71,6 +72,13 @@ func (r *run) notePace() {
 	if r.applied >= r.mark {
 		r.mark = 0
 	}
+}
+
+func (r *run) briskDelay() time.Duration {
+	if r.host.bursting() {
+		return stormDelay
+	}
+	return busyDelay
 }
 
 func (r *run) delay() time.Duration {

@@ -36,6 +36,9 @@ type applier struct {
 	noted    *record.Note
 	capture  *capture
 	scratch  [][]byte
+	// The entry being applied: when it was handed over, and giveWay if there is no hurry.
+	handed  time.Duration
+	giveWay func()
 	// These say which flags were set when the replica was opened.
 	wasLost, wasInstalling, wasHollow bool
 
@@ -47,6 +50,7 @@ type applier struct {
 	hurry       atomic.Bool
 	clockOffset atomic.Int64
 	lateness    atomic.Int64
+	rank        atomic.Int32
 }
 
 type committedEntry struct {
@@ -178,21 +182,11 @@ func (a *applier) close() {
 }
 
 func (a *applier) apply(entries []committedEntry, done func()) {
+	handed := a.host.Runtime.Now()
 	a.Post(func() {
 		for _, e := range entries {
-			if a.decision.sealed {
-				fail(e.replies, wire.Reply_MOVED)
-				continue
-			}
-			if err := a.applyEntry(e); err != nil {
-				a.closed = true
-				a.host.Fatal(err)
+			if a.inTurn(handed, func() { a.applyCommitted(e) }); a.closed {
 				return
-			}
-			a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
-			if e.lead && !a.decision.sealed {
-				a.machine.Lead()
-				a.leading = true
 			}
 		}
 		a.tell(func(*group) { done() })
@@ -200,6 +194,23 @@ func (a *applier) apply(entries []committedEntry, done func()) {
 			a.checkpoint()
 		}
 	})
+}
+
+func (a *applier) applyCommitted(e committedEntry) {
+	if a.decision.sealed {
+		fail(e.replies, wire.Reply_MOVED)
+		return
+	}
+	if err := a.applyEntry(e); err != nil {
+		a.closed = true
+		a.host.Fatal(err)
+		return
+	}
+	a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+	if e.lead && !a.decision.sealed {
+		a.machine.Lead()
+		a.leading = true
+	}
 }
 
 func (a *applier) applyEntry(e committedEntry) error {

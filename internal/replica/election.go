@@ -95,6 +95,7 @@ func (r *run) stand() {
 
 func (r *run) tick() {
 	r.notePace()
+	r.applier.rank.Store(r.rank())
 	if r.fitTicks++; !r.fit() {
 		r.fitTicks = 0
 	}

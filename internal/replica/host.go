@@ -85,6 +85,8 @@ type Host struct {
 	byID   map[uint64]*group
 	holdings
 	checkpointBytes atomic.Int64
+	// The apply loops set these; see turns.go.
+	crowdedUntil, burstUntil atomic.Int64
 	// resigned says that the node is about to stop.
 	resigned bool
 

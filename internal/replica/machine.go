@@ -51,6 +51,13 @@ type Seat interface {
 	BackedUp() bool
 	// NearlyFull reports whether starts are refused for want of room on the disk.
 	NearlyFull() bool
+	// Breathe is for Apply to call every millisecond or so, to let other loops run.
+	Breathe()
+	// Crowded reports whether any of the node's replicas is short of time to apply its log.
+	Crowded() bool
+	// ReportBurst says that the machine is working off a storm or a fan-out, so that a somewhat
+	// longer queue is no sign of too many starts.
+	ReportBurst()
 	// ReportLateness says how far the machine's own work has fallen behind.
 	ReportLateness(time.Duration)
 }

@@ -6,6 +6,8 @@ const (
 	// A group is busy once no entry has come through within busyDelay for busyFor,
 	// which a passing burst does not bring about.
 	busyDelay, busyFor = 50 * time.Millisecond, 400 * time.Millisecond
+	// For burstFor after each sign of a storm or a fan-out, stormDelay is quick enough.
+	stormDelay, burstFor = 200 * time.Millisecond, time.Second
 	// No start joins a queue longer than these. The first is generous, since one
 	// hiccup is no overload.
 	burstDelay, throttledDelay = 400 * time.Millisecond, 120 * time.Millisecond

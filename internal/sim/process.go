@@ -205,4 +205,6 @@ func (p *process) Beat() time.Duration {
 	return time.Duration(3+p.Now()/time.Second%12) * time.Millisecond
 }
 
-func (p *process) Breathe() {}
+func (p *process) Breathe()                         {}
+func (p *process) Unhurried(f func(giveWay func())) { f(func() {}) }
+func (p *process) Rush(f func())                    { f() }

@@ -30,7 +30,15 @@ type jobs struct {
 }
 
 // A queue's jobs before from are all leased.
-type queue struct{ from shard.JobPlace }
+type queue struct {
+	from shard.JobPlace
+	// ration is nil unless a burst has filled the queue. While it is withheld, no worker is told of it.
+	ration   *ration
+	withheld bool
+	// counted jobs were queued by the change countedIn.
+	counted   int
+	countedIn uint64
+}
 
 type lease struct {
 	jobType string
@@ -55,7 +63,7 @@ func (j *jobs) end() {
 // offer notes that the job at a place has no lease.
 func (j *jobs) offer(jobType string, place shard.JobPlace) {
 	if q := j.queues[jobType]; q == nil {
-		j.queues[jobType] = &queue{place}
+		j.queues[jobType] = &queue{from: place}
 		j.Node.Supply(j.ID, jobType, true)
 	} else if place.Compare(q.from) < 0 {
 		q.from = place
@@ -71,7 +79,9 @@ func (s *Steward) jobsChanged(changes []shard.JobChange) {
 		case c.Lease != nil:
 			s.lead.jobs.renew(c)
 		default:
-			s.lead.jobs.offer(c.Type, c.Place)
+			if s.lead.jobs.offer(c.Type, c.Place); s.lead.chores.bursting() {
+				s.lead.jobs.noteBurst(s.lead.jobs.queues[c.Type])
+			}
 		}
 	}
 }
@@ -89,19 +99,24 @@ func (j *jobs) lease(req *wire.Lease) *wire.Reply {
 		j.release(key)
 	}
 	found := new(api.Jobs)
-	if ask := req.Activate; ask != nil && j.queues[ask.Type] != nil {
+	if ask := req.Activate; ask != nil && j.onOffer(ask.Type) {
 		found.Jobs = j.activate(ask, j.queues[ask.Type])
 	}
 	return &wire.Reply{
 		Response: &api.Response{Result: &api.Response_Jobs{Jobs: found}},
-		More:     len(found.Jobs) > 0 && j.queues[req.Activate.Type] != nil,
+		More:     len(found.Jobs) > 0 && j.onOffer(req.Activate.Type),
 	}
+}
+
+func (j *jobs) onOffer(jobType string) bool {
+	q := j.queues[jobType]
+	return q != nil && !q.withheld
 }
 
 func (j *jobs) activate(ask *api.ActivateJobs, q *queue) (found []*api.Job) {
 	until := j.Runtime.Now() + time.Duration(ask.Timeout)*time.Millisecond
 	deadline := j.seat.Now() + ask.Timeout
-	limit := min(int(ask.MaxJobs), maxJobs, maxLeases-len(j.leases))
+	limit := min(int(ask.MaxJobs), j.allowance(q), maxLeases-len(j.leases))
 
 	var instances []uint64
 	var places []shard.JobPlace
@@ -133,6 +148,8 @@ func (j *jobs) activate(ask *api.ActivateJobs, q *queue) (found []*api.Job) {
 	if drained {
 		delete(j.queues, ask.Type)
 		j.Node.Supply(j.ID, ask.Type, false)
+	} else {
+		j.spend(ask.Type, q, len(found))
 	}
 	return found
 }

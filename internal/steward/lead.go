@@ -13,13 +13,6 @@ import (
 )
 
 const (
-	// These keep a midnight storm or a port closure from starving requests on the
-	// same shard: those get their turn between one batch and the next.
-	timersPerWork, deliveriesPerWork, sweepsPerWork = 512, 1024, 256
-	// A batch takes its turn behind the requests, so a long queue means few batches.
-	// Timers get one more share for each lateStep milliseconds that they are late.
-	lateStep, maxShares = 100, 4
-
 	tick = 250 * time.Millisecond
 	// holdFor is how long one attempt waits. A router that still wants the answer asks again.
 	holdFor = 2 * time.Second
@@ -32,12 +25,10 @@ type lead struct {
 
 	// held has the replies that wait for a key to be released.
 	held map[uint64][]heldReply
-	// working says that a Work command is under way, and alarm when one is next due.
-	working bool
-	alarm   int64
 	// scheduledAt is a version of the catalog whose schedules the shard has.
 	scheduledAt uint64
 
+	chores    *chores
 	postman   *postman
 	jobs      *jobs
 	readers   *readers
@@ -52,7 +43,8 @@ type heldReply struct {
 }
 
 func newLead(s *Steward) *lead {
-	l := &lead{Steward: s, held: map[uint64][]heldReply{}, alarm: shard.Never}
+	l := &lead{Steward: s, held: map[uint64][]heldReply{}}
+	l.chores = &chores{lead: l, alarm: shard.Never, batches: 1}
 	l.postman, l.jobs, l.readers = newPostman(l), newJobs(l), &readers{lead: l}
 	l.inquiries = &inquiries{lead: l}
 	l.endings = &endings{lead: l, waiting: map[uint64][]awaiter{}}
@@ -91,7 +83,7 @@ func (l *lead) propose(cmd *record.Command, done func(ok bool)) {
 func (l *lead) tick() {
 	now := l.Runtime.Now()
 	l.dropHeld(func(h heldReply) bool { return now-h.since > holdFor })
-	l.work()
+	l.chores.work()
 	l.postman.tick()
 	l.jobs.expire(now)
 	l.readers.expire(now)
@@ -124,7 +116,7 @@ func (l *lead) committed(at replica.Stamp, results []shard.Result, replies []rep
 	l.postman.send(effects.Mail)
 	l.endings.committed()
 	l.seat.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.Backlog().NextTimer)) * time.Millisecond)
-	l.work()
+	l.chores.work()
 }
 
 func replyTo(r shard.Result) *wire.Reply {
@@ -151,47 +143,4 @@ func (l *lead) dropHeld(which func(heldReply) bool) {
 			delete(l.held, key)
 		}
 	}
-}
-
-// work proposes the shard's own next batch if one is due, or sets an alarm for it.
-func (l *lead) work() {
-	if l.working {
-		return
-	}
-	// These go first, so that no timer fires of a version that this node knows to be replaced.
-	if schedules := l.newSchedules(); schedules != nil {
-		l.perform(&record.Command{Schedules: schedules})
-		return
-	}
-	backlog, now := l.shard.Backlog(), l.seat.Now()
-	due := min(backlog.NextTimer, backlog.NextSweep)
-	// A signal with large variables can fill memory faster than checkpoints empty it.
-	// A tick will look again.
-	delivering := backlog.Delivering && !l.seat.BackedUp()
-	if !delivering && due > now {
-		// What is further off, a tick will see.
-		if due < l.alarm && due-now <= tick.Milliseconds() {
-			l.alarm = due
-			l.after(time.Duration(due-now)*time.Millisecond, func() {
-				l.alarm = shard.Never
-				l.work()
-			})
-		}
-		return
-	}
-	shares := uint32(min(1+max(0, now-backlog.NextTimer)/lateStep, maxShares))
-	batch := &record.Work{Timers: shares * timersPerWork, Deliveries: deliveriesPerWork, Sweeps: sweepsPerWork, PostponeStarts: l.seat.NearlyFull()}
-	if !delivering {
-		batch.Deliveries = 0
-	}
-	l.perform(&record.Command{Work: batch})
-}
-
-func (l *lead) perform(cmd *record.Command) {
-	l.working = true
-	l.propose(cmd, func(ok bool) {
-		if l.working = false; ok {
-			l.work()
-		}
-	})
 }

@@ -102,13 +102,13 @@ func (s *Steward) Apply(at replica.Stamp, commands [][]byte, replies []replica.R
 	var cmd record.Command
 	for i, command := range commands {
 		if i%commandsPerBreath == commandsPerBreath-1 {
-			s.Runtime.Breathe()
+			s.seat.Breathe()
 		}
 		cmd = record.Command{}
 		if err := cmd.UnmarshalVT(command); err != nil {
 			s.results = append(s.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
 		} else {
-			s.results = append(s.results, s.shard.Apply(&cmd))
+			s.results = append(s.results, s.apply(at, &cmd))
 		}
 	}
 	effects := s.shard.Commit()
@@ -117,6 +117,17 @@ func (s *Steward) Apply(at replica.Stamp, commands [][]byte, replies []replica.R
 		s.lead.committed(at, s.results, replies, effects)
 	}
 	s.tendView()
+}
+
+func (s *Steward) apply(at replica.Stamp, cmd *record.Command) shard.Result {
+	if cmd.Work == nil {
+		return s.shard.Apply(cmd)
+	}
+	s.seat.Breathe()
+	if s.lead != nil {
+		return s.lead.chores.apply(at, cmd)
+	}
+	return s.shard.Apply(cmd)
 }
 
 // Query implements replica.Machine.

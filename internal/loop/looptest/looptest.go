@@ -58,3 +58,9 @@ func (m *Manual) Advance(d time.Duration) {
 
 // Breathe implements loop.Runtime.
 func (*Manual) Breathe() {}
+
+// Rush implements loop.Runtime.
+func (*Manual) Rush(f func()) { f() }
+
+// Unhurried implements loop.Runtime.
+func (*Manual) Unhurried(f func(giveWay func())) { f(func() {}) }

@@ -1,0 +1,79 @@
+package replica
+
+import "time"
+
+// Only a leader's apply loop has callers waiting for it, and only its timers count as fired.
+// So while one of a node's leaders works off a burst, its followers give way. That gives
+// a storm the whole core instead of a third, and they catch up afterwards.
+
+const (
+	// spareDelay is how far a follower lets itself fall behind for that.
+	spareDelay = 1500 * time.Millisecond
+	// spareSilence is the ticks after which it had better get ready to lead.
+	spareSilence = 2
+	// A node is crowded for crowdedFor after an entry has been with an apply loop for crowdedDelay.
+	crowdedDelay, crowdedFor = 50 * time.Millisecond, 50 * time.Millisecond
+)
+
+// A rank says whether a replica's apply loop goes before the node's others in a burst, or after.
+type rank = int32
+
+const (
+	ordinary rank = iota
+	rushed
+	unhurried
+)
+
+func (r *run) rank() rank {
+	switch {
+	case r.leading:
+		return rushed
+	case r.leader != 0 && r.silence <= spareSilence && r.traits[r.leader]&fitToLead != 0 && r.Move.ID == 0 &&
+		r.caughtUp && r.delay() < spareDelay:
+		return unhurried
+	default:
+		return ordinary
+	}
+}
+
+// inTurn runs f, which applies an entry that was handed over at a given time.
+func (a *applier) inTurn(handed time.Duration, f func()) {
+	runtime := a.host.Runtime
+	a.handed = handed
+	a.noteWait()
+	switch rank := a.rank.Load(); {
+	case rank == ordinary || !a.host.bursting():
+		f()
+	case rank == rushed:
+		runtime.Rush(f)
+	default:
+		runtime.Unhurried(func(giveWay func()) {
+			a.giveWay = giveWay
+			defer func() { a.giveWay = nil }()
+			f()
+		})
+	}
+}
+
+func (a *applier) Breathe() {
+	a.noteWait()
+	if a.giveWay != nil {
+		a.giveWay()
+	} else {
+		a.host.Runtime.Breathe()
+	}
+}
+
+func (a *applier) noteWait() {
+	if now := a.host.Runtime.Now(); now-a.handed > crowdedDelay {
+		a.host.crowdedUntil.Store(int64(now + crowdedFor))
+	}
+}
+
+func (a *applier) Crowded() bool {
+	return a.host.Runtime.Now() < time.Duration(a.host.crowdedUntil.Load())
+}
+
+func (a *applier) ReportBurst() { a.host.burstUntil.Store(int64(a.host.Runtime.Now() + burstFor)) }
+
+func (h *Host) bursting() bool { return h.Runtime.Now() < time.Duration(h.burstUntil.Load()) }

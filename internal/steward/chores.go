@@ -1,0 +1,140 @@
+package steward
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+const (
+	// A batch is one Work command, and takes a few milliseconds.
+	timersPerBatch, deliveriesPerBatch, sweepsPerBatch = 512, 512, 256
+	// A round that leaves work behind is followed by a larger one, within these bounds.
+	roundGrowth, maxBatches = 4, 16
+	// A round may take twice as long as it waited for its turn, and once more for
+	// each urgencyStep that it is behind. Requests wait for it, hence the upper bound.
+	shortestRound, longestRound = 20 * time.Millisecond, 120 * time.Millisecond
+	urgencyStep                 = 2 * time.Second
+	// burstRounds in a row that leave timers or deliveries behind make a burst.
+	burstRounds = 2
+	// Sweeps fall due a second's worth at a time, and can wait this many milliseconds.
+	sweepPatience = 2000
+)
+
+// chores logs the shard's own work: timers, deliveries and sweeps. It goes in rounds, one
+// at a time, so that requests get their turn between them. A round is sized by the clock,
+// since a count that suits one machine, model or length of queue starves another.
+type chores struct {
+	*lead
+	// working says that a round is under way, and alarm when one is next due.
+	working bool
+	alarm   int64
+	// batches is the size of the next round.
+	batches int
+
+	// The round under way: when it was proposed, and how long it has run.
+	proposed time.Duration
+	ran      time.Duration
+	// What its latest batch left behind.
+	urgentLeft, sweepsLeft bool
+
+	// behind counts the rounds in a row that have left timers or deliveries, since behindSince.
+	behind      int
+	behindSince time.Duration
+}
+
+func (c *chores) bursting() bool { return c.behind >= burstRounds }
+
+// work proposes the next round if one is due, or sets an alarm for it.
+func (c *chores) work() {
+	if c.working {
+		return
+	}
+	// These go first, so that no timer fires of a version that this node knows to be replaced.
+	if schedules := c.newSchedules(); schedules != nil {
+		c.finishWith(&record.Command{Schedules: schedules}, func() {})
+		return
+	}
+	backlog, now := c.shard.Backlog(), c.seat.Now()
+	// A signal with large variables can fill memory faster than checkpoints empty it.
+	// A tick will look again.
+	delivering := backlog.Delivering && !c.seat.BackedUp()
+	if due := min(backlog.NextTimer, backlog.NextSweep); !delivering && due > now {
+		c.behind = 0
+		c.setAlarm(due, now)
+		return
+	}
+	batch := &record.Work{Timers: timersPerBatch, PostponeStarts: c.seat.NearlyFull()}
+	if delivering {
+		batch.Deliveries = deliveriesPerBatch
+	}
+	if c.sweepsLeft && !c.urgentLeft {
+		batch.Sweeps = sweepsPerBatch
+	}
+	c.proposed, c.ran = c.Runtime.Now(), 0
+	for range c.batches - 1 {
+		c.propose(&record.Command{Work: batch}, func(bool) {})
+	}
+	batch.Sweeps = sweepsPerBatch
+	c.finishWith(&record.Command{Work: batch}, c.resize)
+}
+
+// setAlarm leaves what is further off than a tick to that tick.
+func (c *chores) setAlarm(due, now int64) {
+	if due < c.alarm && due-now <= tick.Milliseconds() {
+		c.alarm = due
+		c.after(time.Duration(due-now)*time.Millisecond, func() {
+			c.alarm = shard.Never
+			c.work()
+		})
+	}
+}
+
+func (c *chores) finishWith(cmd *record.Command, applied func()) {
+	c.working = true
+	c.propose(cmd, func(ok bool) {
+		if c.working = false; ok {
+			applied()
+			c.work()
+		}
+	})
+}
+
+// apply runs one batch of the round.
+func (c *chores) apply(at replica.Stamp, cmd *record.Command) shard.Result {
+	began := c.Runtime.Now()
+	result := c.shard.Apply(cmd)
+	c.ran += c.Runtime.Now() - began
+	// An instance that has paused is due again at once, and is no reason to hurry.
+	left := c.shard.Backlog()
+	c.urgentLeft = left.NextTimer < at.Earliest || left.Delivering && cmd.Work.Deliveries > 0
+	c.sweepsLeft = left.NextSweep < at.Earliest-sweepPatience
+	return result
+}
+
+// resize chooses the size of the next round from how the last one went.
+func (c *chores) resize() {
+	now := c.Runtime.Now()
+	if !c.urgentLeft {
+		c.behind, c.behindSince = 0, now
+	} else if c.behind++; c.behind == 1 {
+		c.behindSince = c.proposed
+	}
+	if c.bursting() {
+		c.seat.ReportBurst()
+	}
+	if c.urgentLeft || c.sweepsLeft {
+		c.batches = nextRound(c.batches, c.ran, now-c.proposed-c.ran, now-c.behindSince)
+	} else {
+		c.batches = max(1, c.batches*3/4)
+	}
+}
+
+// nextRound returns how many batches are to follow some that ran and waited for so long.
+func nextRound(batches int, ran, waited, behind time.Duration) int {
+	allowed := min(max(waited, shortestRound)*(2+behind/urgencyStep), longestRound)
+	fitting := int(allowed * time.Duration(batches) / max(ran, 1))
+	return max(1, min(fitting, roundGrowth*batches, maxBatches))
+}
