@@ -24,6 +24,8 @@ type JobChange struct {
 	Type   string
 	Place  JobPlace
 	Queued bool
+	// Unasked says that a Work command brought it about.
+	Unasked bool
 	// Lease, if set, says instead that the job's lease is to end in so many milliseconds.
 	Lease *int64
 }

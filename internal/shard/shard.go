@@ -173,9 +173,7 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 		result = s.receive(cmd.Mail, cmd)
 		result.Impatient = cmd.Impatient
 	case cmd.Work != nil:
-		s.fireTimers(int(cmd.Work.Timers), cmd.Work.PostponeStarts)
-		s.runPasses(int(cmd.Work.Deliveries))
-		s.runSweeps(int(cmd.Work.Sweeps))
+		s.work(cmd.Work)
 	case cmd.Model != nil:
 		s.install(cmd.Model)
 	case cmd.Schedules != nil:
@@ -192,6 +190,16 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 	s.deliverLocalMail()
 	s.instances.release()
 	return result
+}
+
+func (s *Shard) work(batch *record.Work) {
+	earlier := len(s.effects.Jobs)
+	s.fireTimers(int(batch.Timers), batch.PostponeStarts)
+	s.runPasses(int(batch.Deliveries))
+	s.runSweeps(int(batch.Sweeps))
+	for n := earlier; n < len(s.effects.Jobs); n++ {
+		s.effects.Jobs[n].Unasked = true
+	}
 }
 
 // spent reports whether the steps since an earlier reading of the runner's work

@@ -76,3 +76,18 @@ func TestOrdinaryJobsAreNotRationed(t *testing.T) {
 	r.clock.Advance(midnight + time.Second)
 	require.Equal(t, commits*each, r.work(time.Millisecond))
 }
+
+func TestTimersThatAreOnlyHeldUpAreNoBurst(t *testing.T) {
+	r := newRig(t)
+	r.crowded = true
+	const commits, each = 100, 200
+	for range commits {
+		r.store(each)
+	}
+	r.latency = commits * roundTrip
+	r.clock.Advance(midnight - time.Second)
+	r.latency = roundTrip
+	r.clock.Advance(3 * time.Second)
+	require.Zero(t, r.bursts)
+	require.Equal(t, commits*each, r.work(time.Millisecond))
+}

@@ -17,8 +17,6 @@ const (
 	// each urgencyStep that it is behind. Requests wait for it, hence the upper bound.
 	shortestRound, longestRound = 20 * time.Millisecond, 120 * time.Millisecond
 	urgencyStep                 = 2 * time.Second
-	// burstRounds in a row that leave timers or deliveries behind make a burst.
-	burstRounds = 2
 	// Sweeps fall due a second's worth at a time, and can wait this many milliseconds.
 	sweepPatience = 2000
 )
@@ -38,14 +36,24 @@ type chores struct {
 	proposed time.Duration
 	ran      time.Duration
 	// What its latest batch left behind.
-	urgentLeft, sweepsLeft bool
+	left leftover
 
-	// behind counts the rounds in a row that have left timers or deliveries, since behindSince.
-	behind      int
+	// behind is what the round before left. Rounds have left urgent work since behindSince.
+	behind      leftover
 	behindSince time.Duration
+	// bursting holds from when a larger round gains nothing until all is done. Timers
+	// that a long queue has merely held up are no burst.
+	bursting bool
 }
 
-func (c *chores) bursting() bool { return c.behind >= burstRounds }
+type leftover struct {
+	// lateness is that of the first timer, in milliseconds. An instance that has paused is
+	// due again at once, so it is not late and no reason to hurry.
+	lateness           int64
+	deliveries, sweeps bool
+}
+
+func (l leftover) urgent() bool { return l.lateness > 0 || l.deliveries }
 
 // work proposes the next round if one is due, or sets an alarm for it.
 func (c *chores) work() {
@@ -62,7 +70,7 @@ func (c *chores) work() {
 	// A tick will look again.
 	delivering := backlog.Delivering && !c.seat.BackedUp()
 	if due := min(backlog.NextTimer, backlog.NextSweep); !delivering && due > now {
-		c.behind = 0
+		c.behind, c.bursting = leftover{}, false
 		c.setAlarm(due, now)
 		return
 	}
@@ -70,7 +78,7 @@ func (c *chores) work() {
 	if delivering {
 		batch.Deliveries = deliveriesPerBatch
 	}
-	if c.sweepsLeft && !c.urgentLeft {
+	if c.left.sweeps && !c.left.urgent() {
 		batch.Sweeps = sweepsPerBatch
 	}
 	c.proposed, c.ran = c.Runtime.Now(), 0
@@ -107,25 +115,28 @@ func (c *chores) apply(at replica.Stamp, cmd *record.Command) shard.Result {
 	began := c.Runtime.Now()
 	result := c.shard.Apply(cmd)
 	c.ran += c.Runtime.Now() - began
-	// An instance that has paused is due again at once, and is no reason to hurry.
-	left := c.shard.Backlog()
-	c.urgentLeft = left.NextTimer < at.Earliest || left.Delivering && cmd.Work.Deliveries > 0
-	c.sweepsLeft = left.NextSweep < at.Earliest-sweepPatience
+	backlog := c.shard.Backlog()
+	c.left = leftover{
+		lateness:   max(0, at.Earliest-backlog.NextTimer),
+		deliveries: backlog.Delivering && cmd.Work.Deliveries > 0,
+		sweeps:     backlog.NextSweep < at.Earliest-sweepPatience,
+	}
 	return result
 }
 
 // resize chooses the size of the next round from how the last one went.
 func (c *chores) resize() {
 	now := c.Runtime.Now()
-	if !c.urgentLeft {
-		c.behind, c.behindSince = 0, now
-	} else if c.behind++; c.behind == 1 {
-		c.behindSince = c.proposed
+	switch {
+	case !c.left.urgent() || !c.behind.urgent():
+		c.bursting, c.behindSince = false, c.proposed
+	case c.left.deliveries || c.left.lateness > c.behind.lateness:
+		c.bursting = true
 	}
-	if c.bursting() {
+	if c.behind = c.left; c.bursting {
 		c.seat.ReportBurst()
 	}
-	if c.urgentLeft || c.sweepsLeft {
+	if c.left.urgent() || c.left.sweeps {
 		c.batches = nextRound(c.batches, c.ran, now-c.proposed-c.ran, now-c.behindSince)
 	} else {
 		c.batches = max(1, c.batches*3/4)

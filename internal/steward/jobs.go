@@ -79,7 +79,7 @@ func (s *Steward) jobsChanged(changes []shard.JobChange) {
 		case c.Lease != nil:
 			s.lead.jobs.renew(c)
 		default:
-			if s.lead.jobs.offer(c.Type, c.Place); s.lead.chores.bursting() {
+			if s.lead.jobs.offer(c.Type, c.Place); c.Unasked && s.lead.chores.bursting {
 				s.lead.jobs.noteBurst(s.lead.jobs.queues[c.Type])
 			}
 		}

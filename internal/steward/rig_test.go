@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// roundTrip is how long the rig takes to commit what is proposed.
+	// roundTrip is how long the rig takes at first to commit what is proposed.
 	roundTrip = 30 * time.Millisecond
 	// midnight is how long a parcel waits before it needs a job done.
 	midnight = time.Minute
@@ -34,6 +34,7 @@ type rig struct {
 	rows    *store.Store
 	steward *Steward
 
+	latency  time.Duration
 	commands [][]byte
 	replies  []replica.Reply
 	requests int
@@ -47,7 +48,7 @@ func newRig(t *testing.T) *rig {
 	rows, err := store.Open("shard", store.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, rows.Close()) })
-	r := &rig{t: t, clock: new(looptest.Manual), rows: rows, supplied: map[string]bool{}}
+	r := &rig{t: t, clock: new(looptest.Manual), rows: rows, latency: roundTrip, supplied: map[string]bool{}}
 	r.steward, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Meter: new(Meter)})
 	require.NoError(t, err)
 	r.steward.Lead()
@@ -91,7 +92,7 @@ func (r *rig) timersLeft() bool { return r.steward.shard.Backlog().NextTimer != 
 
 func (r *rig) Propose(command []byte, reply replica.Reply) {
 	if r.commands == nil {
-		r.clock.After(roundTrip, r.commit)
+		r.clock.After(r.latency, r.commit)
 	}
 	r.commands = append(r.commands, command)
 	r.replies = append(r.replies, func(answer *wire.Reply) { r.clock.Post(func() { reply(answer) }) })
