@@ -117,6 +117,14 @@ func TestTheBenchmarkOfViewsGetsWholeAnswers(t *testing.T) {
 	require.Regexp(t, `(?s)\ncounts +20 +0 +0 .*\nfirstPage +20 +0 +0 `, output)
 }
 
+func TestTheVariantsOfTheMainJobGetRightAnswers(t *testing.T) {
+	t.Parallel()
+	d := found(t, 3).door(0)
+	for _, variant := range []string{"large", "tasks", "cold"} {
+		require.Regexp(t, `\ncompleted +[1-9]`, d.run("bench", variant, "--rate", "20", "--duration", "1s", "--residents", "0"))
+	}
+}
+
 func TestAPageIsFullEvenIfOneShardHasAllOfIt(t *testing.T) {
 	t.Parallel()
 	d, variables := found(t, 3).door(0), object{}

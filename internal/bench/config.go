@@ -22,6 +22,8 @@ type Config struct {
 	Addresses []string
 	Nodes     int
 	Dir       string
+	// Binary is the build that those nodes run; by default, this one.
+	Binary string
 	// Login is for a running cluster. Secure gives its own nodes TLS and tokens.
 	Login  login.Flags
 	Secure bool

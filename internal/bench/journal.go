@@ -70,6 +70,9 @@ func (w *workload) story(it item, s stage) story {
 		return append(w.withJob(told, it, release), milestone{event: instanceCompleted})
 	}
 
+	for _, task := range w.inspectionsOf(it) {
+		told = w.withJob(told, it, task)
+	}
 	wait := milestone{event: signalWaitOpened, element: "port-closed"}
 	told = append(w.withJob(told, it, bookCarrier), wait)
 	if s == loaded && it.role != parked {
@@ -86,7 +89,7 @@ func (w *workload) story(it item, s stage) story {
 	told = append(told,
 		milestone{event: messageReceived, requestID: message.RequestID, variables: message.Variables},
 		milestone{event: timerScheduled, element: "hold", after: hold})
-	if it.role == parked {
+	if hold == farTimer {
 		return told
 	}
 	return append(told,
@@ -109,7 +112,7 @@ type reading struct {
 	awaited string
 	version int64
 	// ended is zero while the instance is active.
-	started, ended, signalled time.Time
+	started, ended, signalled, cleared time.Time
 	// lateness has an entry for each timer fired; it is negative for an early one.
 	lateness []time.Duration
 	jobWaits []time.Duration
@@ -143,6 +146,8 @@ func (s story) read(events []client.Event) (r reading, err error) {
 			r.ended = e.Time
 		case signalReceived:
 			r.signalled = e.Time
+		case messageReceived:
+			r.cleared = e.Time
 		case timerScheduled:
 			due = e.DueAt
 		case timerFired:

@@ -54,7 +54,7 @@ func TestRightJournalIsRead(t *testing.T) {
 	got, err := w.story(it, finished).read(journal)
 	require.NoError(t, err)
 	require.Equal(t, reading{
-		version: 11, started: time.UnixMilli(1000), ended: time.UnixMilli(6137),
+		version: 11, started: time.UnixMilli(1000), ended: time.UnixMilli(6137), cleared: time.UnixMilli(2100),
 		lateness: []time.Duration{7 * time.Millisecond, 30 * time.Millisecond}, jobWaits: []time.Duration{40 * time.Millisecond},
 	}, got)
 }

@@ -39,6 +39,9 @@ var Scenarios = []Scenario{
 	{"fanout", "Close a port on many cold shipments, while others go on", time.Minute, 0, 100_000, (*run).fanout},
 	{"signals", "Send many signals with a few subscribers each", holdDuration, 0, 3, (*run).signals},
 	{"views", "Search and count the residents, while shipments go on", time.Minute, 0, 0, (*run).views},
+	{"large", "Carry shipments that start with 10 KB of variables", holdDuration, 0, 0, (*run).large},
+	{"tasks", "Carry shipments that have ten tasks instead of one", holdDuration, 0, 0, (*run).tasks},
+	{"cold", "Send messages to shipments that have long been waiting", time.Minute, 0, 0, (*run).cold},
 }
 
 // A run is one scenario on one cluster, from one generator. What keeps it from

@@ -127,9 +127,13 @@ func (r *run) startRequest(it item, planned time.Time, insist bool) request {
 	}}
 }
 
-func (r *run) clearCustoms(m *meter, it item, planned time.Time) bool {
+func (r *run) clearanceRequest(it item, planned time.Time) request {
 	message := r.clearance(it)
-	_, err := r.send(m, request{kindPublish, it, planned, true, func(d door) (int64, error) { return d.Publish(r.ctx, message) }})
+	return request{kindPublish, it, planned, true, func(d door) (int64, error) { return d.Publish(r.ctx, message) }}
+}
+
+func (r *run) clearCustoms(m *meter, it item, planned time.Time) bool {
+	_, err := r.send(m, r.clearanceRequest(it, planned))
 	return err == nil
 }
 

@@ -80,7 +80,7 @@ func (r *run) startServers() (*servers, error) {
 		return nil, fmt.Errorf("--data %s holds a cluster already: name an empty folder", r.cfg.Dir)
 	}
 	cpus, nodes := localcluster.AllowedCPUs(), r.cfg.Nodes
-	s, cfg := &servers{cores: cmp.Or(len(cpus), runtime.NumCPU())}, localcluster.Config{Nodes: nodes, Dir: r.cfg.Dir, Secure: r.cfg.Secure}
+	s, cfg := &servers{cores: cmp.Or(len(cpus), runtime.NumCPU())}, localcluster.Config{Nodes: nodes, Binary: r.cfg.Binary, Dir: r.cfg.Dir, Secure: r.cfg.Secure}
 	if !r.cfg.Unpinned && 0 < nodes && nodes < len(cpus) {
 		s.cores, cfg.CPUs = nodes, cpus[:nodes]
 		if err := localcluster.PinSelf(cpus[nodes:]); err != nil {

@@ -118,8 +118,8 @@ func (r *run) work(ctx context.Context, m *meter, job client.Job, received time.
 		m.add(countForeignJobs, 1)
 		return
 	}
-	if job.Type != reroute && !sameJSON(job.Variables, r.startVariables(it)) {
-		r.wrong(it, "job %d came with variables %s, but %s were sent", job.Key, job.Variables, r.startVariables(it))
+	if sent := r.variablesAt(it, job.Type); job.Type != reroute && !sameJSON(job.Variables, sent) {
+		r.wrong(it, "job %d came with variables %s, but %s were sent", job.Key, job.Variables, sent)
 	}
 	result := r.result(it, job.Type)
 	result.JobKey = job.Key
@@ -128,7 +128,7 @@ func (r *run) work(ctx context.Context, m *meter, job client.Job, received time.
 	if it.role == stored || it.role == stranded {
 		k = kindBurst
 	}
-	if _, err := r.send(m, request{k, it, received, true, complete}); err != nil {
+	if _, err := r.send(m, request{k, it, received, true, complete}); err != nil || job.Type != bookCarrier {
 		return
 	}
 	switch it.role {

@@ -43,6 +43,7 @@ const (
 	stored     role = 'S' // A parcel in the storm.
 	stranded   role = 'F' // A subscriber of the closure.
 	listening  role = 'L' // A subscriber of a narrow signal.
+	dormant    role = 'D' // One that may take a cold step.
 	closure    role = 'C' // The signal of the fan-out.
 	narrow     role = 'N' // One of many small signals.
 )
@@ -66,6 +67,8 @@ type workload struct {
 	generators, subscribers int
 	// midnight is when a storm is due.
 	midnight time.Time
+	// These make the measured shipments variants of the main job's.
+	bulky, inspected bool
 }
 
 func newWorkload(cfg Config) workload {
@@ -88,6 +91,9 @@ const (
 	stepCustoms
 	stepLastJob
 	stepPort
+	stepBulk
+	// Each inspection has one, from here on.
+	stepInspection
 )
 
 func (it item) random(salt, step uint64) *rand.PCG {
@@ -180,7 +186,7 @@ func (w *workload) audience(signal item) int {
 }
 
 func holdOf(it item) (time.Duration, string) {
-	if it.role == parked {
+	if it.role == parked || it.role == dormant {
 		return farTimer, "P30D"
 	}
 	return shortTimer, "PT2S"
@@ -192,13 +198,19 @@ func (w *workload) startVariables(it item) []byte {
 	}
 	_, hold := holdOf(it)
 	template := `{"consignee":"#","hold":"` + hold + `","manifest":"#","port":"` + w.port(it) + `","returnWindow":"PT2S","sender":"#"}`
-	return w.fill(it, stepStart, template, 60, 200, 60)
+	doc := w.fill(it, stepStart, template, 60, 200, 60)
+	if w.bulky && it.role == travelling {
+		return w.withBulk(it, doc)
+	}
+	return doc
 }
 
 func (w *workload) start(it item) client.StartRequest {
 	process := "shipment"
 	if it.role == stored {
 		process = "midnight-release"
+	} else if w.inspectionsOf(it) != nil {
+		process = inspectedProcess
 	}
 	return client.StartRequest{
 		ProcessID: process, BusinessID: w.trackingNumber(it),
@@ -208,6 +220,10 @@ func (w *workload) start(it item) client.StartRequest {
 
 // result is what a worker answers to a job, less the job's key.
 func (w *workload) result(it item, jobType string) client.CompleteJobRequest {
+	if n := slices.Index(w.inspectionsOf(it), jobType); n >= 0 {
+		step := stepInspection + uint64(n)
+		return client.CompleteJobRequest{RequestID: w.id(it, step), Variables: w.fill(it, step, `{"`+jobType+`":"#"}`, 16)}
+	}
 	switch jobType {
 	case bookCarrier:
 		return client.CompleteJobRequest{RequestID: w.id(it, stepBooking), Variables: []byte(`{"customsRef":"` + w.id(it, stepReference) + `"}`)}
