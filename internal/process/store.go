@@ -7,27 +7,32 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/millrace-io/millrace/internal/variables"
 )
 
 // Beyond these, scanning a store's documents costs more than indexing them.
 const (
 	maxLayers     = 16
-	maxLayerBytes = 2048
+	maxLayerBytes = 64 << 10
+	// A store of over smallBytes is scanned only maxScans times.
+	smallBytes, maxScans = 2048, 8
 )
 
 // A store holds one scope's variables, in the order of their last writing.
 //
-// Most instances get a few small documents and read a few variables, so a store
+// Most instances get a few documents and read a few variables, so a store
 // begins as a stack of those documents, untouched, and a write costs nothing. One
-// that outgrows this moves to an index for good, where neither a read nor a write
-// depends on the size of the rest. Only bound may betray which form it has: a
-// restored instance can have the other one.
+// that outgrows this, or is large and often read, moves to an index for good, where
+// neither a read nor a write depends on the size of the rest. Only bound may betray
+// which form it has: a restored instance can have the other one.
 type store struct {
 	layers [][]byte
 	index  *index
 	// bound is at least the size, and equal to it with an index.
 	bound int
+	scans int
 }
 
 type index struct {
@@ -52,11 +57,16 @@ func (s *store) set(doc []byte) {
 		s.layers = append(s.layers, doc)
 		s.bound += len(doc)
 	default:
-		layers := s.layers
-		*s = store{index: &index{entries: map[string]entry{}}}
-		for _, layer := range append(layers, doc) {
-			s.setIndexed(layer)
-		}
+		s.buildIndex()
+		s.setIndexed(doc)
+	}
+}
+
+func (s *store) buildIndex() {
+	layers := s.layers
+	*s = store{index: &index{entries: map[string]entry{}}}
+	for _, layer := range layers {
+		s.setIndexed(layer)
 	}
 }
 
@@ -71,6 +81,11 @@ func (s *store) setIndexed(doc []byte) {
 
 // get returns a variable's raw value, or nil.
 func (s *store) get(name string) []byte {
+	if s.index == nil && s.bound > smallBytes {
+		if s.scans++; s.scans > maxScans {
+			s.buildIndex()
+		}
+	}
 	if s.index != nil {
 		return s.index.entries[name].value
 	}
@@ -89,19 +104,34 @@ func newest(layers [][]byte, name string) []byte {
 func (s *store) empty() bool { return s.bound == 0 }
 
 func (s *store) all() iter.Seq2[[]byte, []byte] {
+	if len(s.layers) > 1 && s.bound > smallBytes {
+		s.buildIndex()
+	}
 	if s.index != nil {
 		return s.index.all
 	}
+	layers := s.layers
 	return func(yield func(name, value []byte) bool) {
-		for i, layer := range s.layers {
+		// later has the bits of the names above each layer, which spares most names a search there.
+		var later [maxLayers]uint64
+		for i := len(layers) - 1; i > 0; i-- {
+			later[i-1] = later[i]
+			for name := range variables.All(layers[i]) {
+				later[i-1] |= nameBit(name)
+			}
+		}
+		for i, layer := range layers {
 			for name, value := range variables.All(layer) {
-				if newest(s.layers[i+1:], string(name)) == nil && !yield(name, value) {
+				replaced := later[i]&nameBit(name) != 0 && newest(layers[i+1:], string(name)) != nil
+				if !replaced && !yield(name, value) {
 					return
 				}
 			}
 		}
 	}
 }
+
+func nameBit(name []byte) uint64 { return 1 << (xxhash.Sum64(name) % 64) }
 
 func (x *index) all(yield func(name, value []byte) bool) {
 	byAge := func(a, b string) int { return cmp.Compare(x.entries[a].written, x.entries[b].written) }

@@ -21,7 +21,8 @@ type instanceCache struct {
 	bytes, room int
 }
 
-const maxSpare = 8
+// shortJournal is in events. A few large ones are soon folded again.
+const maxSpare, shortJournal = 8, 64
 
 func newInstanceCache(bytes int) instanceCache {
 	return instanceCache{young: map[uint64]*instance{}, room: bytes / 2}
@@ -59,7 +60,7 @@ func (c *instanceCache) blank() *instance {
 		return &instance{Instance: new(process.Instance)}
 	}
 	i := c.spare[n]
-	*i, c.spare = instance{Instance: i.Instance, row: i.row[:0], bookmark: i.bookmark[:0]}, c.spare[:n]
+	*i, c.spare = instance{Instance: i.Instance, row: i.row[:0], span: i.span[:0], bookmark: i.bookmark[:0]}, c.spare[:n]
 	return i
 }
 
@@ -69,7 +70,7 @@ func (c *instanceCache) add(i *instance) { c.inUse = append(c.inUse, i) }
 // even by a slice of its variables.
 func (c *instanceCache) release() {
 	for _, i := range c.inUse {
-		if i.head.chunked > 0 {
+		if i.head.snapshot > 0 || i.head.chunked > shortJournal {
 			c.keep(i)
 		} else if len(c.spare) < maxSpare {
 			c.spare = append(c.spare, i)
@@ -80,6 +81,7 @@ func (c *instanceCache) release() {
 }
 
 func (c *instanceCache) keep(i *instance) {
+	i.span = nil
 	i.weight, c.young[i.Key] = cap(i.row)+i.Size(), i
 	if c.bytes += i.weight; c.bytes > c.room {
 		c.young, c.old, c.bytes = map[uint64]*instance{}, c.young, 0

@@ -53,6 +53,8 @@ type instance struct {
 	// bookmark is stored after the tail, and its length in the row's last byte.
 	bookmark []byte
 	head     head
+	// span is the memory into which the chunks since the snapshot were loaded.
+	span []byte
 	// nears is as of its last recorded step; see holds.go.
 	nears bpmn.Goals
 	// noted is the version that the commit order has for it.
@@ -124,12 +126,22 @@ func (s *Shard) fold(i *instance, key uint64) {
 	}
 	i.Models = s.processOf
 	if i.head.chunked > i.head.snapshot {
-		s.chunks(key, i.head.snapshot+1, func(_ uint64, steps []byte) bool {
-			check(i.Replay(steps))
-			return true
-		})
+		s.loadSpan(i)
+		check(i.Replay(i.span))
 	}
 	check(i.Resume(i.tail(), i.bookmark))
+}
+
+// loadSpan goes from the last chunk back, since each names the one before it, and a
+// few look-ups cost less than a scan.
+func (s *Shard) loadSpan(i *instance) {
+	i.span = slices.Grow(i.span, int(i.head.span))[:i.head.span]
+	for last, rest := i.head.chunked, i.span; last > i.head.snapshot; {
+		chunk := s.rows.Get(annex(i.Key, annexChunk).number(last))
+		at := len(rest) - len(chunk[8:])
+		copy(rest[at:], chunk[8:])
+		last, rest = number(chunk)-1, rest[:at]
+	}
 }
 
 // chunks visits an instance's chunks, beginning with the one that holds version.
@@ -158,9 +170,10 @@ func (s *Shard) create(i *instance, step []byte) *instance {
 // record appends a step to the instance's journal and acts on where it ended up.
 func (s *Shard) record(i *instance, step []byte) {
 	first := i.head.chunked == 0 && len(i.tail()) == 0
-	i.row = append(i.row, step...)
-	if len(i.tail()) > maxTail {
-		s.spill(i)
+	if len(i.tail())+len(step) > maxTail {
+		s.spill(i, step)
+	} else {
+		i.row = append(i.row, step...)
 	}
 	i.moveBookmark(len(step))
 	row := append(append(i.row, i.bookmark...), byte(len(i.bookmark)))
@@ -197,12 +210,14 @@ func (i *instance) moveBookmark(stepSize int) {
 	}
 }
 
-func (s *Shard) spill(i *instance) {
-	s.rows.Insert(annex(i.Key, annexChunk).number(i.Version), append(numberValue(i.head.chunked+1), i.tail()...))
-	s.fileReceipts(i)
+// spill moves the tail and one more step to a chunk.
+func (s *Shard) spill(i *instance, step []byte) {
+	s.encoded = append(append(binary.BigEndian.AppendUint64(s.encoded[:0], i.head.chunked+1), i.tail()...), step...)
+	s.rows.Insert(annex(i.Key, annexChunk).number(i.Version), s.encoded)
+	s.fileReceipts(i.Key, s.encoded[8:])
 	i.head.chunked = i.Version
 	before := i.head.span
-	i.head.span += uint64(len(i.tail()))
+	i.head.span += uint64(len(i.tail()) + len(step))
 	// Size is only an estimate, and may differ between an instance that ran here
 	// and one that was loaded. The last snapshot's size is the same everywhere.
 	// Finding that out reads it, and so waits for the span to double.
@@ -214,10 +229,10 @@ func (s *Shard) spill(i *instance) {
 	i.beginRow(make([]byte, 0, stepRoom))
 }
 
-// fileReceipts gives the request ids in the tail rows of their own.
-func (s *Shard) fileReceipts(i *instance) {
-	for id, receipt := range process.Receipts(i.Key, i.tail()) {
-		s.rows.Put(receiptKey(i.Key, receipt.Target, string(id)), numberValue(receipt.Fingerprint))
+// fileReceipts gives the request ids in some steps rows of their own.
+func (s *Shard) fileReceipts(instance uint64, steps []byte) {
+	for id, receipt := range process.Receipts(instance, steps) {
+		s.rows.Put(receiptKey(instance, receipt.Target, string(id)), numberValue(receipt.Fingerprint))
 	}
 }
 

@@ -139,7 +139,7 @@ func (s *Shard) forgetJournal(key uint64) {
 	if idsEnd := i.EndedAt + s.meta.Settings.DedupWindow; idsEnd <= s.meta.Passed {
 		s.sweep(sweepIDs, ids)
 	} else {
-		s.fileReceipts(i)
+		s.fileReceipts(key, i.tail())
 		s.sweepAt(idsEnd, sweepIDs, ids)
 		if i.head.chunked > 0 {
 			s.sweep(sweepAnnex, numberValue(key))

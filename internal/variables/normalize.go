@@ -2,6 +2,7 @@ package variables
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -130,10 +131,7 @@ func (c *checker) string() bool {
 	}
 	for {
 		rest := c.text[c.at:]
-		plain := 0
-		for plain < len(rest) && rest[plain] >= ' ' && rest[plain] != '"' && rest[plain] != '\\' {
-			plain++
-		}
+		plain := plainLength(rest)
 		c.at += plain
 		if c.char('"') {
 			return true
@@ -144,6 +142,22 @@ func (c *checker) string() bool {
 		}
 		c.at += length
 	}
+}
+
+// plainLength returns how many bytes come before the first quote, backslash or control character.
+func plainLength(text []byte) (n int) {
+	const ones = 0x0101010101010101
+	for ; n+8 <= len(text); n += 8 {
+		// A subtraction sets the top bit of an ASCII byte that is below what it takes away.
+		word := binary.LittleEndian.Uint64(text[n:])
+		if ((word-' '*ones)|((word^'"'*ones)-ones)|((word^'\\'*ones)-ones))&^word&(0x80*ones) != 0 {
+			break
+		}
+	}
+	for n < len(text) && text[n] >= ' ' && text[n] != '"' && text[n] != '\\' {
+		n++
+	}
+	return n
 }
 
 func (c *checker) number() bool {

@@ -59,6 +59,18 @@ func TestUsualDocumentNeedsNoAllocation(t *testing.T) {
 	}))
 }
 
+func TestPlainTextEndsAtTheSameByteWhereverThatLies(t *testing.T) {
+	for at := range 20 {
+		for b := range 256 {
+			text, want := []byte(strings.Repeat("é ~", 5)), 20
+			if text[at] = byte(b); b < ' ' || b == '"' || b == '\\' {
+				want = at
+			}
+			require.Equal(t, want, plainLength(text), "byte %#x at %d", b, at)
+		}
+	}
+}
+
 func TestTake(t *testing.T) {
 	for _, c := range []struct{ doc, rest, value string }{
 		{`{"id":"x"}`, ``, `"x"`},

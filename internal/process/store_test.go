@@ -1,0 +1,38 @@
+package process
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/variables"
+)
+
+// Reads change a store's form, and only a leader serves readers.
+func TestAStoreSaysTheSameInEitherFormHoweverItIsRead(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var often, seldom store
+		indexed := store{index: &index{entries: map[string]entry{}}}
+		for range 1 + random.IntN(2*maxLayers) {
+			var doc []byte
+			for _, name := range random.Perm(80)[:1+random.IntN(6)] {
+				doc = variables.Append(doc, fmt.Append(nil, "v", name), []byte(strings.Repeat("7", 1+random.IntN(1<<(seed%12)))))
+			}
+			for _, s := range []*store{&often, &seldom, &indexed} {
+				s.set(slices.Clone(doc))
+			}
+			name := fmt.Sprint("v", random.IntN(80))
+			require.Equal(t, indexed.get(name), often.get(name))
+		}
+		for _, s := range []*store{&often, &seldom} {
+			require.GreaterOrEqual(t, s.bound, indexed.size())
+			require.Equal(t, indexed.size(), s.size())
+			require.Equal(t, string(indexed.document()), string(s.document()))
+		}
+	}
+}
