@@ -40,6 +40,8 @@ type Config struct {
 
 	// Yield, if set, paces checkpoints and compactions; see store.Options.
 	Yield func()
+	// ExpectMemory, if set, is told on any loop that so many more bytes will soon be needed.
+	ExpectMemory func(bytes int)
 
 	FS  vfs.FS
 	Dir string

@@ -103,3 +103,9 @@ func (e *stewardsNode) Schedules(slots keys.Range, known uint64) ([]*record.Sche
 func (e *stewardsNode) Supply(shard uint64, jobType string, available bool) {
 	e.loop.Post(func() { e.dispatcher.Supply(shard, jobType, available) })
 }
+
+func (e *stewardsNode) Expect(bytes int) {
+	if e.ExpectMemory != nil {
+		e.ExpectMemory(bytes)
+	}
+}

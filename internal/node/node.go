@@ -99,7 +99,9 @@ func run(ctx context.Context, c Config, opened func(*doors)) error {
 	if c.TestClockFile != "" {
 		followClockFile(ctx, c.TestClockFile, system)
 	}
-	e, err := engine.Start(c.engine(system, network, self, stop))
+	config := c.engine(system, network, self, stop)
+	config.ExpectMemory = newHeapWarmer(ctx, system.Yield).expect
+	e, err := engine.Start(config)
 	if err != nil {
 		system.Stop()
 		return err

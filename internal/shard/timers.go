@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -61,4 +62,24 @@ func (s *Shard) takeDue(table byte, floor *int64, limit int) []rowKey {
 		return true
 	})
 	return due
+}
+
+// A TimerPlace is a place among the timers. The zero value is before them all.
+type TimerPlace []byte
+
+// CountTimers counts up to limit timers that lie beyond a place, and are due from one time
+// and before another. It also returns the place that it reached.
+func (s *Shard) CountTimers(beyond TimerPlace, from, before int64, limit int) (count int, reached TimerPlace) {
+	first, end := in(tableTimer).time(from), in(tableTimer).time(before)
+	if bytes.Compare(beyond, first) > 0 {
+		first = rowKey(beyond)
+	}
+	reached = TimerPlace(end)
+	s.rows.Scan(first, end, func(key, _ []byte) bool {
+		if count++; count == limit {
+			reached = TimerPlace(after(key))
+		}
+		return count < limit
+	})
+	return count, reached
 }

@@ -91,3 +91,21 @@ func TestTimersThatAreOnlyHeldUpAreNoBurst(t *testing.T) {
 	require.Zero(t, r.bursts)
 	require.Equal(t, commits*each, r.work(time.Millisecond))
 }
+
+func TestANodeIsWarnedOfAStormAndOfNothingElse(t *testing.T) {
+	r := newRig(t)
+	for range 100 {
+		r.store(200)
+	}
+	r.clock.Advance(2 * midnight)
+	require.Zero(t, r.expected)
+
+	r.store(storm)
+	r.clock.Advance(midnight - warning - time.Second)
+	require.Zero(t, r.expected)
+	r.clock.Advance(warning / 2)
+	require.Equal(t, storm/timersPerLook*timersPerLook*bytesPerTimer, r.expected)
+	r.expected = 0
+	r.clock.Advance(midnight)
+	require.Zero(t, r.expected)
+}

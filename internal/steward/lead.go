@@ -29,6 +29,7 @@ type lead struct {
 	scheduledAt uint64
 
 	chores    *chores
+	lookout   *lookout
 	postman   *postman
 	jobs      *jobs
 	readers   *readers
@@ -45,6 +46,7 @@ type heldReply struct {
 func newLead(s *Steward) *lead {
 	l := &lead{Steward: s, held: map[uint64][]heldReply{}}
 	l.chores = &chores{lead: l, alarm: shard.Never, batches: 1}
+	l.lookout = &lookout{lead: l}
 	l.postman, l.jobs, l.readers = newPostman(l), newJobs(l), &readers{lead: l}
 	l.inquiries = &inquiries{lead: l}
 	l.endings = &endings{lead: l, waiting: map[uint64][]awaiter{}}
@@ -84,6 +86,7 @@ func (l *lead) tick() {
 	now := l.Runtime.Now()
 	l.dropHeld(func(h heldReply) bool { return now-h.since > holdFor })
 	l.chores.work()
+	l.lookout.tick()
 	l.postman.tick()
 	l.jobs.expire(now)
 	l.readers.expire(now)

@@ -39,9 +39,9 @@ type rig struct {
 	replies  []replica.Reply
 	requests int
 
-	crowded  bool
-	bursts   int
-	supplied map[string]bool
+	crowded          bool
+	bursts, expected int
+	supplied         map[string]bool
 }
 
 func newRig(t *testing.T) *rig {
@@ -122,5 +122,7 @@ func (r *rig) Deliver(uint32, *record.Binding, []byte, func(*record.Receipt, Out
 }
 
 func (*rig) Schedules(keys.Range, uint64) ([]*record.Schedule, uint64) { return nil, 0 }
+
+func (r *rig) Expect(bytes int) { r.expected += bytes }
 
 func (r *rig) Supply(_ uint64, jobType string, available bool) { r.supplied[jobType] = available }

@@ -32,6 +32,8 @@ type Node interface {
 	Schedules(slots keys.Range, known uint64) (schedules []*record.Schedule, version uint64)
 	// Supply says whether a shard that this node leads has jobs of a type to hand out.
 	Supply(shard uint64, jobType string, available bool)
+	// Expect says that a storm will soon need so much more memory.
+	Expect(bytes int)
 }
 
 // An Outcome is what came of a mail.

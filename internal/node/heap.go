@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"runtime/debug"
+	gauges "runtime/metrics"
+	"time"
+	"unsafe"
+)
+
+const (
+	// touchStep is a huge page.
+	touchStep = 2 << 20
+	// Warnings that come within sameStorm of each other add up.
+	sameStorm = 5 * time.Second
+)
+
+// A heapWarmer has the kernel back the memory that a storm is about to need. Under a
+// hypervisor, touching it for the first time took a quarter of the core during the storm.
+//
+// Go grows its heap upwards from the lowest free address, so that is the memory just
+// beyond the collector's goal.
+type heapWarmer struct {
+	base     uintptr
+	warnings chan int
+	yield    func()
+}
+
+// newHeapWarmer must be called while the heap is still small.
+func newHeapWarmer(ctx context.Context, yield func()) *heapWarmer {
+	w := &heapWarmer{warnings: make(chan int, 64), yield: yield}
+	w.base = uintptr(unsafe.Pointer(w)) &^ (touchStep - 1)
+	go w.run(ctx)
+	return w
+}
+
+// expect drops a warning if many are waiting, which are then more than the heap may hold.
+func (w *heapWarmer) expect(bytes int) {
+	select {
+	case w.warnings <- bytes:
+	default:
+	}
+}
+
+func (w *heapWarmer) run(ctx context.Context) {
+	var touched, wanted int
+	for last := (time.Time{}); ; last = time.Now() {
+		select {
+		case <-ctx.Done():
+			return
+		case bytes := <-w.warnings:
+			if time.Since(last) > sameStorm {
+				touched, wanted = 0, heapGoal()
+			}
+			wanted = int(min(int64(wanted+bytes), heapLimit, debug.SetMemoryLimit(-1)))
+		}
+		for ; touched < wanted && ctx.Err() == nil && touch(w.base+uintptr(touched), touchStep); touched += touchStep {
+			w.yield()
+		}
+	}
+}
+
+func heapGoal() int {
+	goal := []gauges.Sample{{Name: "/gc/heap/goal:bytes"}}
+	gauges.Read(goal)
+	return int(goal[0].Value.Uint64())
+}
