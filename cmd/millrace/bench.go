@@ -63,15 +63,17 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	})
 	f.StringVar(&cfg.Protocol, "protocol", bench.Stream, "stream (gRPC, with the Go client) or rest")
 	f.Float64Var(&cfg.Rate, "rate", 0, "arrivals a second, from all generators together (default: search for the score)")
+	f.Float64Var(&cfg.Guess, "guess", 0, "a rate near the score's, which shortens the search")
 	f.DurationVar(&cfg.Duration, "duration", s.Duration, "how long the rate is held")
 	f.IntVar(&cfg.Residents, "residents", 200_000, "instances for each node to load beforehand")
 	f.Uint64Var(&cfg.Seed, "seed", 1, "decides the arrivals, ports and variables")
 	cfg.Generators = 1
-	f.Func("generator", "run as generator `i/n`, such as 2/4, for bench merge", func(text string) error {
+	f.Func("generator", "run as generator `i/n`, such as 2/4", func(text string) error {
 		_, err := fmt.Sscanf(text, "%d/%d", &cfg.Generator, &cfg.Generators)
 		cfg.Generator--
 		return err
 	})
+	f.StringVar(&cfg.Meet, "meet", "", "the `host:port` at which generator 1 listens, so that all search in step and report together")
 	f.TimeVar(&cfg.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "when the clock starts, in RFC 3339 (default: after loading)")
 	if s.Timers > 0 {
 		f.IntVar(&cfg.Timers, "timers", s.Timers, "how many timers are due at once")

@@ -38,6 +38,8 @@ type Config struct {
 	// Rate is offered by all generators together. Zero searches for the score.
 	Rate     float64
 	Duration time.Duration
+	// Guess is a rate near the score's, for a search to begin from.
+	Guess float64
 	// Residents is for each node.
 	Residents int
 	Seed      uint64
@@ -46,6 +48,8 @@ type Config struct {
 
 	// This is generator number Generator, from zero, of Generators.
 	Generator, Generators int
+	// Meet is where the first of them listens for the others.
+	Meet string
 	// StartAt is when the clock starts; by default, once loading is done.
 	StartAt time.Time
 
@@ -59,12 +63,12 @@ func (c Config) validate() error {
 		return fmt.Errorf("--protocol is %s or %s, not %q", Stream, REST, c.Protocol)
 	case c.Duration <= 0:
 		return errors.New("--duration must be positive")
-	case c.Rate < 0 || c.Residents < 0 || c.Timers < 0 || c.Subscribers < 0:
-		return errors.New("--rate, --residents, --timers and --subscribers cannot be negative")
+	case c.Rate < 0 || c.Guess < 0 || c.Residents < 0 || c.Timers < 0 || c.Subscribers < 0:
+		return errors.New("--rate, --guess, --residents, --timers and --subscribers cannot be negative")
 	case c.Generator < 0 || c.Generator >= c.Generators:
 		return errors.New("--generator is i/n with i from 1 to n, such as 2/4")
-	case several && (len(c.Addresses) == 0 || c.Rate == 0 || c.StartAt.IsZero()):
-		return errors.New("several generators need --address, and the same --rate and --start-at")
+	case several && (len(c.Addresses) == 0 || c.Meet == "" && c.StartAt.IsZero()):
+		return errors.New("several generators need --address, and the same --meet or --start-at")
 	case c.Rate == 0 && !c.StartAt.IsZero():
 		return errors.New("a search cannot begin at a set time: give --rate, or leave --start-at out")
 	}

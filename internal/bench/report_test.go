@@ -98,7 +98,7 @@ func TestMergeNeedsEachGeneratorOfOneRun(t *testing.T) {
 func TestSearchEndsOnAHoldJustUnderTheLimit(t *testing.T) {
 	for _, c := range []struct{ probes, holds, atLeast float64 }{{7000, 7000, 6660}, {100, 100, 95}, {7000, 6000, 5000}} {
 		var lastHeld float64
-		found := findLimit(750, func(rate float64, hold bool) bool {
+		found := findLimit(750, blindStride, func(rate float64, hold bool) bool {
 			if lastHeld = 0; hold {
 				lastHeld = rate
 				return rate <= c.holds
@@ -109,5 +109,5 @@ func TestSearchEndsOnAHoldJustUnderTheLimit(t *testing.T) {
 		require.LessOrEqual(t, found, c.holds)
 		require.GreaterOrEqual(t, found, c.atLeast)
 	}
-	require.Zero(t, findLimit(750, func(float64, bool) bool { return false }))
+	require.Zero(t, findLimit(750, blindStride, func(float64, bool) bool { return false }))
 }

@@ -55,6 +55,8 @@ type run struct {
 	began time.Time
 
 	servers *servers
+	// meeting is nil unless several generators run in step.
+	meeting *meeting
 	// doors carry the measured requests. reader does the bookkeeping, with retries.
 	doors  []door
 	reader *client.Client
@@ -91,6 +93,13 @@ func Run(ctx context.Context, s Scenario, cfg Config) (_ *Report, err error) {
 	r := &run{workload: newWorkload(cfg), cfg: cfg, began: time.Now()}
 	r.ctx, r.abort = context.WithCancelCause(ctx)
 	defer func() { err = errors.Join(err, r.close()) }()
+	if cfg.Meet != "" && cfg.Generators > 1 {
+		if r.meeting, err = meet(r.ctx, cfg); err != nil {
+			return nil, fmt.Errorf("meet the other generators at %s: %w", cfg.Meet, err)
+		}
+		cfg.StartAt = r.together(0)
+		r.workload = newWorkload(cfg)
+	}
 	if err := r.connect(); err != nil {
 		return nil, err
 	}
@@ -100,11 +109,12 @@ func Run(ctx context.Context, s Scenario, cfg Config) (_ *Report, err error) {
 	m := s.measure(r)
 	r.finishResidents(m, waiting, parked)
 	r.census(m, earlier)
+	m.add(countWrong, r.wrongCount)
+	report := r.report(s, m)
 	if err := context.Cause(r.ctx); err != nil {
 		return nil, err
 	}
-	m.add(countWrong, r.wrongCount)
-	return r.report(s, m), nil
+	return report, nil
 }
 
 func (r *run) report(s Scenario, m *meter) *Report {
@@ -113,7 +123,15 @@ func (r *run) report(s Scenario, m *meter) *Report {
 		Nodes: len(r.servers.all), ServerCores: r.servers.cores, ResidentsPerNode: r.cfg.Residents,
 		Generator: r.cfg.Generator + 1, Generators: r.cfg.Generators,
 	}, m)
-	report.WrongExamples, report.Search = r.examples, r.attempts
+	if report.WrongExamples = r.examples; r.meeting != nil {
+		merged, err := Merge(compare(r, report))
+		if err != nil {
+			r.abort(err)
+			return nil
+		}
+		report = merged
+	}
+	report.Search = r.attempts
 	if r.scored && report.WithinLimits && m.Duration >= holdDuration {
 		report.Score = report.CompletedPerSecondPerCore
 	}

@@ -18,6 +18,8 @@ const (
 	resolution       = 1.05
 	// A hold that fails is tried again at holdStep times its rate.
 	holdStep = 0.93
+	// Until a probe fails, each is this many times the last.
+	blindStride, guessStride = 2, 1.15
 )
 
 // An Attempt is one trial of a search. The report lists all, failed ones too.
@@ -25,12 +27,13 @@ type Attempt struct {
 	Rate    float64  `json:"rate"`
 	Seconds float64  `json:"seconds"`
 	P99Ms   float64  `json:"p99Ms"`
+	Cost    float64  `json:"costMicroseconds,omitempty"`
 	Missed  []string `json:"missed,omitempty"`
 }
 
 // findLimit returns the highest rate that it finds to pass a probe and then a
 // hold, or zero if there is none. The last call of passes is that hold.
-func findLimit(first float64, passes func(rate float64, hold bool) bool) float64 {
+func findLimit(first, stride float64, passes func(rate float64, hold bool) bool) float64 {
 	good, bad := 0.0, math.Inf(1)
 	for rate := first; bad > good*resolution && rate >= lowestRate; {
 		if passes(rate, false) {
@@ -38,7 +41,7 @@ func findLimit(first float64, passes func(rate float64, hold bool) bool) float64
 		} else {
 			bad = rate
 		}
-		rate = min(2*rate, (good+bad)/2)
+		rate = min(stride*rate, max(rate/stride, (good+bad)/2))
 	}
 	// The steps grow, because a hold is long and one that fails twice is far off.
 	for step := holdStep; good >= lowestRate; good, step = good*step, step*holdStep {
@@ -53,8 +56,12 @@ func findLimit(first float64, passes func(rate float64, hold bool) bool) float64
 // first trial with a wrong answer.
 func (r *run) search(plan func(float64, time.Duration) trial, hold time.Duration) (float64, *meter) {
 	last := newMeter()
-	rate := findLimit(float64(firstRatePerNode*len(r.servers.all)), func(rate float64, isHold bool) bool {
-		if !r.sound() {
+	first, stride := r.cfg.Guess, guessStride
+	if first == 0 {
+		first, stride = float64(firstRatePerNode*len(r.servers.all)), blindStride
+	}
+	rate := findLimit(first, stride, func(rate float64, isHold bool) bool {
+		if !r.allSound() {
 			return false
 		}
 		duration := min(probeDuration, hold)
@@ -62,10 +69,10 @@ func (r *run) search(plan func(float64, time.Duration) trial, hold time.Duration
 			duration = hold
 		}
 		last, r.rate = r.conduct(plan(rate, duration)), rate
-		missed := newReport(Setting{}, last).Missed
-		r.attempts = append(r.attempts, Attempt{round(rate), duration.Seconds(), last.worstP99(), missed})
-		r.say("%.0f a second: %s", rate, cmp.Or(strings.Join(missed, "; "), "within the limits"))
-		return len(missed) == 0
+		all := newReport(Setting{}, r.pool(last))
+		r.attempts = append(r.attempts, Attempt{round(rate), duration.Seconds(), all.P99Ms, all.CostMicroseconds, all.Missed})
+		r.say("%.0f a second, p99 %.0f ms, %.0f µs each: %s", rate, all.P99Ms, all.CostMicroseconds, cmp.Or(strings.Join(all.Missed, "; "), "within the limits"))
+		return all.WithinLimits
 	})
 	if rate == 0 && r.sound() {
 		r.abort(errors.New("no rate stayed within the limits, so there is no score: give --rate to see the figures"))

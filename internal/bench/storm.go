@@ -23,7 +23,7 @@ func (r *run) storm() *meter {
 	r.chooseRate(1)
 	start := r.cfg.StartAt
 	if start.IsZero() {
-		start = time.Now().Add(r.timeToLoad(r.cfg.Timers))
+		start = r.together(r.timeToLoad(r.cfg.Timers))
 	}
 	r.midnight = start.Add(r.eventOffset()).Truncate(time.Millisecond)
 	c := r.newCohort(stored, r.cfg.share(r.cfg.Timers))

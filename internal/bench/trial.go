@@ -114,6 +114,9 @@ type trial struct {
 func (r *run) conduct(t trial) *meter {
 	m := newMeter()
 	r.withWorkers(m, t.jobTypes, t.burstType, func() {
+		if t.start.IsZero() && r.meeting != nil {
+			t.start = r.together(notice)
+		}
 		if m.Start, m.Duration = t.start, t.duration; !t.start.IsZero() {
 			r.awaitStart(t.start)
 		}

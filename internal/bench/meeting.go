@@ -1,0 +1,117 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+)
+
+const (
+	// notice lets every generator hear of a start before it comes.
+	notice      = 500 * time.Millisecond
+	redialAfter = 100 * time.Millisecond
+)
+
+// A meeting joins the generators of a run, so that they begin each trial together and
+// judge it by the measurements of all. The first listens, and the others connect to it.
+type meeting struct {
+	hosting bool
+	lines   []line
+}
+
+type line struct {
+	*json.Encoder
+	*json.Decoder
+}
+
+// meet returns once all generators are there. The meeting ends with ctx.
+func meet(ctx context.Context, cfg Config) (*meeting, error) {
+	m := &meeting{hosting: cfg.Generator == 0}
+	arriving, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	next, expected := func() (net.Conn, error) { return dialUntil(arriving, cfg.Meet) }, 1
+	if m.hosting {
+		listener, err := net.Listen("tcp", cfg.Meet)
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(arriving, func() { _ = listener.Close() })
+		next, expected = listener.Accept, cfg.Generators-1
+	}
+	for range expected {
+		conn, err := next()
+		if err != nil {
+			return nil, errors.Join(arriving.Err(), err)
+		}
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		m.lines = append(m.lines, line{json.NewEncoder(conn), json.NewDecoder(conn)})
+	}
+	return m, nil
+}
+
+func dialUntil(ctx context.Context, address string) (net.Conn, error) {
+	for {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil || ctx.Err() != nil {
+			return conn, err
+		}
+		time.Sleep(redialAfter)
+	}
+}
+
+func exchangeAt[T any](m *meeting, own T) (all []T, err error) {
+	if !m.hosting {
+		if err := m.lines[0].Encode(own); err != nil {
+			return nil, err
+		}
+		err = m.lines[0].Decode(&all)
+		return all, err
+	}
+	all = make([]T, 1+len(m.lines))
+	all[0] = own
+	for i, l := range m.lines {
+		if err := l.Decode(&all[1+i]); err != nil {
+			return nil, err
+		}
+	}
+	for _, l := range m.lines {
+		if err := l.Encode(all); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// compare waits for the other generators to call it too, and returns what each gave.
+func compare[T any](r *run, own T) []T {
+	if r.meeting == nil || r.ctx.Err() != nil {
+		return []T{own}
+	}
+	all, err := exchangeAt(r.meeting, own)
+	if err != nil {
+		r.abort(fmt.Errorf("another generator has stopped: %w", err))
+		return []T{own}
+	}
+	return all
+}
+
+// together returns a time that is at least d away for every generator.
+func (r *run) together(d time.Duration) time.Time {
+	return slices.MaxFunc(compare(r, time.Now().Add(d)), time.Time.Compare)
+}
+
+// pool adds up the generators' measurements of a trial.
+func (r *run) pool(own *meter) *meter {
+	sum := newMeter()
+	sum.Start, sum.Duration = own.Start, own.Duration
+	for _, m := range compare(r, own) {
+		sum.absorb(m)
+	}
+	return sum
+}
+
+func (r *run) allSound() bool { return !slices.Contains(compare(r, r.sound()), false) }
