@@ -24,7 +24,7 @@ func sampleNode() (address string, stop func()) {
 	server := grpc.NewServer(stream.ServerOptions()...)
 	stream.Register(server, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
 		done(gatewaytest.Sample(req))
-	}))
+	}), gatewaytest.Beat)
 	go server.Serve(listener)
 	return listener.Addr().String(), server.Stop
 }

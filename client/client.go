@@ -58,7 +58,8 @@ type options struct {
 // An Option changes a default of [Dial].
 type Option func(*options)
 
-// WithLinger sets the least time between two batches to a node (default 2 ms).
+// WithLinger sets the least time between two batches to a node. By default, or if d is
+// negative, the node chooses: about 1 ms when it is quiet, and up to 10 ms when it is busy.
 // Zero lowers latency under load and costs the nodes more processor time.
 func WithLinger(d time.Duration) Option { return func(o *options) { o.linger = d } }
 
@@ -82,7 +83,7 @@ func Dial(addresses []string, opts ...Option) (*Client, error) {
 		return nil, errors.New("no addresses: give at least one node's gRPC address, such as 127.0.0.1:26500")
 	}
 	c := &Client{
-		options:  options{linger: exchange.Linger, attemptTimeout: 10 * time.Second},
+		options:  options{linger: -1, attemptTimeout: 10 * time.Second},
 		idPrefix: rand.Text()[:16],
 	}
 	for _, opt := range opts {

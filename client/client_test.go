@@ -36,7 +36,7 @@ func newCluster(t *testing.T, backends []api.Backend, opts ...client.Option) *te
 	for i, backend := range backends {
 		address, listener := string(rune('a'+i)), bufconn.Listen(1<<20)
 		server := grpc.NewServer(append(stream.ServerOptions(), grpc.StreamInterceptor(c.countBatches))...)
-		stream.Register(server, backend)
+		stream.Register(server, backend, gatewaytest.Beat)
 		go server.Serve(listener)
 		listeners[address], addresses, c.servers = listener, append(addresses, address), append(c.servers, server)
 	}

@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
 )
+
+// maxLinger bounds what a node may ask for.
+const maxLinger = 20 * time.Millisecond
 
 // A stream is one Exchange call and the attempts that wait on it.
 type stream struct {
@@ -17,6 +21,8 @@ type stream struct {
 	alive   context.Context
 	fail    context.CancelCauseFunc
 	outbox  *exchange.Outbox[uint64]
+	// asked is the linger that the node last asked for, in microseconds.
+	asked atomic.Int64
 
 	mu      sync.Mutex
 	lastTag uint64
@@ -44,8 +50,12 @@ func openStream(n *node) *stream {
 			return
 		}
 		go func() { s.fail(s.receive(rpc)) }()
+		linger := func() time.Duration { return n.linger }
+		if n.linger < 0 {
+			linger = func() time.Duration { return min(time.Duration(s.asked.Load())*time.Microsecond, maxLinger) }
+		}
 		w := &exchange.Writer{Stream: rpc}
-		err = s.outbox.Drain(s.alive, n.linger, func(tags []uint64) error { return s.send(w, tags) })
+		err = s.outbox.Drain(s.alive, linger, func(tags []uint64) error { return s.send(w, tags) })
 		if err != io.EOF { // After EOF the receiver has the real reason.
 			s.fail(err)
 		}
@@ -154,6 +164,7 @@ func (s *stream) receive(rpc api.Millrace_ExchangeClient) error {
 		if err != nil {
 			return err
 		}
+		s.asked.Store(batch.LingerMicroseconds)
 		for _, resp := range batch.Responses {
 			if a := s.remove(resp.Tag); a != nil {
 				a.reply <- resp

@@ -23,6 +23,7 @@ Give every node the same --join list of a few peer addresses, and the same --exp
 The same line founds the cluster, joins it, and restarts a node, even a wiped one.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			node.ShareCores()
 			c.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
 			return node.Run(cmd.Context(), c)
 		},

@@ -357,10 +357,12 @@ func (x *RequestBatch) GetRequests() []*Request {
 }
 
 type ResponseBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	// The least time that the node would like between two batches of requests. It grows with its load.
+	LingerMicroseconds int64 `protobuf:"varint,2,opt,name=linger_microseconds,json=lingerMicroseconds,proto3" json:"linger_microseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -398,6 +400,13 @@ func (x *ResponseBatch) GetResponses() []*Response {
 		return x.Responses
 	}
 	return nil
+}
+
+func (x *ResponseBatch) GetLingerMicroseconds() int64 {
+	if x != nil {
+		return x.LingerMicroseconds
+	}
+	return 0
 }
 
 type Request struct {
@@ -6549,9 +6558,10 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x15millrace/v1/api.proto\x12\vmillrace.v1\x1a\x17millrace/v1/views.proto\"@\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"D\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"u\n" +
 	"\rResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\"\x9e\x11\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\x12/\n" +
+	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\x9e\x11\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +

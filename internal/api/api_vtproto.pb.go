@@ -93,6 +93,11 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LingerMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LingerMicroseconds))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Responses) > 0 {
 		for iNdEx := len(m.Responses) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Responses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6217,6 +6222,9 @@ func (m *ResponseBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LingerMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LingerMicroseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9038,6 +9046,25 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LingerMicroseconds", wireType)
+			}
+			m.LingerMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LingerMicroseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

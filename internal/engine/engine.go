@@ -73,6 +73,8 @@ type Sizes struct {
 	BlockCache, InstanceCache, CheckpointBytes int
 	CheckpointEvery                            time.Duration
 	LogSegment, LogSpare                       int64
+	// RelayFrom is how many peers a node must be writing to at once before it uses relays.
+	RelayFrom float64
 }
 
 // slowReplicaFactor is how many times LogSpare is kept for a replica that is slow but in touch.
@@ -81,7 +83,7 @@ const slowReplicaFactor = 16
 // DefaultSizes keep a node under 2 GiB.
 var DefaultSizes = Sizes{
 	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
-	LogSegment: 16 << 20, LogSpare: 256 << 20,
+	LogSegment: 16 << 20, LogSpare: 256 << 20, RelayFrom: 16,
 }
 
 // An Engine is an api.Backend, for requests that gateway.Checked has passed.
@@ -242,6 +244,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Logger: e.Logger,
 		Cluster: m.Cluster, Self: e.self, Boot: e.rand.Uint64(),
 		Address: func(node uint64) string { return e.copy.Map().Member(node).GetPeerAddress() },
+		Relay:   func(node uint64) uint64 { return e.copy.Map().Relay(e.self, node) }, RelayFrom: e.Sizes.RelayFrom,
 	})
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,

@@ -23,6 +23,7 @@ type Health struct {
 	Replicas []replica.Status
 	LogBytes int64
 	replica.LogWrites
+	Relayed uint64
 }
 
 // Health reports how the node is.
@@ -33,7 +34,7 @@ func (e *Engine) Health(done func(Health)) {
 			return
 		}
 		replicas := e.host.Status()
-		done(Health{e.trouble(replicas), replicas, e.log.Bytes(), e.host.LogWrites()})
+		done(Health{e.trouble(replicas), replicas, e.log.Bytes(), e.host.LogWrites(), e.mesh.Relayed()})
 	})
 }
 

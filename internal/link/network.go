@@ -1,4 +1,4 @@
-// Package link carries frames between nodes over gRPC streams.
+// Package link carries frames between nodes over TCP.
 //
 // Frames are like datagrams: they may be dropped, and those sent around a
 // reconnection may pass each other, but none is corrupted or delivered twice. A node
@@ -17,8 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/millrace-io/millrace/internal/nap"
 )
 
@@ -31,7 +29,7 @@ const unusedAfter = 2 * time.Minute
 // A Network is one node's end of its links. It is safe on any goroutine.
 type Network struct {
 	listener net.Listener
-	server   *grpc.Server
+	receive  func(frame []byte)
 	dialer   net.Dialer
 	mutual   func() *tls.Config
 	logger   *slog.Logger
@@ -62,7 +60,7 @@ func Listen(address string, mutual func() *tls.Config, receive func(frame []byte
 	}
 	n := &Network{
 		listener: listener,
-		server:   newServer(mutual, receive, logger),
+		receive:  receive,
 		mutual:   mutual,
 		dialer:   net.Dialer{Timeout: dialTimeout},
 		logger:   logger,
@@ -113,14 +111,8 @@ func (n *Network) Close() {
 	n.peers = nil
 	n.mu.Unlock()
 	n.cancel()
-	n.server.Stop()
+	_ = n.listener.Close()
 	n.goroutines.Wait()
-}
-
-func (n *Network) serve() {
-	if err := n.server.Serve(n.listener); err != nil && n.ctx.Err() == nil {
-		n.logger.Error("no longer accepting links from peers; restart the node", "error", err)
-	}
 }
 
 func (n *Network) sweep() {

@@ -121,7 +121,7 @@ func unchanged(_ int64, data []byte) []byte { return data }
 func TestFramesOfEverySizeArriveWhole(t *testing.T) {
 	from, to := pair(t)
 	from.Send(to.Address(), make([]byte, MaxFrameBytes+1))
-	sizes := []int{0, 1, 1000, pieceBytes - 1, pieceBytes, 0, pieceBytes + 1, 2 * pieceBytes, MaxFrameBytes}
+	sizes := []int{0, 1, 1000, bufferBytes - headerBytes, bufferBytes, 0, bufferBytes + 1, 2 * bufferBytes, MaxFrameBytes}
 	var total uint64
 	for _, size := range sizes {
 		from.Send(to.Address(), noise(size))

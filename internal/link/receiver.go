@@ -1,75 +1,73 @@
 package link
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
-	"log/slog"
-	"sync"
+	"encoding/binary"
+	"net"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/millrace-io/millrace/internal/nap"
 )
 
-// acknowledgeAfter is how long an acknowledgement waits to cover more pieces.
-const acknowledgeAfter = 500 * time.Millisecond
+const (
+	// acknowledgeAfter is how long an acknowledgement waits to cover more bytes.
+	acknowledgeAfter = 500 * time.Millisecond
+	// acceptPause lets a shortage of file descriptors pass.
+	acceptPause = 100 * time.Millisecond
+)
 
-func newServer(mutual func() *tls.Config, receive func(frame []byte), logger *slog.Logger) *grpc.Server {
-	security := insecure.NewCredentials()
-	if mutual != nil {
-		security = credentials.NewTLS(&tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return mutual(), nil }})
+func (n *Network) serve() {
+	for n.ctx.Err() == nil {
+		if socket, err := n.listener.Accept(); err == nil {
+			n.goroutines.Go(func() { n.logger.Debug("link from a peer ended", "error", n.listenTo(socket)) })
+		} else if nap.For(n.ctx, acceptPause) {
+			n.logger.Warn("cannot accept a link from a peer", "error", err)
+		}
 	}
-	server := grpc.NewServer(
-		grpc.Creds(security),
-		grpc.ForceServerCodecV2(rawCodec{}),
-		grpc.MaxRecvMsgSize(pieceHeaderBytes+pieceBytes),
-		grpc.StaticStreamWindowSize(windowBytes),
-		grpc.StaticConnWindowSize(windowBytes),
-		grpc.ReadBufferSize(socketBufferBytes),
-		// Stop waits for handshakes, even with a client that says nothing.
-		grpc.ConnectionTimeout(patience),
-		grpc.WaitForHandlers(true),
-	)
-	desc := streamDesc
-	desc.Handler = func(_ any, stream grpc.ServerStream) error {
-		r := &receiver{stream: stream, arrived: make(chan struct{}, 1)}
-		err := r.run(receive)
-		logger.Debug("link from a peer ended", "error", err)
+}
+
+func (n *Network) listenTo(socket net.Conn) error {
+	ctx, stop := context.WithCancel(n.ctx)
+	defer stop()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+
+	r := &receiver{stream: socket, delayAcks: ackDelayer(socket), arrived: make(chan struct{}, 1)}
+	if n.mutual != nil {
+		r.stream = tls.Server(socket, n.mutual())
+	}
+	_ = socket.SetDeadline(time.Now().Add(patience)) // It fails only if the socket is closed.
+	if err := readPreface(r.stream); err != nil {
 		return err
 	}
-	server.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Streams: []grpc.StreamDesc{desc}}, nil)
-	return server
+	_ = socket.SetDeadline(time.Time{})
+	n.goroutines.Go(func() { r.acknowledge(ctx) })
+
+	for in := bufio.NewReaderSize(r, bufferBytes); ; {
+		frame, err := readFrame(in)
+		if err != nil {
+			return err
+		}
+		n.receive(frame)
+	}
 }
 
 // A receiver is the far end of a connection.
 type receiver struct {
-	stream  grpc.ServerStream
-	pieces  atomic.Uint64
-	arrived chan struct{}
+	stream    net.Conn
+	delayAcks func()
+	bytes     atomic.Uint64
+	arrived   chan struct{}
 }
 
-func (r *receiver) run(receive func(frame []byte)) error {
-	ctx, stop := context.WithCancel(r.stream.Context())
-	var acknowledging sync.WaitGroup
-	acknowledging.Go(func() { r.acknowledge(ctx) })
-	defer acknowledging.Wait()
-	defer stop()
-
-	var next assembly
-	for {
-		if err := r.stream.RecvMsg(&next); err != nil {
-			return err
-		}
-		r.pieces.Add(1)
-		signal(r.arrived)
-		if frame, whole := next.take(); whole {
-			receive(frame)
-		}
-	}
+func (r *receiver) Read(p []byte) (int, error) {
+	r.delayAcks()
+	n, err := r.stream.Read(p)
+	r.bytes.Add(uint64(n))
+	signal(r.arrived)
+	return n, err
 }
 
 // acknowledge sleeps while nothing arrives, so that an idle link costs no wake-ups.
@@ -80,7 +78,10 @@ func (r *receiver) acknowledge(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if !nap.For(ctx, acknowledgeAfter) || r.stream.SendMsg(acknowledgement(r.pieces.Load())) != nil {
+		if !nap.For(ctx, acknowledgeAfter) {
+			return
+		}
+		if _, err := r.stream.Write(binary.LittleEndian.AppendUint64(nil, r.bytes.Load())); err != nil {
 			return
 		}
 	}

@@ -1,19 +1,21 @@
 package link
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/mem"
 )
 
-func TestMalformedPiecesAreRefused(t *testing.T) {
-	for problem, data := range map[string]string{
-		"a piece of 3 bytes":          "abc",
-		"a frame of 4294967295 bytes": "\xff\xff\xff\xff....",
-		"overruns":                    "\x01\x00\x00\x00....ab",
-		"wrong checksum":              "\x01\x00\x00\x00....a",
+func TestMalformedFramesAreRefused(t *testing.T) {
+	for data, problem := range map[string]string{
+		"abc":                   "unexpected EOF",
+		"\xff\xff\xff\xff....":  "a frame of 4294967295 bytes",
+		"\x02\x00\x00\x00....a": "unexpected EOF",
+		"\x01\x00\x00\x00....a": "wrong checksum",
 	} {
-		require.ErrorContains(t, new(assembly).decode(mem.BufferSlice{mem.SliceBuffer(data)}), problem)
+		_, err := readFrame(strings.NewReader(data))
+		require.ErrorContains(t, err, problem)
 	}
+	require.ErrorIs(t, readPreface(strings.NewReader("GET / HTTP/1.1\r\nHost: x\r\n")), errStranger)
 }

@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -12,8 +11,7 @@ import (
 // idle node can afford many, and a busy one is better off making its requests wait
 // for each other. The beat goes from one to the other as the load rises.
 const (
-	shortBeat, longBeat  = 3 * time.Millisecond, 14 * time.Millisecond
-	lightLoad, heavyLoad = 0.15, 0.55
+	shortBeat, longBeat = 2 * time.Millisecond, 20 * time.Millisecond
 	// loadWindow is how often the load is worked out.
 	loadWindow = 100 * time.Millisecond
 
@@ -21,12 +19,13 @@ const (
 	yieldStep, yieldSteps = time.Millisecond, 12
 )
 
-// load measures the share of time in which some control or apply loop has work.
+// A gauge measures the share of time in which some of its loops have work.
 // Unlike CPU time, that also rises when other processes take the core.
-type load struct {
-	cores int32
-	busy  atomic.Int32
-	beat  atomic.Int64
+type gauge struct {
+	// Between these shares it asks for a beat between the shortest and the longest.
+	light, heavy float64
+	busy         atomic.Int32
+	beat         atomic.Int64
 
 	mu                sync.Mutex
 	busySince, opened time.Duration
@@ -34,34 +33,44 @@ type load struct {
 	share             float64
 }
 
-func (l *load) init() {
-	l.cores = int32(runtime.NumCPU())
-	l.beat.Store(int64(shortBeat))
-}
-
-func (l *load) begin(now time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.busy.Add(1) == 1 {
-		l.busySince = now
+func (g *gauge) begin(now time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.busy.Add(1) == 1 {
+		g.busySince = now
 	}
 }
 
-func (l *load) end(now time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.busy.Add(-1)
-	l.busyFor, l.busySince = l.busyFor+now-l.busySince, now
-	if window := now - l.opened; window >= loadWindow {
-		l.share += (float64(l.busyFor)/float64(window) - l.share) / 3
-		l.busyFor, l.opened = 0, now
-		along := math.Min(1, math.Max(0, (l.share-lightLoad)/(heavyLoad-lightLoad)))
-		l.beat.Store(int64(shortBeat) + int64(along*float64(longBeat-shortBeat)))
+func (g *gauge) end(now time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.busy.Add(-1)
+	g.busyFor, g.busySince = g.busyFor+now-g.busySince, now
+	if window := now - g.opened; window >= loadWindow {
+		g.share += (float64(g.busyFor)/float64(window) - g.share) / 3
+		g.busyFor, g.opened = 0, now
+		along := min(1, max(0, (g.share-g.light)/(g.heavy-g.light)))
+		g.beat.Store(int64(along * float64(longBeat-shortBeat)))
+	}
+}
+
+// gauges returns those that the work of a kind of loop counts for. Applying is the better
+// sign of load: the rest is mostly turns, and shrinks as soon as the beat grows.
+func (s *System) gauges(kind Kind) []*gauge {
+	switch kind {
+	case Control:
+		return []*gauge{&s.working}
+	case Apply:
+		return []*gauge{&s.working, &s.applying}
+	default:
+		return nil
 	}
 }
 
 // Beat implements Runtime.
-func (s *System) Beat() time.Duration { return time.Duration(s.load.beat.Load()) }
+func (s *System) Beat() time.Duration {
+	return shortBeat + time.Duration(max(s.working.beat.Load(), s.applying.beat.Load()))
+}
 
 // Breathe implements Runtime. Go would let a goroutine keep its thread for 10 ms, at
 // each of a request's several hops.
@@ -71,7 +80,7 @@ func (*System) Breathe() { runtime.Gosched() }
 // the loops need every core. The kernel would give such work an equal share, and a
 // fifth of a second of that shows in every request's latency.
 func (s *System) Yield() {
-	for step := 0; step < yieldSteps && s.load.busy.Load() >= s.load.cores; step++ {
+	for step := 0; step < yieldSteps && int(s.working.busy.Load()) >= runtime.NumCPU(); step++ {
 		time.Sleep(yieldStep)
 	}
 }

@@ -8,20 +8,21 @@ import (
 
 // System is the Runtime of a real node.
 type System struct {
-	start      time.Time
-	offset     atomic.Int64
-	stopped    atomic.Bool
-	stop       chan struct{}
-	running    sync.WaitGroup
-	precedence precedence
-	load       load
+	start             time.Time
+	offset            atomic.Int64
+	stopped           atomic.Bool
+	stop              chan struct{}
+	running           sync.WaitGroup
+	precedence        precedence
+	working, applying gauge
 }
 
 // NewSystem returns a Runtime on goroutines and the machine's clocks.
 func NewSystem() *System {
-	s := &System{start: time.Now(), stop: make(chan struct{})}
-	s.load.init()
-	return s
+	return &System{
+		start: time.Now(), stop: make(chan struct{}),
+		working: gauge{light: 0.2, heavy: 0.6}, applying: gauge{light: 0.07, heavy: 0.3},
+	}
 }
 
 // Now implements Runtime.
@@ -35,7 +36,7 @@ func (s *System) SetWallOffset(d time.Duration) { s.offset.Store(int64(d)) }
 
 // NewLoop implements Runtime.
 func (s *System) NewLoop(kind Kind) Loop {
-	l := &goroutine{system: s, counts: kind == Control || kind == Apply, wake: make(chan struct{}, 1)}
+	l := &goroutine{system: s, gauges: s.gauges(kind), wake: make(chan struct{}, 1)}
 	s.running.Go(l.run)
 	return l
 }
@@ -50,8 +51,7 @@ func (s *System) Stop() {
 
 type goroutine struct {
 	system *System
-	// counts says that its work is part of the load.
-	counts bool
+	gauges []*gauge
 	wake   chan struct{}
 
 	mu    sync.Mutex
@@ -67,8 +67,8 @@ func (l *goroutine) Post(f func()) {
 	l.awake = true
 	l.mu.Unlock()
 	if asleep {
-		if l.counts {
-			l.system.load.begin(l.system.Now())
+		for _, g := range l.gauges {
+			g.begin(l.system.Now())
 		}
 		l.wake <- struct{}{}
 	}
@@ -98,8 +98,8 @@ func (l *goroutine) run() {
 				f()
 			}
 		}
-		if l.counts {
-			l.system.load.end(l.system.Now())
+		for _, g := range l.gauges {
+			g.end(l.system.Now())
 		}
 	}
 }

@@ -26,6 +26,7 @@ const (
 	Report
 	Tail
 	Standing
+	relayed
 	kinds
 )
 

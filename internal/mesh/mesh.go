@@ -32,12 +32,9 @@ const (
 )
 
 const (
-	tick = 100 * time.Millisecond
-	// What is not urgent leaves once a beat, or for more than peersPerBeat peers
-	// accordingly less often, up to maxLinger.
-	peersPerBeat, maxLinger = 7, 25 * time.Millisecond
-	fullFrame               = 1 << 20
-	maxDraft, maxDrafts     = 512 << 10, 32
+	tick                = 100 * time.Millisecond
+	fullFrame           = 1 << 20
+	maxDraft, maxDrafts = 512 << 10, 32
 )
 
 // Config is what a Mesh is handed.
@@ -50,6 +47,10 @@ type Config struct {
 	Cluster, Self, Boot uint64
 	// Address returns where a node is, or "" if that is not known yet.
 	Address func(node uint64) string
+	// Relay returns the node by way of which another is best reached, which may be that one.
+	Relay func(node uint64) uint64
+	// RelayFrom is how many peers a round must have for relays to be used.
+	RelayFrom float64
 }
 
 // A Mesh belongs to its loop.
@@ -60,11 +61,8 @@ type Mesh struct {
 	// all is peers in the order first met, since map order would spoil a replay.
 	all    []*peer
 	urgent []*peer
-	// lingering has the peers with messages that wait for the next round, which
-	// comes a linger after the last.
-	lingering []*peer
-	lastRound time.Duration
-	linger    time.Duration
+	rounds
+	relaying
 	// drafts are buffers to build frames in. Nobody knows a frame's size beforehand,
 	// and one exact copy costs less than growing a new buffer each time.
 	drafts      [][]byte
@@ -136,6 +134,7 @@ func (m *Mesh) SendBytes(to uint64, kind Kind, haste Haste, write func(frame []b
 
 	switch {
 	case len(p.frame) >= fullFrame:
+		p.directUntil = m.Runtime.Now() + directFor
 		m.flush(p)
 	case haste == Now:
 		m.hasten(p)
@@ -161,24 +160,8 @@ func (m *Mesh) hasten(p *peer) {
 	if len(m.urgent) == 0 {
 		m.Loop.Post(m.flushUrgent)
 	}
+	p.directUntil = m.Runtime.Now() + directFor
 	p.isUrgent, m.urgent = true, append(m.urgent, p)
-}
-
-func (m *Mesh) joinRound(p *peer) {
-	if len(m.lingering) == 0 {
-		m.Loop.After(max(m.lastRound+m.linger, p.lastFlush+m.Runtime.Beat())-m.Runtime.Now(), m.round)
-	}
-	p.lingers, m.lingering = true, append(m.lingering, p)
-}
-
-func (m *Mesh) round() {
-	beat := m.Runtime.Beat()
-	m.lastRound, m.linger = m.Runtime.Now(), min(max(beat, beat*time.Duration(len(m.lingering))/peersPerBeat), maxLinger)
-	for _, p := range m.lingering {
-		p.lingers = false
-		m.flushIfAny(p)
-	}
-	m.lingering = m.lingering[:0]
 }
 
 func (m *Mesh) flushIfAny(p *peer) {
@@ -187,8 +170,10 @@ func (m *Mesh) flushIfAny(p *peer) {
 	}
 }
 
-// flush sends what is queued for p, or a bare echo.
-func (m *Mesh) flush(p *peer) {
+func (m *Mesh) flush(p *peer) { m.Network.Send(m.Address(p.id), m.seal(p)) }
+
+// seal makes a frame of what is queued for p, or a bare echo.
+func (m *Mesh) seal(p *peer) []byte {
 	frame, now := p.frame, m.Runtime.Now()
 	if frame == nil {
 		frame = make([]byte, headerSize)
@@ -207,13 +192,15 @@ func (m *Mesh) flush(p *peer) {
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
 		previous: p.lastFlush, gaps: p.gaps, backup: m.backup,
 	}
-	p.frame, p.lastFlush, p.owedEcho = nil, now, false
+	p.frame, p.lastFlush, p.owedEcho, p.carries = nil, now, false, false
 	h.put(frame)
-	m.Network.Send(m.Address(p.id), frame)
+	return frame
 }
 
 // Receive hands the messages of a frame to their handlers.
-func (m *Mesh) Receive(frame []byte) {
+func (m *Mesh) Receive(frame []byte) { m.receive(frame, true) }
+
+func (m *Mesh) receive(frame []byte, direct bool) {
 	if len(frame) > 0 && frame[0] != Version {
 		m.warn("refusing a node whose frames this build cannot read; run the same release or the next on both", "its version", frame[0], "ours", Version)
 	}
@@ -237,7 +224,9 @@ func (m *Mesh) Receive(frame []byte) {
 			return
 		}
 		rest, p.owedEcho = next, true
-		if kind < kinds && m.handlers[kind] != nil {
+		if kind == relayed && direct {
+			m.receiveRelayed(h.from, payload)
+		} else if kind < kinds && m.handlers[kind] != nil {
 			m.handlers[kind](h.from, payload)
 		}
 	}
@@ -265,7 +254,8 @@ func (m *Mesh) tick() {
 		if unanswered && quiet >= pingEvery {
 			m.SendBytes(p.id, ping, Later, func(frame []byte) []byte { return frame })
 		}
-		if p.frame != nil || p.owedEcho && quiet >= tick {
+		// A frame that is about to leave anyway might go by a relay, and should not pass those that did.
+		if p.frame != nil && !p.lingers || p.frame == nil && p.owedEcho && quiet >= tick {
 			m.flush(p)
 		}
 	}

@@ -19,13 +19,17 @@ func TestMessagesShareFramesAndKeepTheirOrder(t *testing.T) {
 	r.Advance(0)
 	require.Equal(t, []string{"one", "two", ""}, b.got)
 
+	a.say(2, Soon, "quiet")
+	r.Advance(0)
+	require.Len(t, a.sent, 2, "the first round waits for nothing")
+	a.sent = a.sent[1:]
 	a.say(2, Soon, "three")
 	r.Advance(a.Beat() - 1)
 	a.say(2, Soon, "four")
 	require.Len(t, a.sent, 1)
 	r.Advance(1)
 	require.Len(t, a.sent, 2)
-	require.Len(t, b.got, 5)
+	require.Len(t, b.got, 6)
 
 	a.say(2, Later, strings.Repeat("x", fullFrame))
 	require.Len(t, a.sent, 3, "a full frame waits for nothing")

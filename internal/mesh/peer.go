@@ -18,6 +18,9 @@ type peer struct {
 	frame             []byte
 	lastFlush         time.Duration
 	isUrgent, lingers bool
+	// carries says that the frame holds frames of others, and so must not be relayed itself.
+	carries, isOnward bool
+	directUntil       time.Duration
 
 	// Its latest frame, to be echoed.
 	boot          uint64

@@ -46,6 +46,7 @@ func (r *rig) boot(id uint64) {
 	n := &node{rig: r, bootedAt: r.Now() - time.Millisecond}
 	n.Mesh = New(Config{
 		Runtime: n, Loop: r, Network: n, Logger: slog.New(slog.DiscardHandler), Cluster: testCluster, Self: id, Boot: r.boots,
+		Relay: func(uint64) uint64 { return 2 }, RelayFrom: nodes,
 		Address: func(node uint64) string {
 			if node < 1 || node > nodes {
 				return ""

@@ -37,6 +37,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	frames, bytes, peers := c.network.Stats()
 	s.counter("frames_sent_total", "Frames sent to other nodes.", float64(frames))
 	s.counter("frame_bytes_sent_total", "Bytes sent to other nodes.", float64(bytes))
+	s.counter("frames_relayed_total", "Frames passed on for other nodes, inside its own.", float64(h.Relayed))
 	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
 	s.tally(c.engine.Meter.Tally())
 	for _, r := range h.Replicas {

@@ -205,8 +205,11 @@ func lockFolder(dir string) (unlock func(), err error) {
 	return func() { _ = lock.Close() }, nil
 }
 
-// heapLimit keeps a node under 2 GiB.
-const heapLimit = 1500 << 20
+const (
+	// heapLimit keeps a node under 2 GiB.
+	heapLimit    = 1500 << 20
+	leastThreads = 3
+)
 
 // tuneRuntime sets what the environment has not.
 func tuneRuntime() {
@@ -215,7 +218,7 @@ func tuneRuntime() {
 	// kernel shares even a single core fairly between them. With many, the garbage
 	// collector takes each idle one for a spare core.
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(max(3, runtime.GOMAXPROCS(0)))
+		runtime.GOMAXPROCS(max(leastThreads, runtime.GOMAXPROCS(0)))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapLimit)

@@ -38,6 +38,8 @@ type intake struct {
 	ripening    int
 	sentBy      int64
 	ripenPosted bool
+	// ripensSoon says that the wait is short enough for the reads to share it.
+	ripensSoon bool
 
 	throttle throttle
 	proposed []proposal
@@ -96,7 +98,7 @@ func (r *run) cutIfDue() {
 		return
 	}
 	now := r.host.Runtime.Now()
-	if wait := r.lastCut + r.host.Runtime.Beat() - now; wait > 0 {
+	if wait := r.lastCut + r.host.Mesh.Beat() - now; wait > 0 {
 		r.cutPosted = true
 		r.host.Loop.After(wait, func() {
 			r.cutPosted = false
@@ -105,8 +107,12 @@ func (r *run) cutIfDue() {
 		return
 	}
 	r.lastCut = now
-	r.propose()
-	if len(r.reads) > 0 {
+	r.cut()
+}
+
+// cut sends the entries and the heartbeat that confirms the reads together, in one packet.
+func (r *run) cut() {
+	if r.propose(); len(r.reads) > 0 && !r.ripensSoon {
 		r.lastBatch++
 		r.readBatches, r.reads = append(r.readBatches, readBatch{id: r.lastBatch, queries: r.reads}), nil
 		r.raft.ReadIndex(binary.AppendUvarint(binary.AppendUvarint(nil, r.term), r.lastBatch))
@@ -159,11 +165,12 @@ func (r *run) ripen() (Stamp, bool) {
 	}
 	doubt := r.sentBy - at.Earliest
 	if doubt > sharpStamp && !r.ripenPosted {
-		r.ripenPosted = true
-		r.host.Loop.After(time.Duration(doubt-1)*time.Millisecond, func() {
-			if r.ripenPosted = false; r.leading {
+		wait := time.Duration(doubt-1) * time.Millisecond
+		r.ripenPosted, r.ripensSoon = true, wait < r.host.Mesh.Beat()/2
+		r.host.Loop.After(wait, func() {
+			if r.ripenPosted, r.ripensSoon = false, false; r.leading {
 				r.drain()
-				r.propose()
+				r.cut()
 				r.host.wake()
 			}
 		})

@@ -76,7 +76,7 @@ func (r *run) turn() {
 // drain does all that Raft asks for now.
 func (r *run) drain() {
 	for r.raft.HasReady() {
-		ready := r.raft.Ready()
+		ready, handed := r.raft.Ready(), r.handed
 		r.observe()
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
@@ -85,13 +85,16 @@ func (r *run) drain() {
 			case raft.LocalApplyThread:
 				r.apply(m)
 			default:
-				r.send(m, hasteOf(m))
+				r.send(m, hasteOf(m, len(ready.Entries) > 0))
 			}
 		}
 		for _, confirmed := range ready.ReadStates {
 			r.confirmReads(confirmed)
 		}
 		r.releaseReads()
+		if r.leading && r.handed > handed {
+			r.applier.Post(func() { r.host.Loop.Post(r.host.Mesh.Prompt) }) // Behind the replies.
+		}
 	}
 }
 
@@ -173,9 +176,10 @@ func (r *run) apply(m *raftpb.Message) {
 }
 
 // hasteOf lets news of a commit wait for other traffic: only a follower's apply
-// loop wants it, and nobody waits for that.
-func hasteOf(m *raftpb.Message) mesh.Haste {
-	if m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 {
+// loop wants it, and nobody waits for that. The answer to a heartbeat waits for the
+// answer to the entries that came with it.
+func hasteOf(m *raftpb.Message, withEntries bool) mesh.Haste {
+	if m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 || m.GetType() == raftpb.MsgHeartbeatResp && withEntries {
 		return mesh.Later
 	}
 	return mesh.Now

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -213,6 +215,41 @@ func TestADeadRelayCostsNoAnswer(t *testing.T) {
 				restart()
 				w.sleep(5 * time.Second)
 			}
+		})
+	})
+}
+
+// The node that has relayed most is killed, while starts between the others go through it.
+func TestLosingARelayOfTheGridCostsAMoment(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "12-nodes", func(t *testing.T, seed uint64) {
+		p := reliablePlan(seed, 12)
+		p.sizes.RelayFrom = 0
+		mustHold(t, p, func(w *world) {
+			relayed := func(n *node) uint64 {
+				health, _ := n.health()
+				return health.Relayed
+			}
+			startEverywhere := func(but *node) {
+				callers := crew{scheduler: &w.scheduler}
+				for range 40 {
+					for _, n := range w.others(but) {
+						callers.spawn(func() {
+							c := w.call(n, w.waiter())
+							w.must(c.OK(), "a start through %s got %s", n, c.Exchange)
+						})
+					}
+					w.sleep(20 * time.Millisecond)
+				}
+				w.eventually(time.Minute, callers.idle)
+			}
+			w.sleep(5 * time.Second)
+			startEverywhere(nil)
+			busiest := slices.MaxFunc(w.nodes, func(a, b *node) int { return cmp.Compare(relayed(a), relayed(b)) })
+			w.must(relayed(busiest) > 20, "only %d frames were relayed", relayed(busiest))
+			restart := w.stop(record.Kill, busiest)
+			startEverywhere(busiest)
+			restart()
 		})
 	})
 }

@@ -54,7 +54,7 @@ func plainPlan(seed uint64, size int) plan {
 		seed: seed, size: size, joinList: min(size, 3), cores: 1, archive: vfs.NewMem(),
 		sizes: engine.Sizes{
 			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,
-			LogSegment: 16 << 10, LogSpare: 64 << 10,
+			LogSegment: 16 << 10, LogSpare: 64 << 10, RelayFrom: engine.DefaultSizes.RelayFrom,
 		},
 		linkLatency: 500 * time.Microsecond, syncLatency: 2 * time.Millisecond,
 		storyGap: 300 * time.Millisecond, lostReplies: 0.03,
@@ -74,6 +74,7 @@ func drawPlan(seed uint64) plan {
 		BlockCache: oneOf(r, 64<<10, 4<<20), InstanceCache: oneOf(r, 0, 16<<10, 1<<20),
 		CheckpointBytes: oneOf(r, 24<<10, 64<<10, 1<<20), CheckpointEvery: oneOf(r, 2000*ms, 5000*ms, 15000*ms),
 		LogSegment: oneOf[int64](r, 8<<10, 16<<10, 64<<10), LogSpare: oneOf[int64](r, 16<<10, 16<<10, 64<<10, 1<<20),
+		RelayFrom: p.sizes.RelayFrom,
 	}
 	p.trustDisks, p.roughStart = r.IntN(6) == 0, r.IntN(6) == 0
 	p.linkLatency, p.syncLatency = oneOf(r, ms/5, ms, 10*ms), oneOf(r, ms/2, 4*ms, 20*ms)
@@ -87,6 +88,16 @@ func drawPlan(seed uint64) plan {
 			}
 		}
 	}
+	return p
+}
+
+// drawRelayingPlan has enough nodes for a grid, and relays whatever can be relayed.
+func drawRelayingPlan(seed uint64) plan {
+	p, r := drawPlan(seed), rand.New(rand.NewPCG(seed, 3))
+	if r.IntN(3) == 0 {
+		p = drawMovingPlan(seed)
+	}
+	p.size, p.joinList, p.cores, p.sizes.RelayFrom = oneOf(r, 9, 11, 14), 3, 1, oneOf(r, 0, 0, 1.5)
 	return p
 }
 

@@ -202,7 +202,7 @@ func (l *serial) runNext() {
 
 // Beat wanders over the range that a real node's load gives it.
 func (p *process) Beat() time.Duration {
-	return time.Duration(3+p.Now()/time.Second%12) * time.Millisecond
+	return time.Duration(2+p.Now()/time.Second%19) * time.Millisecond
 }
 
 func (p *process) Breathe()                         {}

@@ -56,6 +56,11 @@ func TestSeedsWithMoves(t *testing.T) {
 	runSeeds(t, drawMovingPlan, max(1, *seedCount/3))
 }
 
+func TestSeedsWithRelays(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, drawRelayingPlan, max(1, *seedCount/8))
+}
+
 func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 	name := t.Name()
 	var mu sync.Mutex

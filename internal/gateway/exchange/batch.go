@@ -3,6 +3,7 @@ package exchange
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -12,6 +13,8 @@ const (
 	// items their tags.
 	itemField = 1
 	tagField  = 1
+	// lingerField is in ResponseBatch alone.
+	lingerField = 2
 
 	// batchBytes is where a batch is cut. Its last item may overshoot.
 	batchBytes = 256 << 10
@@ -60,6 +63,8 @@ var ErrMalformed = errors.New("the batch is not valid protobuf")
 // A Writer packs items into batches and sends them on a stream.
 type Writer struct {
 	Stream interface{ SendMsg(any) error }
+	// Linger, if set, is what each batch asks of the other end.
+	Linger time.Duration
 	batch  Raw
 }
 
@@ -85,6 +90,9 @@ func (w *Writer) Add(tag uint64, item Message) error {
 func (w *Writer) Flush() error {
 	if len(w.batch) == 0 {
 		return nil
+	}
+	if w.Linger > 0 {
+		w.batch = protowire.AppendVarint(protowire.AppendTag(w.batch, lingerField, protowire.VarintType), uint64(w.Linger.Microseconds()))
 	}
 	err := w.Stream.SendMsg(w.batch)
 	if w.batch = w.batch[:0]; cap(w.batch) > 2*batchBytes {

@@ -29,7 +29,7 @@ func TestOutboxLingersOnlyWhenBusy(t *testing.T) {
 			time.Sleep(time.Second)
 			cancel()
 		}()
-		err := outbox.Drain(ctx, 5*time.Millisecond, func(items []string) error {
+		err := outbox.Drain(ctx, func() time.Duration { return 5 * time.Millisecond }, func(items []string) error {
 			sent[time.Since(began)] = append([]string{}, items...)
 			return nil
 		})

@@ -6,15 +6,8 @@ import (
 	"time"
 )
 
-// Linger is the usual least time between two sends on a stream. A packet costs
-// a node far more than a request in it does.
-const Linger = 2 * time.Millisecond
-
-// A stream that fills its batches lingers longer. Only a busy one does, and its
-// node has the fewest cycles to spare for packets.
-const busyBatch, busyFactor = 24, 3
-
-// An Outbox gathers items from many goroutines for one sender. Its users bound it.
+// An Outbox gathers items from many goroutines for one sender, since a packet costs
+// a node far more than a request in it does. Its users bound it.
 type Outbox[T any] struct {
 	mu    sync.Mutex
 	items []T
@@ -40,9 +33,9 @@ func (o *Outbox[T]) Put(item T) {
 
 // Drain passes what is queued to send until ctx ends or send fails. It lingers
 // after a send and not before, so an item that finds the stream quiet leaves at once.
-func (o *Outbox[T]) Drain(ctx context.Context, linger time.Duration, send func([]T) error) error {
+func (o *Outbox[T]) Drain(ctx context.Context, linger func() time.Duration, send func([]T) error) error {
 	var taken []T
-	timer := time.NewTimer(linger)
+	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		select {
@@ -58,11 +51,7 @@ func (o *Outbox[T]) Drain(ctx context.Context, linger time.Duration, send func([
 			return err
 		}
 		clear(taken)
-		pause := linger
-		if len(taken) >= busyBatch {
-			pause *= busyFactor
-		}
-		timer.Reset(pause - time.Since(began))
+		timer.Reset(linger() - time.Since(began))
 		select {
 		case <-timer.C:
 		case <-ctx.Done():

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
 )
@@ -162,3 +163,6 @@ func journalPage(from uint64, variables []byte) *api.Journal {
 	}
 	return page
 }
+
+// Beat stands in for that of a node.
+func Beat() time.Duration { return 5 * time.Millisecond }

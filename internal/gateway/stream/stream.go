@@ -40,20 +40,24 @@ func ServerOptions() []grpc.ServerOption {
 }
 
 // Register serves Exchange on s. Requests are checked before backend sees them.
+// Both ends of a stream leave a part of the node's beat between two batches.
 //
 // Clients keep their streams open, so s.GracefulStop would wait for ever. After windUp
 // each stream takes no more requests, answers those that it has taken, and ends with OK.
-func Register(s *grpc.Server, backend api.Backend) (windUp func()) {
+func Register(s *grpc.Server, backend api.Backend, beat func() time.Duration) (windUp func()) {
 	open, windUp := context.WithCancel(context.Background())
-	api.RegisterMillraceServer(s, &server{backend: gateway.Checked(backend), open: open})
+	api.RegisterMillraceServer(s, &server{backend: gateway.Checked(backend), beat: beat, open: open})
 	return windUp
 }
 
 type server struct {
 	api.UnimplementedMillraceServer
 	backend api.Backend
+	beat    func() time.Duration
 	open    context.Context
 }
+
+func (s *server) linger() time.Duration { return s.beat() * 2 / 5 }
 
 // A conversation is one stream: a goroutine that reads, and one that writes.
 type conversation struct {
@@ -80,13 +84,13 @@ func (s *server) Exchange(rpc api.Millrace_ExchangeServer) error {
 	go func() { end(c.read(ctx, rpc)) }()
 	defer context.AfterFunc(s.open, func() {
 		for c.requests.Load() > 0 && ctx.Err() == nil {
-			time.Sleep(exchange.Linger)
+			time.Sleep(s.linger())
 		}
 		end(io.EOF)
 	})()
 
 	w := &exchange.Writer{Stream: rpc}
-	err := c.outbox.Drain(ctx, exchange.Linger, func(answers []answer) error { return c.write(w, answers) })
+	err := c.outbox.Drain(ctx, s.linger, func(answers []answer) error { return c.write(w, answers) })
 	switch {
 	case errors.Is(err, io.EOF):
 		return nil
@@ -152,6 +156,7 @@ func (c *conversation) waitUntilBelow(ctx context.Context, requests int64) bool 
 
 func (c *conversation) write(w *exchange.Writer, answers []answer) error {
 	var bytes int64
+	w.Linger = c.linger()
 	for _, a := range answers {
 		if err := w.Add(a.tag, a.resp); err != nil {
 			return err

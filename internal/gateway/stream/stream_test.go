@@ -26,7 +26,7 @@ import (
 func connect(t *testing.T, backend api.Backend, opts ...grpc.DialOption) *grpc.ClientConn {
 	listener := bufconn.Listen(1 << 20)
 	server := grpc.NewServer(ServerOptions()...)
-	Register(server, backend)
+	Register(server, backend, gatewaytest.Beat)
 	go server.Serve(listener)
 	conn, err := grpc.NewClient("passthrough:///node", append(opts, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return listener.Dial() }))...)
@@ -34,7 +34,7 @@ func connect(t *testing.T, backend api.Backend, opts ...grpc.DialOption) *grpc.C
 	t.Cleanup(func() {
 		conn.Close()
 		server.Stop()
-		time.Sleep(exchange.Linger)
+		time.Sleep(gatewaytest.Beat())
 	})
 	return conn
 }

@@ -1,0 +1,74 @@
+package mesh
+
+import (
+	"time"
+)
+
+// What is not urgent leaves in rounds, a beat apart. A round to more than
+// peersPerBeat peers makes the next beat longer, up to maxBeat.
+const peersPerBeat, maxBeat = 7, 20 * time.Millisecond
+
+type rounds struct {
+	// lingering has the peers with messages that wait for the next round.
+	lingering []*peer
+	// The last round, the last that was prompted, and how many peers a round has been going to.
+	lastRound, lastPrompt time.Duration
+	breadth               float64
+	roundPosted           bool
+}
+
+// Beat is how long work should gather before packets are spent on it.
+func (m *Mesh) Beat() time.Duration {
+	beat := m.Runtime.Beat()
+	return max(beat, min(time.Duration(float64(beat)*m.breadth/peersPerBeat), maxBeat))
+}
+
+// Prompt says that now is a good time for a round. A leader's replies come all at once,
+// once a beat, and a round that kept its own time would hold them for half a beat more.
+func (m *Mesh) Prompt() {
+	if now := m.Runtime.Now(); now-m.lastPrompt >= m.Beat()/2 {
+		m.lastPrompt = now
+		m.round()
+	}
+}
+
+func (m *Mesh) joinRound(p *peer) {
+	p.lingers, m.lingering = true, append(m.lingering, p)
+	m.awaitRound()
+}
+
+func (m *Mesh) awaitRound() {
+	if m.roundPosted || len(m.lingering) == 0 {
+		return
+	}
+	m.roundPosted = true
+	m.Loop.After(m.untilRound(), func() {
+		if m.roundPosted = false; m.untilRound() <= 0 {
+			m.round()
+		}
+		m.awaitRound()
+	})
+}
+
+// untilRound allows a prompt that is expected to be a little late.
+func (m *Mesh) untilRound() time.Duration {
+	now, beat := m.Runtime.Now(), m.Beat()
+	if m.lastRound == m.lastPrompt {
+		beat += beat / 2
+	}
+	return m.lastRound + beat - now
+}
+
+func (m *Mesh) round() {
+	if len(m.lingering) == 0 {
+		return
+	}
+	m.lastRound = m.Runtime.Now()
+	m.breadth += (float64(len(m.lingering)) - m.breadth) / 4
+	m.sendByRelays()
+	for _, p := range m.lingering {
+		p.lingers = false
+		m.flushIfAny(p)
+	}
+	m.lingering = m.lingering[:0]
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package node
+
+func preferHugePages(int) {}
+
+// ShareCores does nothing but on Linux.
+func ShareCores() {}
