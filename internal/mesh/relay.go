@@ -50,7 +50,7 @@ func (m *Mesh) relayFor(p *peer, now time.Duration) *peer {
 	if p.frame == nil || p.carries || now < p.directUntil {
 		return nil
 	}
-	if relay := m.peer(m.Relay(p.id)); relay != nil && relay != p && !relay.suspect(now) {
+	if relay := m.peer(m.Relay(p.id)); relay != nil && relay != p && !m.Suspect(relay.id) {
 		return relay
 	}
 	return nil
