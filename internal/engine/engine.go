@@ -38,8 +38,8 @@ type Config struct {
 	// Fatal stops the node. It may be called on any loop, and more than once.
 	Fatal func(error)
 
-	// Yield, if set, paces checkpoints and compactions; see store.Options.
-	Yield func()
+	// Pacer, if set, paces checkpoints, compactions and backups.
+	Pacer store.Pacer
 	// ExpectMemory, if set, is told on any loop that so many more bytes will soon be needed.
 	ExpectMemory func(bytes int)
 
@@ -248,7 +248,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	})
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
-		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Yield: e.Yield, Strict: e.Strict},
+		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Pacer: e.Pacer, Strict: e.Strict},
 		Canvass:     func() ([]uint64, bool) { return e.newsroom.Canvass() },
 		Established: e.finishMove, Abandoned: e.abandonMove, CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
 	})

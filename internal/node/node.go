@@ -157,7 +157,7 @@ func (c *Config) check() error {
 func (c *Config) engine(system *loop.System, network *link.Network, self *record.Member, stop func(error)) engine.Config {
 	config := engine.Config{
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
-		Yield: system.Yield, FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
+		Pacer: loop.NewPacer(system), FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
 		BackupFS: vfs.Default, BackupDir: c.BackupDir, Restore: c.Restore,
 		Self: self, Join: c.Join, Expect: c.Expect,
 		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, Sizes: engine.DefaultSizes,

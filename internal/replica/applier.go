@@ -274,6 +274,14 @@ func (a *applier) checkpoint() {
 	a.writeCheckpoint(a.store.Freeze(a.applied), a.applied)
 }
 
+// checkpointInHaste is for a move, whose seal must write all that gathers meanwhile.
+func (a *applier) checkpointInHaste() {
+	if pacer := a.host.Store.Pacer; pacer != nil {
+		pacer.Press(1)
+	}
+	a.checkpoint()
+}
+
 func (a *applier) writeCheckpoint(frozen *store.Checkpoint, at store.Position) {
 	a.host.background.Post(func() {
 		if err := frozen.Write(); err != nil {

@@ -158,8 +158,8 @@ func (a *applier) writePart(c *capture) {
 		return
 	}
 	a.tell(func(g *group) { g.wroteAt = g.host.Runtime.Now() })
-	if yield := a.host.Store.Yield; yield != nil {
-		yield()
+	if pacer := a.host.Store.Pacer; pacer != nil {
+		pacer.Yield()
 	}
 	a.host.archive.Post(func() { a.writePart(c) })
 }

@@ -179,7 +179,7 @@ func (g *group) receiveStanding(from uint64, s *wire.Standing) {
 		}
 		g.tidyAt = now
 		if g.squared && g.durable.Index < g.tidyIndex {
-			g.applier.Post(g.applier.checkpoint)
+			g.applier.Post(g.applier.checkpointInHaste)
 		}
 	case r != nil && r.serving && g.moving.term == r.term && slices.Contains(g.Move.Nodes, from):
 		latest := standing{s.Stage, now, now}

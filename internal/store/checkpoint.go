@@ -71,7 +71,7 @@ func (c *Checkpoint) Write() error {
 		return nil
 	}
 	err := c.disk.use(func() error {
-		parts := newParts(c.disk.fs, c.disk.dir, c.disk.yield)
+		parts := newParts(c.disk.fs, c.disk.dir, c.disk.beginWork())
 		defer parts.remove()
 		if !slices.ContainsFunc(c.rows.tables[:], func(t *table) bool { return t != nil && t.tombstones >= manyTombstones }) {
 			parts.options = unhurried(parts.options)
@@ -103,7 +103,7 @@ func (c *Checkpoint) fill(parts *parts) error {
 // their own, if they are many. It overlaps nothing, so Pebble puts it straight
 // in the bottom level and has no reason to rewrite it.
 func (c *Checkpoint) fillTable(parts *parts, number byte, t *table) error {
-	rows := t.sorted(func(cell) bool { return true }, c.disk.yield)
+	rows := t.sorted(func(cell) bool { return true }, parts.pace)
 	if !t.deserveFile(rows) {
 		parts.addRows(t, rows)
 		return nil

@@ -36,7 +36,7 @@ type disk struct {
 	fs          vfs.FS
 	dir         string
 	logger      *slog.Logger
-	yield       func()
+	pacer       Pacer
 	lock        *pebble.Lock
 	db          *pebble.DB
 	compactions scheduler
@@ -56,12 +56,7 @@ type disk struct {
 }
 
 func openDisk(dir string, opts Options) (*disk, error) {
-	d := &disk{fs: opts.FS, dir: dir, logger: opts.Logger}
-	d.yield = func() {
-		if !d.urgent.Load() {
-			opts.Yield()
-		}
-	}
+	d := &disk{fs: opts.FS, dir: dir, logger: opts.Logger, pacer: opts.Pacer}
 	err := folder.Make(d.fs, dir)
 	if err == nil {
 		d.lock, err = pebble.LockDirectory(dir, d.fs)

@@ -118,7 +118,7 @@ func (f fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err == nil && strings.HasPrefix(f.PathBase(name), "MANIFEST") {
 		file = fencedFile{file, f.disk}
 	} else if err == nil && strings.HasSuffix(name, ".sst") {
-		file = &yieldingFile{File: file, yield: f.disk.yield}
+		file = &pacedFile{File: file, pace: f.disk.beginWork()}
 	}
 	return file, err
 }

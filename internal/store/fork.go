@@ -13,7 +13,7 @@ import (
 func (s *Store) Fork(at Position, suffix, dir string, opts Options) (*Import, error) {
 	s.disk.urgent.Store(true)
 	i := &Import{dir: dir, staging: s.disk.dir + suffix, opts: opts.withDefaults(), stage: sealed}
-	i.parts = newParts(s.disk.fs, i.staging, s.disk.yield)
+	i.parts = newParts(s.disk.fs, i.staging, func() {})
 	err := s.flush(at)
 	if err == nil {
 		err = s.disk.use(func() error { return s.disk.copyTo(i.staging) })

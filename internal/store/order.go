@@ -129,12 +129,12 @@ func (o *order) remove(c cell) {
 }
 
 // sorted returns the rows and tombstones that keep accepts, by key.
-func (t *table) sorted(keep func(cell) bool, yield func()) []entry {
+func (t *table) sorted(keep func(cell) bool, pace func()) []entry {
 	steps := 0
 	step := func(cost int) {
-		if steps += cost; steps >= comparisonsPerYield {
+		if steps += cost; steps >= comparisonsPerPace {
 			steps = 0
-			yield()
+			pace()
 		}
 	}
 	entries := make([]entry, 0, t.rows)

@@ -19,7 +19,7 @@ const (
 type parts struct {
 	fs      vfs.FS
 	dir     string
-	yield   func()
+	pace    func()
 	options sstable.WriterOptions
 	paths   []string
 	writer  *sstable.Writer // nil between files
@@ -27,8 +27,8 @@ type parts struct {
 	err     error
 }
 
-func newParts(fs vfs.FS, dir string, yield func()) *parts {
-	return &parts{fs: fs, dir: dir, yield: yield, options: partOptions()}
+func newParts(fs vfs.FS, dir string, pace func()) *parts {
+	return &parts{fs: fs, dir: dir, pace: pace, options: partOptions()}
 }
 
 // add writes a row, or a tombstone if value is nil.
@@ -64,7 +64,7 @@ func (p *parts) begin() error {
 		return err
 	}
 	// Writing back as we go keeps the final sync from holding up the Raft log's.
-	file = vfs.NewSyncingFile(&yieldingFile{File: file, yield: p.yield}, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	file = vfs.NewSyncingFile(&pacedFile{File: file, pace: p.pace}, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	p.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.options)
 	return nil
 }

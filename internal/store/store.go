@@ -62,9 +62,7 @@ type Options struct {
 	FS     vfs.FS       // default: the operating system's
 	Cache  *Cache       // default: a small one of its own
 	Logger *slog.Logger // default: none
-	// Yield is called every millisecond or so by checkpoints and compactions, on
-	// their own goroutines, and may wait for more urgent work.
-	Yield func()
+	Pacer  Pacer        // default: none
 	// Strict, for tests, makes an Insert of a row that exists panic. Otherwise that
 	// goes wrong only later, and only on some replicas.
 	Strict bool
@@ -74,8 +72,8 @@ func (o Options) withDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}
-	if o.Yield == nil {
-		o.Yield = func() {}
+	if o.Pacer == nil {
+		o.Pacer = unpaced{}
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
@@ -266,8 +264,8 @@ type Health struct {
 	Err                       error // what Get and Scan would panic with
 }
 
-// Health also retries compaction after an error such as a full disk, so call
-// it about once a second.
+// Health also retries compaction after an error such as a full disk, and tells
+// the pacer, so call it about once a second.
 func (s *Store) Health() Health {
 	if err := s.disk.failure(); err != nil {
 		return Health{Err: err}
@@ -275,6 +273,7 @@ func (s *Store) Health() Health {
 	s.disk.compactions.resume()
 	m := s.disk.db.Metrics()
 	s.disk.large.Store(m.DiskSpaceUsage() >= largeBytes)
+	s.disk.pacer.Press(s.pressure(int(m.Levels[0].Sublevels)))
 	return Health{
 		L0Sublevels:    int(m.Levels[0].Sublevels),
 		CompactionDebt: m.Compact.EstimatedDebt,

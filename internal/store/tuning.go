@@ -14,6 +14,8 @@ const (
 	pebbleFormat = pebble.FormatTableFormatV6
 
 	bytesPerSync = 1 << 20
+	// compactedSublevels is how many checkpoints are merged at once. The sieve makes that depth cheap.
+	compactedSublevels = 8
 	// largeBytes is the size from which a store can afford a file for each table and level.
 	largeBytes = 32 << 20
 
@@ -50,10 +52,9 @@ func tuning() *pebble.Options {
 		// and is never stalled.
 		DisableWAL:   true,
 		MemTableSize: 16 << 10,
-		// Pebble compacts at half this many sublevels: every eighth checkpoint. The sieve
-		// makes that depth cheap. It stops only writes, but insists on the second figure.
-		L0CompactionThreshold: 16,
-		L0StopWritesThreshold: 16,
+		// Pebble compacts at half the first figure, and wants the second to be no less.
+		L0CompactionThreshold: 2 * compactedSublevels,
+		L0StopWritesThreshold: 2 * compactedSublevels,
 		// In a table keyed by age each checkpoint overlaps only the last few, so its
 		// files form a long shallow chain that never reaches that depth. Their number
 		// has to tell, or deleted rows would keep their room for 500 files.

@@ -1,0 +1,45 @@
+package loop
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// shareTaken has workers do a fifth of a second of work each, and returns the share of a core that they got.
+func shareTaken(p *Pacer, workers int) float64 {
+	const step, steps = 100 * time.Microsecond, 2000
+	var working sync.WaitGroup
+	began := time.Now()
+	for range workers {
+		working.Go(func() {
+			pace := p.Begin()
+			for range steps {
+				time.Sleep(step)
+				pace()
+			}
+		})
+	}
+	working.Wait()
+	return float64(workers) * float64(steps*step) / float64(time.Since(began))
+}
+
+func TestBulkWorkSharesOneBudgetThatPressureRaisesForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPacer(NewSystem())
+		p.cores = 1
+		require.InEpsilon(t, easyShare, shareTaken(p, 1), 0.05)
+		require.InEpsilon(t, easyShare, shareTaken(p, 4), 0.05)
+
+		p.Press(1)
+		p.Press(0)
+		require.InEpsilon(t, 1, shareTaken(p, 1), 0.05)
+		time.Sleep(pressureLife)
+		require.InEpsilon(t, easyShare, shareTaken(p, 1), 0.05)
+		p.Press(0.5)
+		require.InEpsilon(t, (1+easyShare)/2, shareTaken(p, 2), 0.05)
+	})
+}

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A Pacer keeps the checkpoints and compactions of a node's stores out of the way of requests.
+type Pacer interface {
+	// Begin returns the function for one goroutine to call as it works. That may wait.
+	Begin() (pace func())
+	// Press says how far a store is behind, from 0 to 1.
+	Press(pressure float64)
+	// Yield may wait for more urgent work. It is for those who have no need of rests.
+	Yield()
+}
+
+// unpaced is the Pacer that never waits.
+type unpaced struct{}
+
+func (unpaced) Begin() func() { return func() {} }
+func (unpaced) Press(float64) {}
+func (unpaced) Yield()        {}
+
+const (
+	comparisonsPerPace = 1 << 11
+	writeBytes         = 192 << 10
+
+	// A checkpoint is behind once so much has gathered after it, as a share of its own size.
+	easyRefill, fullRefill = 0.35, 1
+	// smallCheckpointBytes are soon written at any pace.
+	smallCheckpointBytes = 16 << 20
+	// Compaction is behind once level 0 has grown past the depth at which it begins.
+	easySublevels, fullSublevels = compactedSublevels + 1, 2 * compactedSublevels
+)
+
+func (s *Store) pressure(sublevels int) float64 {
+	pressure := float64(sublevels-easySublevels) / (fullSublevels - easySublevels)
+	if s.checkpoint != nil {
+		refill := float64(s.active.bytes()) / float64(max(s.frozen.bytes(), smallCheckpointBytes))
+		pressure = max(pressure, (refill-easyRefill)/(fullRefill-easyRefill))
+	}
+	return min(1, max(0, pressure))
+}
+
+// beginWork returns what paces one goroutine, until somebody waits for this store.
+func (d *disk) beginWork() func() {
+	pace := d.pacer.Begin()
+	return func() {
+		if !d.urgent.Load() && d.failure() == nil {
+			pace()
+		}
+	}
+}
+
+// A pacedFile paces whoever writes a sorted file, which is the one place where
+// Pebble lets us into a compaction.
+type pacedFile struct {
+	vfs.File
+	pace func()
+	// pending turns Pebble's writes of one block each into few system calls.
+	pending []byte
+}
+
+func (f *pacedFile) Write(p []byte) (int, error) {
+	f.pace()
+	if f.pending = append(f.pending, p...); len(f.pending) < writeBytes {
+		return len(p), nil
+	}
+	return len(p), f.flush()
+}
+
+func (f *pacedFile) flush() error {
+	_, err := f.File.Write(f.pending)
+	f.pending = f.pending[:0]
+	return err
+}
+
+func (f *pacedFile) Sync() error     { return f.flushAnd(f.File.Sync) }
+func (f *pacedFile) SyncData() error { return f.flushAnd(f.File.SyncData) }
+
+func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
+	if err = f.flush(); err == nil {
+		fullSync, err = f.File.SyncTo(length)
+	}
+	return fullSync, err
+}
+
+func (f *pacedFile) flushAnd(then func() error) error {
+	if err := f.flush(); err != nil {
+		return err
+	}
+	return then()
+}
+
+func (f *pacedFile) Close() error { return errors.Join(f.flush(), f.File.Close()) }

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+type notingPacer struct {
+	unpaced
+	pressure float64
+}
+
+func (p *notingPacer) Press(pressure float64) { p.pressure = pressure }
+
+func TestPressureRisesAsRowsGatherBehindACheckpoint(t *testing.T) {
+	pacer := new(notingPacer)
+	s, err := Open(testDir, Options{FS: vfs.NewMem(), Pacer: pacer})
+	require.NoError(t, err)
+	defer s.Close()
+	pressureAfter := func(row, bytes int) float64 {
+		s.Put(numbered(plain, row), make([]byte, bytes))
+		require.NoError(t, s.Health().Err)
+		return pacer.pressure
+	}
+	const quarter = smallCheckpointBytes / 4
+	require.Zero(t, pressureAfter(0, 4*quarter))
+	c := s.Freeze(Position{1, 1})
+	require.Zero(t, pressureAfter(1, quarter))
+	require.InDelta(t, 0.5, pressureAfter(2, 2*quarter), 0.2)
+	require.EqualValues(t, 1, pressureAfter(3, 2*quarter))
+	require.NoError(t, c.Write())
+	s.Finish(c)
+	require.Zero(t, pressureAfter(4, 0))
+}
