@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"runtime"
 	"slices"
 )
 
@@ -54,6 +55,18 @@ type cell []byte
 
 func (a *arena) cell(id rowID) cell {
 	return a.chunks[id>>placeBits-1][int(id&(1<<placeBits-1))*cellAlign:]
+}
+
+// fetchedRows is how many rows are worth fetching from memory at once.
+const fetchedRows = 32
+
+// fetch has the processor load the starts of some rows together. One by one, each would keep it waiting.
+func (a *arena) fetch(rows []entry) {
+	sum := byte(0)
+	for _, e := range rows {
+		sum += a.cell(e.row)[0]
+	}
+	runtime.KeepAlive(sum)
 }
 
 func (c cell) size() int { return int(binary.LittleEndian.Uint32(c)) }

@@ -18,7 +18,7 @@ import (
 
 // A filter is a Bloom filter of a file's keys. A key sets one bit in each of the eight
 // words of one cache line. Unlike Pebble's own it is asked with a hash, so a key is hashed
-// once for all files, and without a branch, so the processor waits for several at a time.
+// once for all files, and their filters are asked together.
 type filter []byte
 
 const (
@@ -33,30 +33,38 @@ type fingerprint uint64
 
 func fingerprintOf(key []byte) fingerprint { return fingerprint(xxhash.Sum64(key)) }
 
-// places returns the key's line, and six bits for each word of that.
-func (f filter) places(p fingerprint) (line *[lineBytes]byte, places uint64) {
+// places has six bits for each word of the key's line.
+func (p fingerprint) places() uint64 { return uint64(p) * 0x9E3779B97F4A7C15 >> 16 }
+
+type line [lineBytes]byte
+
+func (f filter) lineOf(p fingerprint) *line {
 	number, _ := bits.Mul64(uint64(p), uint64(len(f)/lineBytes))
-	return (*[lineBytes]byte)(f[number*lineBytes:]), uint64(p) * 0x9E3779B97F4A7C15 >> 16
+	return (*line)(f[number*lineBytes:])
 }
 
-func (f filter) add(p fingerprint) {
-	line, places := f.places(p)
-	for word := 0; word < lineBytes; word, places = word+8, places>>6 {
-		line[word+int(places>>3&7)] |= 1 << (places & 7)
+func (l *line) add(p fingerprint) {
+	for word, places := 0, p.places(); word < lineBytes; word, places = word+8, places>>6 {
+		l[word+int(places>>3&7)] |= 1 << (places & 7)
 	}
 }
 
-// mayHave says yes to all keys if the filter is empty.
-func (f filter) mayHave(p fingerprint) bool {
-	if len(f) < lineBytes {
-		return true
+// anyHas goes through the lines word by word, so that the processor fetches them all at once.
+func anyHas(lines []*line, p fingerprint) bool {
+	for some := range slices.Chunk(lines, 64) {
+		left := ^uint64(0)
+		for word, places := 0, p.places(); word < lineBytes && left != 0; word, places = word+8, places>>6 {
+			have := uint64(0)
+			for _, l := range some {
+				have = have<<1 | binary.LittleEndian.Uint64(l[word:])>>(places&63)&1
+			}
+			left &= have
+		}
+		if left != 0 {
+			return true
+		}
 	}
-	line, places := f.places(p)
-	all := uint64(1)
-	for word := 0; word < lineBytes; word, places = word+8, places>>6 {
-		all &= binary.LittleEndian.Uint64(line[word:]) >> (places & 63)
-	}
-	return all != 0
+	return false
 }
 
 // filterPolicy has Pebble put a filter in each file, and ask it.
@@ -65,7 +73,8 @@ type filterPolicy struct{}
 func (filterPolicy) Name() string { return "millrace.lines1" }
 
 func (filterPolicy) MayContain(_ pebble.FilterType, stored, key []byte) bool {
-	return filter(stored).mayHave(fingerprintOf(key))
+	p := fingerprintOf(key)
+	return len(stored) < lineBytes || anyHas([]*line{filter(stored).lineOf(p)}, p)
 }
 
 func (filterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter { return new(filterWriter) }
@@ -78,7 +87,7 @@ func (w *filterWriter) Finish(dst []byte) []byte {
 	at := len(dst)
 	dst = append(dst, make([]byte, (len(w.prints)/keysPerLine+1)*lineBytes)...)
 	for _, p := range w.prints {
-		filter(dst[at:]).add(p)
+		filter(dst[at:]).lineOf(p).add(p)
 	}
 	w.prints = w.prints[:0]
 	return dst

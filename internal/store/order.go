@@ -138,11 +138,23 @@ func (t *table) sorted(keep func(cell) bool, pace func()) []entry {
 		}
 	}
 	entries := make([]entry, 0, t.rows)
-	for id, c := range t.all() {
-		if step(4); keep(c) {
-			entries = append(entries, entry{headOf(c.key()), id})
+	for _, s := range t.slots {
+		if s.row != 0 {
+			entries = append(entries, entry{row: s.row})
 		}
 	}
+	kept := 0
+	for some := range slices.Chunk(entries, fetchedRows) {
+		t.layer.arena.fetch(some)
+		for _, e := range some {
+			if c := t.cell(e.row); keep(c) {
+				entries[kept] = entry{headOf(c.key()), e.row}
+				kept++
+			}
+		}
+		step(4 * len(some))
+	}
+	entries = entries[:kept]
 	slices.SortFunc(entries, func(a, b entry) int {
 		step(1)
 		if c := a.head.compare(&b.head); c != 0 {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -50,9 +51,12 @@ func (p *parts) add(key, value []byte) {
 }
 
 func (p *parts) addRows(t *table, rows []entry) {
-	for _, e := range rows {
-		c := t.cell(e.row)
-		p.add(c.key(), c.value())
+	for some := range slices.Chunk(rows, fetchedRows) {
+		t.layer.arena.fetch(some)
+		for _, e := range some {
+			c := t.cell(e.row)
+			p.add(c.key(), c.value())
+		}
 	}
 }
 

@@ -38,8 +38,15 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	for i := range runs {
 		runs[i].advance(from, to)
 	}
-	for r := lowest(runs[:]); r != nil && visit(r.key, r.value()); r = lowest(runs[:]) {
-		r.advance(nil, to)
+	for r := lowest(runs[:]); r != nil; r = lowest(runs[:]) {
+		switch {
+		case r.unsought:
+			r.arrive(r.key, r.seek(r.key), to, true)
+		case visit(r.key, r.value()):
+			r.advance(nil, to)
+		default:
+			return
+		}
 	}
 }
 
@@ -60,7 +67,10 @@ type run struct {
 	above []*layer
 	gaps  *gaps  // nil if nothing is to be remembered
 	key   []byte // nil at the end
-	after []byte // scratch for the least key above key
+	// unsought says that key is only where a gap ends. Most scans stop before that, as
+	// one for due timers does before those of next week, and then need not open the disk.
+	unsought bool
+	after    []byte // scratch for the least key above key
 }
 
 // gapWorthKeeping is how many dead entries cost more to cross than a seek.
@@ -77,19 +87,22 @@ func (r *run) advance(from, to []byte) {
 	switch end := r.gaps.endOf(start); {
 	case end != nil && bytes.Compare(end, to) >= 0:
 		r.key = nil
-		return
 	case end != nil:
-		r.key = r.seek(end)
+		r.key, r.unsought = end, true
 	case from != nil:
-		r.key = r.seek(from)
+		r.arrive(start, r.seek(from), to, true)
 	default:
-		r.key = r.next()
+		r.arrive(start, r.next(), to, false)
 	}
+}
+
+// arrive goes on from the key that the source has found after start, to one that is not hidden.
+func (r *run) arrive(start, found, to []byte, sought bool) {
 	hidden := 0
-	for ; r.key != nil && len(r.above) > 0 && hides(r.above, r.key); hidden++ {
+	for r.key, r.unsought = found, false; r.key != nil && len(r.above) > 0 && hides(r.above, r.key); hidden++ {
 		r.key = r.next()
 	}
-	if r.gaps != nil && (hidden+r.tombstones() >= gapWorthKeeping || from != nil) {
+	if r.gaps != nil && (hidden+r.tombstones() >= gapWorthKeeping || sought) {
 		r.gaps.add(start, r.key)
 	}
 	if bytes.Compare(r.key, to) >= 0 {

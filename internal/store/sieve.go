@@ -88,12 +88,17 @@ func (s *sieve) mayHave(key []byte) bool {
 		return true
 	}
 	prefix, fingerprint := prefixOf(key), fingerprintOf(key)
+	lines := make([]*line, 0, 32)
 	for _, shelf := range s.shelves(key[0]) {
-		if f := shelf.fileFor(key, prefix); f != nil && f.filter.mayHave(fingerprint) {
+		switch f := shelf.fileFor(key, prefix); {
+		case f == nil:
+		case len(f.filter) < lineBytes:
 			return true
+		default:
+			lines = append(lines, f.filter.lineOf(fingerprint))
 		}
 	}
-	return false
+	return anyHas(lines, fingerprint)
 }
 
 // missed reads the filters that could have told that key is not there. Whatever is wrong
