@@ -37,7 +37,7 @@ func (p *Pacer) Begin() (pace func()) {
 	began := p.system.Now()
 	return func() {
 		now := p.system.Now()
-		if now-began < shortestTurn {
+		if now-began < shortestTurn || p.system.stopped.Load() {
 			return
 		}
 		time.Sleep(p.restAfter(min(now-began, longestTurn), now))

@@ -190,9 +190,7 @@ func (a *applier) apply(entries []committedEntry, done func()) {
 			}
 		}
 		a.tell(func(*group) { done() })
-		if a.store.DirtyBytes() > int(a.host.checkpointBytes.Load()) {
-			a.checkpoint()
-		}
+		a.checkpointIfFull()
 	})
 }
 
@@ -261,45 +259,7 @@ func (a *applier) upkeep() {
 		return
 	}
 	a.tell(func(g *group) { g.vitals = now })
-	if a.hurry.Swap(false) || a.host.Runtime.Now() >= a.checkpointDue {
-		a.checkpoint()
-	}
-}
-
-func (a *applier) checkpoint() {
-	if a.checkpointing || a.decision.sealed || a.applied == a.store.Durable() && a.store.DirtyBytes() == 0 {
-		return
-	}
-	a.checkpointing, a.checkpointDue = true, a.host.Runtime.Now()+a.checkpointSpan
-	a.writeCheckpoint(a.store.Freeze(a.applied), a.applied)
-}
-
-// checkpointInHaste is for a move, whose seal must write all that gathers meanwhile.
-func (a *applier) checkpointInHaste() {
-	if pacer := a.host.Store.Pacer; pacer != nil {
-		pacer.Press(1)
-	}
-	a.checkpoint()
-}
-
-func (a *applier) writeCheckpoint(frozen *store.Checkpoint, at store.Position) {
-	a.host.background.Post(func() {
-		if err := frozen.Write(); err != nil {
-			a.After(retryDiskAfter, func() {
-				a.group.logger.Error("cannot write a checkpoint; trying again", "error", err)
-				a.writeCheckpoint(frozen, at)
-			})
-			return
-		}
-		a.Post(func() {
-			a.store.Finish(frozen)
-			a.checkpointing = false
-			a.tell(func(g *group) {
-				g.durable = at
-				g.releaseLog()
-			})
-		})
-	})
+	a.checkpointIfDue()
 }
 
 var errNotRunning = errors.New("this node has no running replica of that shard")

@@ -3,8 +3,8 @@
 //
 // Raft runs on the control loop, which never waits for a disk. One sync loop
 // writes the log of all groups, with one fsync for whatever has gathered. Each
-// group applies on a loop of its own, and shares a background loop for
-// checkpoints and snapshots.
+// group applies on a loop of its own, and shares one loop for checkpoints
+// and another for snapshots.
 package replica
 
 import (
@@ -78,6 +78,9 @@ type GroupConfig struct {
 type Host struct {
 	Config
 	syncLoop, background loop.Loop
+	// checkpoints writes those at a pace that snapshots could not wait behind.
+	checkpoints       loop.Loop
+	checkpointsQueued atomic.Int32
 	// archive writes backups, to a disk that may be far away.
 	archive loop.Loop
 
@@ -102,11 +105,12 @@ type Host struct {
 // NewHost returns a host without groups.
 func NewHost(config Config) (*Host, error) {
 	h := &Host{
-		Config:     config,
-		syncLoop:   config.Runtime.NewLoop(loop.Sync),
-		background: config.Runtime.NewLoop(loop.Background),
-		archive:    config.Runtime.NewLoop(loop.Background),
-		byID:       map[uint64]*group{},
+		Config:      config,
+		syncLoop:    config.Runtime.NewLoop(loop.Sync),
+		background:  config.Runtime.NewLoop(loop.Background),
+		checkpoints: config.Runtime.NewLoop(loop.Background),
+		archive:     config.Runtime.NewLoop(loop.Background),
+		byID:        map[uint64]*group{},
 	}
 	h.turnFunc = h.turn
 	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
