@@ -128,43 +128,6 @@ func (o *order) remove(c cell) {
 	}
 }
 
-// sorted returns the rows and tombstones that keep accepts, by key.
-func (t *table) sorted(keep func(cell) bool, pace func()) []entry {
-	steps := 0
-	step := func(cost int) {
-		if steps += cost; steps >= comparisonsPerPace {
-			steps = 0
-			pace()
-		}
-	}
-	entries := make([]entry, 0, t.rows)
-	for _, s := range t.slots {
-		if s.row != 0 {
-			entries = append(entries, entry{row: s.row})
-		}
-	}
-	kept := 0
-	for some := range slices.Chunk(entries, fetchedRows) {
-		t.layer.arena.fetch(some)
-		for _, e := range some {
-			if c := t.cell(e.row); keep(c) {
-				entries[kept] = entry{headOf(c.key()), e.row}
-				kept++
-			}
-		}
-		step(4 * len(some))
-	}
-	entries = entries[:kept]
-	slices.SortFunc(entries, func(a, b entry) int {
-		step(1)
-		if c := a.head.compare(&b.head); c != 0 {
-			return c
-		}
-		return bytes.Compare(t.cell(a.row).key(), t.cell(b.row).key())
-	})
-	return entries
-}
-
 // orderOf returns an order that has at least the table's rows in [from, to).
 func orderOf(t *table, from, to []byte) *order {
 	if t == nil {

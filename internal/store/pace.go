@@ -24,8 +24,8 @@ func (unpaced) Press(float64) {}
 func (unpaced) Yield()        {}
 
 const (
-	comparisonsPerPace = 1 << 11
-	writeBytes         = 192 << 10
+	stepsPerPace = 1 << 11
+	writeBytes   = 192 << 10
 
 	// A checkpoint is behind once so much has gathered after it, as a share of its own size.
 	easyRefill, fullRefill = 0.35, 1

@@ -1,0 +1,103 @@
+package store
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+)
+
+const (
+	// fewEntries are sorted by comparing them, and more are first dealt into piles.
+	fewEntries = 24
+	pileBits   = 8
+)
+
+// sorted returns the rows and tombstones that keep accepts, by key.
+func (t *table) sorted(keep func(cell) bool, pace func()) []entry {
+	entries := make([]entry, 0, t.rows)
+	for _, s := range t.slots {
+		if s.row != 0 {
+			entries = append(entries, entry{row: s.row})
+		}
+	}
+	s, kept := sorter{table: t, pace: pace}, 0
+	for some := range slices.Chunk(entries, fetchedRows) {
+		t.layer.arena.fetch(some)
+		for _, e := range some {
+			if c := t.cell(e.row); keep(c) {
+				entries[kept] = entry{headOf(c.key()), e.row}
+				kept++
+			}
+		}
+		s.step(len(some))
+	}
+	s.spare = make([]entry, kept)
+	s.sort(entries[:kept], 0)
+	return entries[:kept]
+}
+
+// A sorter is a radix sort of heads, most significant bits first.
+type sorter struct {
+	table *table
+	spare []entry
+	pace  func()
+	steps int
+}
+
+func (s *sorter) step(steps int) {
+	if s.steps += steps; s.steps >= stepsPerPace {
+		s.steps = 0
+		s.pace()
+	}
+}
+
+// sort is given entries whose heads are alike before that word.
+func (s *sorter) sort(entries []entry, word int) {
+	if len(entries) <= fewEntries || word == len(head{}) {
+		slices.SortFunc(entries, s.compare)
+		return
+	}
+	differing := uint64(0)
+	for i := range entries {
+		differing |= entries[i].head[word] ^ entries[0].head[word]
+	}
+	if differing == 0 {
+		s.sort(entries, word+1)
+		return
+	}
+	from := 0
+	for _, end := range s.deal(entries, word, max(0, bits.Len64(differing)-pileBits)) {
+		if end > from+1 {
+			s.sort(entries[from:end], word)
+		}
+		from = end
+	}
+}
+
+// deal orders entries by some bits of one word, and returns where each pile ends.
+func (s *sorter) deal(entries []entry, word, shift int) (ends [1 << pileBits]int) {
+	pile := func(e *entry) uint64 { return e.head[word] >> shift % (1 << pileBits) }
+	for i := range entries {
+		ends[pile(&entries[i])]++
+	}
+	at := 0
+	for p, count := range ends {
+		ends[p], at = at, at+count
+	}
+	for i := range entries {
+		p := pile(&entries[i])
+		s.spare[ends[p]] = entries[i]
+		ends[p]++
+	}
+	copy(entries, s.spare)
+	s.step(len(entries))
+	return ends
+}
+
+func (s *sorter) compare(a, b entry) int {
+	s.step(1)
+	if c := a.head.compare(&b.head); c != 0 {
+		return c
+	}
+	return bytes.Compare(s.table.cell(a.row).key(), s.table.cell(b.row).key())
+}

@@ -1,0 +1,30 @@
+package store
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRowsAreSortedHoweverLongTheirKeysAreAlike(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for alike := range 30 {
+		table, keys := new(layer).newTable(plain, 0), map[string]bool{}
+		for range 3000 {
+			key := append([]byte{plain}, make([]byte, alike)...)
+			for range rng.IntN(12) {
+				key = append(key, byte(rng.IntN(1<<rng.IntN(9))))
+			}
+			table.set(key, nil, 0)
+			keys[string(key)] = true
+		}
+		var got []string
+		for _, e := range table.sorted(func(cell) bool { return true }, func() {}) {
+			got = append(got, string(table.cell(e.row).key()))
+		}
+		require.Equal(t, slices.Sorted(maps.Keys(keys)), got)
+	}
+}
