@@ -46,8 +46,7 @@ func (s *Store) Purge(rows int) (more bool) {
 	if c.purgeFrom == nil {
 		return false
 	}
-	it, err := s.disk.db.NewIter(nil)
-	s.check(err)
+	it := s.iterate(nil)
 	defer it.Close()
 	var next []byte
 	for it.SeekGE(c.purgeFrom); it.Valid() && it.Key()[0] < Local; it.Next() {

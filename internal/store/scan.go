@@ -128,7 +128,7 @@ type diskCursor struct {
 
 func (c *diskCursor) seek(key []byte) []byte {
 	if c.it == nil {
-		c.it = c.store.openTable(c.table)
+		c.it = c.store.iterate(tableBounds(c.table))
 	}
 	return c.arrive(c.it.SeekGE(key))
 }

@@ -162,7 +162,7 @@ func (s *Store) read(key []byte) []byte {
 	}
 	it := s.readers[key[0]]
 	if it == nil {
-		it = s.openTable(key[0])
+		it = s.iterate(tableBounds(key[0]))
 		s.readers[key[0]] = it
 	}
 	// Pebble would keep the key, and so move every caller's to the heap.
@@ -180,9 +180,12 @@ func (s *Store) read(key []byte) []byte {
 	return value
 }
 
-func (s *Store) openTable(table byte) *pebble.Iterator {
-	it, err := s.disk.db.NewIter(tableBounds(table))
-	s.check(err)
+// iterate does not look for a failure of other work, since a panic would leave the iterator open.
+func (s *Store) iterate(bounds *pebble.IterOptions) *pebble.Iterator {
+	it, err := s.disk.db.NewIter(bounds)
+	if err != nil {
+		s.check(err)
+	}
 	return it
 }
 
