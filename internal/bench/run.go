@@ -66,8 +66,6 @@ type run struct {
 	watched watchList
 	// nextWatch is the Unix time, in nanoseconds, from which another shipment may be followed.
 	nextWatch atomic.Int64
-	// strainedUntil, likewise, is when the generator may be taken to keep up with its plan again.
-	strainedUntil atomic.Int64
 
 	// cohorts lists every instance that this generator tried to start.
 	cohorts []*cohort

@@ -14,9 +14,6 @@ import (
 // Arrivals beyond it are not sent, and count as timed out.
 const mostUnanswered = 200_000
 
-// strainDelay is how late an arrival is sent by a generator that is short of CPU.
-const strainDelay = 15 * time.Millisecond
-
 // A schedule is one generator's Poisson arrivals.
 type schedule struct {
 	rate         float64
@@ -68,7 +65,7 @@ func (r *run) offer(m *meter, s schedule, k kind, c *cohort, send func(i int, pl
 		}
 		room <- struct{}{}
 		unanswered.Go(func() {
-			r.noteSendingDelay(m, time.Since(planned))
+			m.time(sendingDelay, time.Since(planned))
 			m.add(countOffered, 1)
 			key, err := send(i, planned)
 			if err == nil {
@@ -81,13 +78,6 @@ func (r *run) offer(m *meter, s schedule, k kind, c *cohort, send func(i int, pl
 			<-room
 		})
 	}
-}
-
-func (r *run) noteSendingDelay(m *meter, delay time.Duration) {
-	if delay > strainDelay {
-		r.strainedUntil.Store(time.Now().Add(strainDelay).UnixNano())
-	}
-	m.time(sendingDelay, delay)
 }
 
 func (r *run) offerShipments(m *meter, s schedule, c *cohort) {

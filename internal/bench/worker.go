@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	pollWait       = time.Second
 	// lease is also how long a job that is not of this run is kept from its own workers.
 	lease = 20 * time.Second
+	// A generator is short of CPU while its goroutines wait strainDelay for their turn.
+	strainDelay, strainPause = time.Millisecond, 50 * time.Millisecond
 
 	// A shipment's view is read once in each of its waits: for customs and for a timer.
 	firstViewAfter  = customsDelay / 2
@@ -59,7 +62,7 @@ type worker struct {
 	meter   *meter
 	door    door
 	jobType string
-	// yields says that it takes no more jobs while the generator is behind its plan, or the
+	// yields says that it takes no more jobs while the generator is short of CPU, or the
 	// shipments' latency would be that of the generator.
 	yields bool
 	room   *semaphore.Weighted
@@ -72,9 +75,14 @@ func (r *run) employ(polling context.Context, w *worker) {
 	}
 }
 
-func (r *run) awaitEase() {
-	for time.Now().UnixNano() < r.strainedUntil.Load() {
-		time.Sleep(strainDelay/2 + rand.N(strainDelay))
+// awaitEase returns once a goroutine that goes to the end of the scheduler's queue is soon back.
+func awaitEase(ctx context.Context) {
+	for ctx.Err() == nil {
+		queued := time.Now()
+		if runtime.Gosched(); time.Since(queued) < strainDelay {
+			return
+		}
+		time.Sleep(rand.N(strainPause))
 	}
 }
 
@@ -83,7 +91,7 @@ func (r *run) poll(polling context.Context, w *worker) {
 	activation := client.ActivateJobsRequest{Type: jobType, Worker: "bench-" + r.run, Timeout: lease, MaxJobs: jobsPerPoll, RequestTimeout: pollWait}
 	for pause := firstPause; room.Acquire(polling, jobsPerPoll) == nil; {
 		if w.yields {
-			r.awaitEase()
+			awaitEase(polling)
 		}
 		sent := time.Now()
 		// A poll is never cut short, or its jobs would wait out their leases.
@@ -128,15 +136,14 @@ func (r *run) work(ctx context.Context, m *meter, job client.Job, received time.
 	if it.role == stored || it.role == stranded {
 		k = kindBurst
 	}
-	if _, err := r.send(m, request{k, it, received, true, complete}); err != nil || job.Type != bookCarrier {
-		return
-	}
-	switch it.role {
-	case stored, stranded:
+	switch _, err := r.send(m, request{k, it, received, true, complete}); {
+	case err != nil:
+	case k == kindBurst:
 		m.sample(burstDone, float64(time.Now().UnixMilli()))
-	case parked:
+	case job.Type != bookCarrier:
+	case it.role == parked:
 		r.clearCustoms(m, it, time.Now())
-	case travelling:
+	case it.role == travelling:
 		r.carryOn(m, it, job.InstanceKey)
 	}
 }
