@@ -27,6 +27,7 @@ const (
 	Tail
 	Standing
 	relayed
+	Patch
 	kinds
 )
 

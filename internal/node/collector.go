@@ -72,6 +72,7 @@ func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.gauge("replica_waiting", "Whether this replica must hear from other nodes before it trusts its disk.", oneIf(len(r.Awaited) > 0))
 	s.gauge("replica_term", "The Raft term.", float64(r.Term))
 	s.gauge("replica_applied_index", "The last entry applied.", float64(r.Applied))
+	s.counter("replica_patched_entries_total", "Entries for which a follower took its leader's rows instead of running them.", float64(r.Patched))
 	s.gauge("replica_delay_seconds", "How long the oldest unapplied entry has waited.", r.Delay.Seconds())
 	s.gauge("replica_view_lag_changes", "Commits that its view has yet to take in.", float64(viewLag))
 	s.gauge("replica_timer_lateness_seconds", "How far a leader's timers are behind.", oneIf(r.Leading)*r.Lateness.Seconds())

@@ -39,6 +39,7 @@ type applier struct {
 	// The entry being applied: when it was handed over, and giveWay if there is no hurry.
 	handed  time.Duration
 	giveWay func()
+	patching
 	// These say which flags were set when the replica was opened.
 	wasLost, wasInstalling, wasHollow bool
 
@@ -50,6 +51,7 @@ type applier struct {
 	hurry       atomic.Bool
 	clockOffset atomic.Int64
 	lateness    atomic.Int64
+	patched     atomic.Uint64
 	rank        atomic.Int32
 }
 
@@ -205,9 +207,11 @@ func (a *applier) applyCommitted(e committedEntry) {
 		return
 	}
 	a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+	a.tendPatch(e.Entry)
 	if e.lead && !a.decision.sealed {
 		a.machine.Lead()
 		a.leading = true
+		a.beginPatches()
 	}
 }
 
@@ -235,6 +239,7 @@ func (a *applier) stopLeading() {
 	if a.leading {
 		a.leading = false
 		a.lateness.Store(0)
+		a.endPatches()
 		a.machine.Follow()
 	}
 }

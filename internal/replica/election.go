@@ -94,6 +94,7 @@ func (r *run) stand() {
 }
 
 func (r *run) tick() {
+	r.workOffBacklog()
 	r.notePace()
 	r.applier.rank.Store(r.rank())
 	if r.fitTicks++; !r.fit() {

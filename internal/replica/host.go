@@ -46,6 +46,8 @@ type Config struct {
 	Store store.Options
 	// A store is checkpointed at least this often.
 	CheckpointEvery time.Duration
+	// A leader sends a patch this long after the first entry in it, or with zero none.
+	PatchEvery time.Duration
 	// TrustDisks declares that a disk is never replaced by an older copy of itself.
 	TrustDisks bool
 	// Established says that this node leads a move's first heir, and Abandoned that it leads a
@@ -114,6 +116,7 @@ func NewHost(config Config) (*Host, error) {
 	}
 	h.turnFunc = h.turn
 	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
+	h.Mesh.HandleBytes(mesh.Patch, h.receivePatch)
 	mesh.Handle(h.Mesh, mesh.Probe, func(from uint64, p *wire.Probe) {
 		if g := h.sharedWith(from, p.Group); g != nil {
 			g.receiveProbe(from, p)
@@ -197,7 +200,9 @@ type Status struct {
 	// Lateness is what a leader's machine last reported.
 	Lateness time.Duration
 	Applied  uint64
-	Store    store.Health
+	// Patched counts the entries for which it took the leader's rows, since it was opened.
+	Patched uint64
+	Store   store.Health
 }
 
 // Status describes the node's replicas, by group, but for those that a move has yet to
@@ -209,6 +214,7 @@ func (h *Host) Status() []Status {
 			continue
 		}
 		s := Status{Group: g.ID, Trouble: g.trouble(), Store: g.vitals.Health, Lateness: time.Duration(g.applier.lateness.Load())}
+		s.Patched = g.applier.patched.Load()
 		if s.Awaited = slices.Clone(g.proof.awaited); g.stranded() {
 			s.Awaited = g.others()
 		}

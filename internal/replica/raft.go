@@ -39,6 +39,7 @@ type run struct {
 	election
 	intake
 	pace
+	backlog
 }
 
 func (g *group) start() {
@@ -115,6 +116,7 @@ func (r *run) observe() {
 	if leading && !r.leading {
 		r.logger.Info("leading", "term", r.term)
 		r.leading, r.intake = true, intake{opening: r.Preamble}
+		r.briskAt = r.host.Runtime.Now() // Its entries waited for patches, not for the core.
 	}
 }
 
@@ -157,22 +159,16 @@ func (r *run) apply(m *raftpb.Message) {
 		_ = r.raft.Step(m.Responses[0]) // They come again once it is reopened.
 		return
 	}
-	work := make([]committedEntry, len(m.Entries))
-	for i, entry := range m.Entries {
-		work[i] = committedEntry{Entry: entry, replies: r.takeReplies(entry)}
+	for _, entry := range m.Entries {
+		e := committedEntry{Entry: entry, replies: r.takeReplies(entry)}
 		if r.leading && !r.serving && entry.GetTerm() == r.term {
-			r.serving, work[i].lead = true, true
+			r.serving, e.lead = true, true
 			r.stamp()
 		}
+		r.waiting = append(r.waiting, waitingEntry{committedEntry: e, until: r.expectedBy})
 	}
-	last := m.Entries[len(m.Entries)-1].GetIndex()
-	r.handed = last
-	r.applier.apply(work, func() {
-		r.applied = last
-		r.notePace()
-		_ = r.raft.Step(m.Responses[0])
-		r.host.wake()
-	})
+	r.waiting[len(r.waiting)-1].response = m.Responses[0]
+	r.workOffBacklog()
 }
 
 // hasteOf lets news of a commit wait for other traffic: only a follower's apply

@@ -111,20 +111,29 @@ type model struct {
 
 // Open returns the shard that rows hold, which may be none yet.
 func Open(rows *store.Store, config Config) (*Shard, error) {
-	s := &Shard{
-		Config:    config,
-		rows:      rows,
-		meta:      load[record.Meta](rows, in(tableMeta)),
-		dmnFiles:  map[uint64]*dmnFile{},
-		models:    map[uint64]*model{},
-		instances: newInstanceCache(config.CacheBytes),
+	s := &Shard{Config: config, rows: rows, dmnFiles: map[uint64]*dmnFile{}, models: map[uint64]*model{}}
+	if meta := load[record.Meta](rows, in(tableMeta)); meta != nil && meta.Format != format {
+		return nil, fmt.Errorf("the shard is in format %d and this build knows only %d: run a newer build", meta.Format, format)
+	}
+	s.Reload()
+	return s, nil
+}
+
+// Reload is for rows that were written from outside. It forgets all but the models, which never change.
+func (s *Shard) Reload() {
+	*s = Shard{
+		Config:    s.Config,
+		Behaviour: s.Behaviour,
+		rows:      s.rows,
+		listener:  s.listener,
+		dmnFiles:  s.dmnFiles,
+		models:    s.models,
+		meta:      load[record.Meta](s.rows, in(tableMeta)),
+		instances: newInstanceCache(s.CacheBytes),
 		interests: map[string]*record.Interest{},
 	}
 	if s.meta == nil {
 		s.meta = &record.Meta{Format: format, Settings: &record.Settings{}, TimerFloor: Never, SweepFloor: Never, Width: s.width()}
-	}
-	if s.meta.Format != format {
-		return nil, fmt.Errorf("the shard is in format %d and this build knows only %d: run a newer build", s.meta.Format, format)
 	}
 	if s.meta.Generation != s.Generation {
 		s.meta.Generation, s.meta.Block = s.Generation, s.meta.Block+restoreGap
@@ -137,7 +146,6 @@ func Open(rows *store.Store, config Config) (*Shard, error) {
 		return nil
 	}
 	s.loadPasses()
-	return s, nil
 }
 
 // Begin starts a commit at a moment known only to lie between earliest and

@@ -55,6 +55,8 @@ func plainPlan(seed uint64, size int) plan {
 		sizes: engine.Sizes{
 			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,
 			LogSegment: 16 << 10, LogSpare: 64 << 10, RelayFrom: engine.DefaultSizes.RelayFrom,
+			// Without patches, the replicas' digests show whether each gets the same rows from the log.
+			PatchEvery: []time.Duration{0, 100 * time.Millisecond, 20 * time.Millisecond}[seed%3],
 		},
 		linkLatency: 500 * time.Microsecond, syncLatency: 2 * time.Millisecond,
 		storyGap: 300 * time.Millisecond, lostReplies: 0.03,
@@ -88,6 +90,7 @@ func drawPlan(seed uint64) plan {
 			}
 		}
 	}
+	p.sizes.PatchEvery = oneOf(r, 0, 10*ms, 100*ms, 400*ms)
 	return p
 }
 

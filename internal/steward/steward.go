@@ -1,6 +1,7 @@
 // Package steward runs one shard on its replica. On every replica it applies
-// commands and keeps the view going. On the leader it also does what the shard's
-// effects ask: it answers callers, sends mail, leases jobs and wakes for timers.
+// commands, or takes in the leader's patches, and keeps the view going. On the leader it
+// also does what the shard's effects ask: it answers callers, sends mail, leases jobs and
+// wakes for timers.
 //
 // All that a leader keeps here can be lost. The next one finds it again in the rows.
 package steward
@@ -161,4 +162,18 @@ func (s *Steward) Lead() { s.lead = newLead(s) }
 func (s *Steward) Follow() {
 	s.lead.end()
 	s.lead = nil
+}
+
+// Record implements replica.Patcher.
+func (s *Steward) Record(on bool) { s.view.Tell(on) }
+
+// TakeNews implements replica.Patcher.
+func (s *Steward) TakeNews() []byte { return s.view.TakeNews() }
+
+// Patched implements replica.Patcher.
+func (s *Steward) Patched(news []byte) {
+	clear(s.leases) // The shard has had another leader, and this replica no longer hears which jobs end.
+	s.shard.Reload()
+	s.view.HearNews(news)
+	s.tendView()
 }

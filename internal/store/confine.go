@@ -56,7 +56,7 @@ func (s *Store) Purge(rows int) (more bool) {
 		}
 		value, err := it.ValueAndErr()
 		if s.check(err); c.hides(it.Key(), value) {
-			s.Delete(it.Key())
+			s.set(it.Key(), nil, 0) // Not for a patch, since each replica purges by itself.
 		}
 	}
 	s.check(it.Error())

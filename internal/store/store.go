@@ -101,6 +101,11 @@ type Store struct {
 	// flushed says that Fork has begun a checkpoint.
 	flushed bool
 
+	// recorder is nil unless writes are recorded for patches.
+	recorder *recorder
+	// fetched is never read; see layer.fetch.
+	fetched byte
+
 	strict bool
 	scans  int
 	seek   []byte
@@ -146,13 +151,21 @@ func Open(dir string, opts Options) (*Store, error) {
 // not be modified, and is valid until the row is next written or deleted.
 func (s *Store) Get(key []byte) []byte {
 	s.check(nil)
+	if value, ok := s.inMemory(key); ok {
+		return value
+	}
+	return s.read(key)
+}
+
+// inMemory is Get, if the disk is not needed for it.
+func (s *Store) inMemory(key []byte) (value []byte, ok bool) {
 	hash := hashKey(key)
 	for _, l := range [...]*layer{s.active, s.frozen, s.recent} {
 		if c := l.find(key, hash); c != nil {
-			return c.value()
+			return c.value(), true
 		}
 	}
-	return s.read(key)
+	return nil, false
 }
 
 // read goes through an iterator because Pebble's Get skips the filters of the bottom level.
@@ -221,6 +234,11 @@ func (s *Store) write(key, value []byte, flags byte) {
 	if s.strict {
 		s.confined.mustKeep(bytes.Clone(key), bytes.Clone(value))
 	}
+	s.record(key, value, flags)
+	s.set(key, value, flags)
+}
+
+func (s *Store) set(key, value []byte, flags byte) {
 	t := s.active.tables[key[0]]
 	if t == nil {
 		t = s.active.newTable(key[0], s.lastRows[key[0]])

@@ -24,15 +24,25 @@ const (
 // hear is all that the view does on the way of a write. It notes an instance's entry
 // while the instance is at hand, which saves folding its journal once more.
 func (v *View) hear(key uint64, inst *process.Instance) {
+	from := len(v.heard.entries)
 	switch {
-	case v.deaf:
-	case len(v.heard.notes) >= maxHeard:
-		v.heard, v.deaf = batch{}, true
+	case !v.listening():
+		v.tell(key, nil)
+		return
 	case inst != nil && inst.Breadth() > maxOutlined:
 		v.heard.add(key, nil)
 	default:
 		v.heard.add(key, inst)
 	}
+	v.tell(key, v.heard.entries[from:])
+}
+
+// listening reports whether there is room for another step.
+func (v *View) listening() bool {
+	if len(v.heard.notes) >= maxHeard {
+		v.heard, v.deaf = batch{}, true
+	}
+	return !v.deaf
 }
 
 // A batch gathers updates of the index.
@@ -56,6 +66,11 @@ func (b *batch) add(key uint64, inst *process.Instance) {
 	if inst != nil {
 		b.outline(inst)
 	}
+	b.note(key, from)
+}
+
+// note says that the entries from a place on are an instance's.
+func (b *batch) note(key uint64, from int) {
 	b.notes = append(b.notes, note{keys.Age(key), uint32(len(b.notes)), uint32(from), uint32(len(b.entries))})
 }
 

@@ -41,6 +41,8 @@ type View struct {
 	unheard uint64
 	deaf    bool
 	changes []shard.Change
+	// news is nil unless the view tells others what it hears.
+	news []byte
 }
 
 // Open returns the view of s that rows hold, and has it listen to s.

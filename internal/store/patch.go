@@ -1,0 +1,210 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A patch is the net writes of a stretch of time, for another store that has the rows
+// which this one had at its beginning. It leaves out the Local tables, and is a series of
+//
+//	| action: 1 | kept: uvarint | key | the value after its first kept bytes |
+//
+// where the last two are preceded by their lengths. A journal only grows, so its row is
+// sent whole once and then step by step.
+const (
+	actionPut = iota
+	actionInsert
+	actionDelete
+	// actionNone marks, in a recorder, a write that a later one has replaced.
+	actionNone
+)
+
+const (
+	// minKept is the least value that is worth comparing with the one before.
+	minKept = 64
+	// fetchedTogether is how many of a patch's rows are brought into the processor's cache at once.
+	fetchedTogether = 32
+	// maxRecorded bounds a recorder's memory.
+	maxRecorded = 4 << 20
+	// maxBytesPerWrite is the mean beyond which sending the rows costs more than working them out again.
+	maxBytesPerWrite = 160
+)
+
+type recorder struct {
+	// data is laid out as a patch.
+	data []byte
+	// latest finds the last write of a key by its hash: one more than its place in data.
+	// A collision only costs a write that could have been left out.
+	latest [8 << 10]uint32
+	// size is that of the writes that still count, and calls how many there were in all.
+	size, calls int
+}
+
+type patchRow struct {
+	action    byte
+	kept      int
+	key, rest []byte
+}
+
+// Record begins or ends the recording of writes for TakePatch.
+func (s *Store) Record(on bool) {
+	if s.recorder = nil; on {
+		s.recorder = new(recorder)
+	}
+}
+
+// RecordedBytes returns how much has been recorded since the last patch was taken.
+func (s *Store) RecordedBytes() int { return len(s.recorder.data) }
+
+// record is called before the write is made.
+func (s *Store) record(key, value []byte, flags byte) {
+	r := s.recorder
+	if r == nil || key[0] >= Local || len(r.data) > maxRecorded {
+		return
+	}
+	row := patchRow{key: key}
+	switch {
+	case value == nil:
+		row.action = actionDelete
+	case flags&fresh != 0:
+		row.action = actionInsert
+	case len(value) >= minKept:
+		// A row that is only on the disk is sent whole, which spares the others reading it.
+		old, _ := s.inMemory(key)
+		row.kept = sharedPrefix(old, value)
+	}
+	r.add(row, value)
+}
+
+func sharedPrefix(a, b []byte) int {
+	n, end := 0, min(len(a), len(b))
+	for n+8 <= end && binary.LittleEndian.Uint64(a[n:]) == binary.LittleEndian.Uint64(b[n:]) {
+		n += 8
+	}
+	for n < end && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+func (r *recorder) add(row patchRow, value []byte) {
+	r.calls++
+	latest := &r.latest[xxhash.Sum64(row.key)%uint64(len(r.latest))]
+	if at := int(*latest) - 1; at >= 0 {
+		if before, size := readRow(r.data[at:]); bytes.Equal(before.key, row.key) {
+			r.data[at], r.size = actionNone, r.size-size
+			if row = row.after(before); row.action == actionNone {
+				*latest = 0
+				return
+			}
+		}
+	}
+	from := len(r.data)
+	r.data = binary.AppendUvarint(append(r.data, row.action), uint64(row.kept))
+	r.data = appendField(appendField(r.data, row.key), value[row.kept:])
+	*latest, r.size = uint32(from+1), r.size+len(r.data)-from
+}
+
+// after returns the one write that stands for an earlier one and this.
+func (row patchRow) after(before patchRow) patchRow {
+	switch row.kept = min(row.kept, before.kept); {
+	case before.action == actionInsert && row.action == actionDelete:
+		row.action = actionNone
+	case before.action == actionInsert:
+		row.action = actionInsert
+	case row.action == actionInsert:
+		row.action = actionPut
+	}
+	return row
+}
+
+// TakePatch returns the writes since it or Record was last called, unless they are too large to be worth sending.
+func (s *Store) TakePatch() (patch []byte, ok bool) {
+	r := s.recorder
+	if ok = len(r.data) <= maxRecorded && r.size <= r.calls*maxBytesPerWrite; ok {
+		patch = make([]byte, 0, r.size)
+		for data := r.data; len(data) > 0; {
+			row, size := readRow(data)
+			if row.action != actionNone {
+				patch = append(patch, data[:size]...)
+			}
+			data = data[size:]
+		}
+	}
+	clear(r.latest[:])
+	r.data, r.size, r.calls = r.data[:0], 0, 0
+	return patch, ok
+}
+
+// Patch makes the writes of another store's patch.
+func (s *Store) Patch(patch []byte) {
+	var value []byte
+	for rows := make([]patchRow, 0, fetchedTogether); len(patch) > 0; rows = rows[:0] {
+		for len(patch) > 0 && len(rows) < fetchedTogether {
+			row, size := readRow(patch)
+			rows, patch = append(rows, row), patch[size:]
+		}
+		s.fetched += s.active.fetch(rows)
+		for _, row := range rows {
+			value = s.patchRow(row, value)
+		}
+	}
+}
+
+// fetch has the processor load the slots and cells of some rows all at once, instead of
+// waiting for each in its turn. The result only keeps the compiler from dropping the loads.
+func (l *layer) fetch(rows []patchRow) (sum byte) {
+	var places [fetchedTogether]*slot
+	var found [fetchedTogether]slot
+	var hashes [fetchedTogether]uint32
+	for i, row := range rows {
+		if places[i], hashes[i] = &found[i], hashKey(row.key); l.tables[row.key[0]] != nil {
+			slots := l.tables[row.key[0]].slots
+			places[i] = &slots[hashes[i]&uint32(len(slots)-1)]
+		}
+	}
+	for i := range rows {
+		found[i] = *places[i]
+	}
+	for i := range rows {
+		if s := found[i]; s.row != 0 && s.hash == hashes[i] {
+			c := l.arena.cell(s.row)
+			for at := 0; at <= rows[i].kept && at < len(c); at += 64 {
+				sum += c[at]
+			}
+		}
+	}
+	return sum
+}
+
+// patchRow returns scratch, which may have grown.
+func (s *Store) patchRow(row patchRow, scratch []byte) []byte {
+	switch {
+	case row.action == actionDelete:
+		s.Delete(row.key)
+	case row.action == actionInsert:
+		s.Insert(row.key, row.rest)
+	case row.kept == 0:
+		s.Put(row.key, row.rest)
+	default:
+		old := s.Get(row.key)
+		if len(old) < row.kept { // Either store may be the wrong one, so this one is not given up as damaged.
+			panic(fmt.Sprintf("store: a patch keeps %d bytes of %q, which has %d", row.kept, string(row.key), len(old)))
+		}
+		scratch = append(append(scratch[:0], old[:row.kept]...), row.rest...)
+		s.Put(row.key, scratch)
+	}
+	return scratch
+}
+
+// readRow returns the first write in b, and how many bytes it has there.
+func readRow(b []byte) (row patchRow, size int) {
+	kept, n := binary.Uvarint(b[1:])
+	key, more := cutField(b[1+n:])
+	rest, more := cutField(more)
+	return patchRow{b[0], int(kept), key, rest}, len(b) - len(more)
+}

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func recording(t *testing.T) *Store {
+	s := open(t, vfs.NewMem())
+	s.Record(true)
+	return s
+}
+
+func patchOf(t *testing.T, s *Store) []byte {
+	t.Helper()
+	patch, ok := s.TakePatch()
+	require.True(t, ok)
+	return patch
+}
+
+// writeAtRandom mostly keeps some beginning of the row that is there.
+func writeAtRandom(s *Store, rng *rand.Rand, keys int) {
+	key := numbered([]byte{plain, queue}[rng.IntN(2)], rng.IntN(keys))
+	old := s.Get(key)
+	value := append(bytes.Clone(old[:max(0, len(old)-rng.IntN(80))]), bytes.Repeat([]byte{byte(rng.IntN(3))}, rng.IntN(100))...)
+	switch {
+	case rng.IntN(5) == 0:
+		s.Delete(key)
+	case old == nil && rng.IntN(2) == 0:
+		s.Insert(key, value)
+	default:
+		s.Put(key, value)
+	}
+}
+
+func TestPatchesGiveAnotherStoreTheSameRows(t *testing.T) {
+	// The many keys share places in the recorder's table.
+	for _, keys := range []int{3, 50, 2000} {
+		rng := rand.New(rand.NewPCG(uint64(keys), 0))
+		leader, follower := recording(t), open(t, vfs.NewMem())
+		follower.strict = true
+		for range 60 {
+			for range rng.IntN(4 * keys) {
+				writeAtRandom(leader, rng, keys)
+			}
+			follower.Patch(patchOf(t, leader))
+			require.Equal(t, contents(leader), contents(follower))
+			if rng.IntN(2) == 0 {
+				checkpoint(t, []*Store{leader, follower}[rng.IntN(2)])
+			}
+		}
+	}
+}
+
+func TestAPatchHasOnlyWhatChanged(t *testing.T) {
+	s, journal := open(t, vfs.NewMem()), make([]byte, 1000)
+	s.Put(numbered(plain, 1), journal)
+	s.Record(true)
+	s.Insert(numbered(queue, 1), journal[:100])
+	s.Delete(numbered(queue, 1))
+	s.Put(numbered(3|Local, 1), journal)
+	require.Empty(t, patchOf(t, s))
+
+	s.Put(numbered(plain, 1), append(journal, "a step"...))
+	s.Put(numbered(plain, 1), append(journal, "a step, and another"...))
+	patch := patchOf(t, s)
+	row, size := readRow(patch)
+	require.Len(t, patch, size)
+	require.Equal(t, "a step, and another", string(row.rest))
+}
+
+func TestLargeRowsMakeNoPatch(t *testing.T) {
+	s := recording(t)
+	s.Put(numbered(plain, 1), make([]byte, 10<<10))
+	_, ok := s.TakePatch()
+	require.False(t, ok)
+
+	for i := range maxRecorded / 50 {
+		s.Put(numbered(plain, i), make([]byte, 100))
+	}
+	require.Less(t, s.RecordedBytes(), maxRecorded+200)
+	_, ok = s.TakePatch()
+	require.False(t, ok)
+
+	s.Delete(numbered(plain, 1))
+	require.NotEmpty(t, patchOf(t, s))
+}

@@ -1,0 +1,40 @@
+package view
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAFollowerGetsItsLeadersIndexFromTheNews(t *testing.T) {
+	for name, spoil := range map[string]func(leader *fixture, news []byte){
+		"as it is":          func(*fixture, []byte) {},
+		"of another format": func(_ *fixture, news []byte) { news[0]++ },
+		"of a deaf leader":  func(leader *fixture, _ []byte) { leader.deaf = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			leader, follower := newFixture(t), newFixture(t)
+			leader.store.Record(true)
+			leader.Tell(true)
+			for range 3 {
+				started := leader.startOrders(100)
+				leader.cancel(started[0])
+				leader.complete(leader.jobs(started[1])[0])
+				rows, ok := leader.store.TakePatch()
+				require.True(t, ok)
+				news := leader.TakeNews()
+				spoil(leader, news)
+				follower.store.Patch(rows)
+				follower.shard.Reload()
+				follower.HearNews(news)
+			}
+			leader.settle()
+			follower.Follow()
+			require.True(t, follower.Reflects(leader.shard.LastChange()))
+			require.EqualValues(t, 3*99, follower.active())
+			for _, key := range leader.indexRows() {
+				require.Equal(t, leader.store.Get(key), follower.store.Get(key))
+			}
+		})
+	}
+}
