@@ -160,7 +160,8 @@ func (m *Mesh) hasten(p *peer) {
 	if len(m.urgent) == 0 {
 		m.Loop.Post(m.flushUrgent)
 	}
-	p.directUntil = m.Runtime.Now() + directFor
+	p.urgentAt = m.Runtime.Now()
+	p.directUntil = p.urgentAt + directFor
 	p.isUrgent, m.urgent = true, append(m.urgent, p)
 }
 

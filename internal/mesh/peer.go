@@ -19,8 +19,8 @@ type peer struct {
 	lastFlush         time.Duration
 	isUrgent, lingers bool
 	// carries says that the frame holds frames of others, and so must not be relayed itself.
-	carries, isOnward bool
-	directUntil       time.Duration
+	carries               bool
+	urgentAt, directUntil time.Duration
 
 	// Its latest frame, to be echoed.
 	boot          uint64

@@ -19,9 +19,7 @@ const (
 
 type relaying struct {
 	usesRelays bool
-	// onward has the peers for which other nodes' frames wait.
-	onward   []*peer
-	passedOn uint64
+	passedOn   uint64
 }
 
 // Relayed counts the frames that this node has passed on for others.
@@ -69,21 +67,5 @@ func (m *Mesh) receiveRelayed(from uint64, frame []byte) {
 	}
 	p.carries = true
 	m.passedOn++
-	m.SendBytes(h.to, relayed, Later, func(outer []byte) []byte { return append(outer, frame...) })
-	if p.isOnward {
-		return
-	}
-	if len(m.onward) == 0 {
-		m.Loop.After(m.Beat()/2, m.passOn)
-	}
-	p.isOnward, m.onward = true, append(m.onward, p)
-}
-
-func (m *Mesh) passOn() {
-	for _, p := range m.onward {
-		if p.isOnward = false; p.carries {
-			m.flush(p)
-		}
-	}
-	m.onward = m.onward[:0]
+	m.SendBytes(h.to, relayed, Soon, func(outer []byte) []byte { return append(outer, frame...) })
 }

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 )
 
@@ -29,6 +30,7 @@ func (m *Mesh) Prompt() {
 	if now := m.Runtime.Now(); now-m.lastPrompt >= m.Beat()/2 {
 		m.lastPrompt = now
 		m.round()
+		m.awaitRound()
 	}
 }
 
@@ -50,10 +52,13 @@ func (m *Mesh) awaitRound() {
 	})
 }
 
-// untilRound allows a prompt that is expected to be a little late.
+// untilRound allows a prompt that is expected to be a little late. What is relayed waits
+// for two rounds, so there is then one more between the prompts.
 func (m *Mesh) untilRound() time.Duration {
 	now, beat := m.Runtime.Now(), m.Beat()
-	if m.lastRound == m.lastPrompt {
+	if m.usesRelays {
+		beat = beat * 3 / 5
+	} else if m.lastRound == m.lastPrompt {
 		beat += beat / 2
 	}
 	return m.lastRound + beat - now
@@ -66,9 +71,11 @@ func (m *Mesh) round() {
 	m.lastRound = m.Runtime.Now()
 	m.breadth += (float64(len(m.lingering)) - m.breadth) / 4
 	m.sendByRelays()
-	for _, p := range m.lingering {
-		p.lingers = false
-		m.flushIfAny(p)
-	}
-	m.lingering = m.lingering[:0]
+	m.lingering = slices.DeleteFunc(m.lingering, func(p *peer) bool {
+		// Raft's next packet to it will come soon enough.
+		if p.lingers = m.usesRelays && !p.carries && p.frame != nil && m.lastRound-p.urgentAt < m.Beat(); !p.lingers {
+			m.flushIfAny(p)
+		}
+		return !p.lingers
+	})
 }

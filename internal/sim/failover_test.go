@@ -220,7 +220,7 @@ func TestADeadRelayCostsNoAnswer(t *testing.T) {
 }
 
 // The node that has relayed most is killed, while starts between the others go through it.
-func TestLosingARelayOfTheGridCostsAMoment(t *testing.T) {
+func TestLosingABusyRelayCostsAMoment(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "12-nodes", func(t *testing.T, seed uint64) {
 		p := reliablePlan(seed, 12)

@@ -94,7 +94,7 @@ func drawPlan(seed uint64) plan {
 	return p
 }
 
-// drawRelayingPlan has enough nodes for a grid, and relays whatever can be relayed.
+// drawRelayingPlan has nodes that share no shard, and relays whatever can be relayed.
 func drawRelayingPlan(seed uint64) plan {
 	p, r := drawPlan(seed), rand.New(rand.NewPCG(seed, 3))
 	if r.IntN(3) == 0 {
