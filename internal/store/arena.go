@@ -17,8 +17,9 @@ import (
 type arena struct {
 	chunks [][]byte
 	// open is the chunk that cells are being cut from.
-	open  int
-	free  map[int][]rowID
+	open int
+	// free has the cells that have been given up, by the classes of their sizes.
+	free  [][]rowID
 	bytes int
 }
 
@@ -48,6 +49,12 @@ func cellSize(key, value []byte) int {
 	need := headerBytes + len(key) + len(value)
 	step := max(cellAlign, 1<<bits.Len(uint(need))>>4)
 	return (need + step - 1) &^ (step - 1)
+}
+
+// classOf numbers the sizes of cells, of which there are eight to each doubling.
+func classOf(size int) int {
+	shift := max(0, bits.Len(uint(size/cellAlign))-4)
+	return 8*shift + size/cellAlign>>shift
 }
 
 // A cell is a row's bytes, and whatever follows them.
@@ -107,8 +114,9 @@ func (a *arena) add(key, value []byte, flags byte) rowID {
 }
 
 func (a *arena) allocate(size int) rowID {
-	if spare := a.free[size]; len(spare) > 0 {
-		a.free[size] = spare[:len(spare)-1]
+	if class := classOf(size); class < len(a.free) && len(a.free[class]) > 0 {
+		spare := a.free[class]
+		a.free[class] = spare[:len(spare)-1]
 		return spare[len(spare)-1]
 	}
 	if len(a.chunks) == maxChunks {
@@ -129,13 +137,13 @@ func (a *arena) allocate(size int) rowID {
 }
 
 func (a *arena) release(id rowID) {
-	if a.free == nil {
-		a.free = map[int][]rowID{}
-	}
 	c := a.cell(id)
 	c[flagsAt] = 0
-	size := c.size()
-	a.free[size] = append(a.free[size], id)
+	class := classOf(c.size())
+	for len(a.free) <= class {
+		a.free = append(a.free, nil)
+	}
+	a.free[class] = append(a.free[class], id)
 }
 
 // snapshot returns a copy for reading, which later writes leave alone.

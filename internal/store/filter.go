@@ -49,22 +49,20 @@ func (l *line) add(p fingerprint) {
 	}
 }
 
-// anyHas goes through the lines word by word, so that the processor fetches them all at once.
+// maxLines is more than there are levels and sublevels before starts are refused.
+const maxLines = 32
+
+// anyHas goes through up to maxLines word by word, so that the processor fetches them all at once.
 func anyHas(lines []*line, p fingerprint) bool {
-	for some := range slices.Chunk(lines, 64) {
-		left := ^uint64(0)
-		for word, places := 0, p.places(); word < lineBytes && left != 0; word, places = word+8, places>>6 {
-			have := uint64(0)
-			for _, l := range some {
-				have = have<<1 | binary.LittleEndian.Uint64(l[word:])>>(places&63)&1
-			}
-			left &= have
+	left := ^uint32(0)
+	for word, places := 0, p.places(); word < lineBytes && left != 0; word, places = word+8, places>>6 {
+		have := uint32(0)
+		for _, l := range lines {
+			have = have<<1 | uint32(binary.LittleEndian.Uint64(l[word:])>>(places&63)&1)
 		}
-		if left != 0 {
-			return true
-		}
+		left &= have
 	}
-	return false
+	return left != 0
 }
 
 // filterPolicy has Pebble put a filter in each file, and ask it.

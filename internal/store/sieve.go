@@ -27,11 +27,12 @@ type sieve struct {
 
 	listed bool
 	files  []*sievedFile // by their first keys
-	tables map[byte][]shelf
+	// tables has the shelves of those that have been asked for.
+	tables [tableCount][]shelf
 }
 
 func newSieve(d *disk, cache *Cache) *sieve {
-	s := &sieve{disk: d, tables: map[byte][]shelf{}}
+	s := &sieve{disk: d}
 	if cache != nil {
 		s.room = &cache.filterRoom
 	} else {
@@ -88,11 +89,11 @@ func (s *sieve) mayHave(key []byte) bool {
 		return true
 	}
 	prefix, fingerprint := prefixOf(key), fingerprintOf(key)
-	lines := make([]*line, 0, 32)
+	lines := make([]*line, 0, maxLines)
 	for _, shelf := range s.shelves(key[0]) {
 		switch f := shelf.fileFor(key, prefix); {
 		case f == nil:
-		case len(f.filter) < lineBytes:
+		case len(f.filter) < lineBytes || len(lines) == maxLines:
 			return true
 		default:
 			lines = append(lines, f.filter.lineOf(fingerprint))
@@ -150,15 +151,15 @@ func (s *sieve) empty() {
 		s.room.Add(int64(len(f.filter)))
 	}
 	s.listed, s.files = false, nil
-	clear(s.tables)
+	clear(s.tables[:])
 }
 
 // shelves returns the files that reach into a table, on as few shelves as can be.
 func (s *sieve) shelves(table byte) []shelf {
-	shelves, ok := s.tables[table]
-	if ok {
-		return shelves
+	if s.tables[table] != nil {
+		return s.tables[table]
 	}
+	shelves := []shelf{}
 	for _, f := range s.files {
 		if f.first[0] > table || f.last[0] < table {
 			continue

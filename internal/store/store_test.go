@@ -203,3 +203,14 @@ func TestALargeStoreCompactsItsTablesIntoFilesOfTheirOwn(t *testing.T) {
 		require.Equal(t, file.Smallest.UserKey[0], file.Largest.UserKey[0])
 	}
 }
+
+func TestCellsOfOneClassHaveOneSize(t *testing.T) {
+	sizes, value := map[int]int{}, make([]byte, 8<<20)
+	for n := 0; n < len(value); n += 1 + n/100 {
+		size := cellSize(nil, value[:n])
+		if known, ok := sizes[classOf(size)]; ok {
+			require.Equal(t, known, size)
+		}
+		sizes[classOf(size)] = size
+	}
+}
