@@ -9,6 +9,7 @@ One file for each decision: the problem, what was tried, and what failed.
 | [placement](placement.md) | Cells, machines and zones |
 | [splits](splits.md), [rebalancing](rebalancing.md) | Splitting and moving shards that serve, and deciding which |
 | [journal-format](journal-format.md) | An instance is its journal |
+| [steps](steps.md) | What a shipment costs above the store: bookmarks, and less decoding |
 | [feel](feel.md) | Keeping FEEL deterministic and bounded |
 | [decisions](decisions.md) | Which version of a decision, on every replica alike |
 | [write-back-store](write-back-store.md) | Rows wait in memory for a checkpoint |

@@ -22,7 +22,7 @@ restored one takes the same next step, byte for byte.
   step has an absolute time (6 bytes) and each event its element (1 byte).
 
 Variables stay in the bytes that they came in. A scope is a stack of those documents until it has
-more than 6 or 2 KiB of them, and then an index, so a step's cost does not grow with the history.
+too many (at first 6 or 2 KiB; [since raised](steps.md)), and then an index, so a step's cost does not grow with the history.
 
 ## Numbers
 `BenchmarkShipment`, on a busy shared Xeon. The journal has 835 bytes, of which 545 are variables.

@@ -3,6 +3,7 @@ package process
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -75,6 +76,25 @@ func TestTruncationIsNoticed(t *testing.T) {
 		_, err := Restore(carriedKey, c.model, snapshot[:n])
 		require.ErrorIs(t, err, errCorrupt)
 	}
+}
+
+// The harness checks that bookmarks are right, and this that they are made and spare the fold.
+func TestABookmarkSkipsWhatIsOver(t *testing.T) {
+	c := newCarriage(t, 1)
+	inst := New(carriedKey, c.model)
+	step, _ := c.runner.Start(inst, testDefinition, Cause{Time: epoch}, &api.Start{Variables: c.start})
+	journal := slices.Clone(step)
+	step, _ = c.runner.CompleteJob(inst, Cause{Time: epoch}, &api.CompleteJob{JobKey: carriedKey + 2, Variables: c.booking})
+	stepAt, journal := len(journal), append(journal, step...)
+	bookmark, ok := inst.AppendBookmark(nil, journal, stepAt)
+	require.True(t, ok)
+
+	journal[stepAt-1] = 0xFF // The job's creation no longer decodes.
+	require.ErrorIs(t, New(carriedKey, c.model).Replay(journal), errCorrupt)
+	resumed := New(carriedKey, c.model)
+	require.NoError(t, resumed.Resume(journal, bookmark))
+	require.Equal(t, inst.Snapshot(), resumed.Snapshot())
+	require.ErrorIs(t, New(carriedKey, c.model).Resume(journal, bookmark[:len(bookmark)-1]), errCorrupt)
 }
 
 func BenchmarkShipment(b *testing.B) {
