@@ -14,7 +14,7 @@ func TestAStormTakesFewRounds(t *testing.T) {
 	r.store(storm)
 	r.clock.Advance(midnight + 4*roundTrip)
 	require.True(t, r.timersLeft(), "requests have had no turn")
-	r.clock.Advance(5 * roundTrip)
+	r.clock.Advance(6 * roundTrip)
 	require.False(t, r.timersLeft())
 	require.NotZero(t, r.bursts)
 
@@ -34,10 +34,10 @@ func TestRoundsAreSizedByTheClock(t *testing.T) {
 		want                int
 	}{
 		"they grow step by step":            {1, 2 * ms, 30 * ms, 0, 4},
-		"to twice their wait":               {4, 30 * ms, 30 * ms, 0, 8},
-		"or more once they are far behind":  {4, 30 * ms, 30 * ms, 2 * time.Second, 12},
-		"a quick log still gets some done":  {4, 20 * ms, 1 * ms, 0, 8},
-		"a long queue is not made longer":   {8, 240 * ms, 900 * ms, 0, 4},
+		"to twice their wait":               {8, 48 * ms, 30 * ms, 0, 10},
+		"or more once they are far behind":  {10, 75 * ms, 30 * ms, time.Second, 12},
+		"a quick log still gets some done":  {4, 20 * ms, 1 * ms, 0, 6},
+		"a long queue is not made longer":   {8, 240 * ms, 900 * ms, 0, 2},
 		"the dearest batch is still logged": {8, 2 * time.Second, 30 * ms, 0, 1},
 		"the cheapest are bounded":          {16, 0, 30 * ms, 0, maxBatches},
 	} {

@@ -10,13 +10,14 @@ import (
 
 const (
 	// A batch is one Work command, and takes a few milliseconds.
-	timersPerBatch, deliveriesPerBatch, sweepsPerBatch = 512, 512, 256
-	// A round that leaves work behind is followed by a larger one, within these bounds.
-	roundGrowth, maxBatches = 4, 16
-	// A round may take twice as long as it waited for its turn, and once more for
-	// each urgencyStep that it is behind. Requests wait for it, hence the upper bound.
-	shortestRound, longestRound = 20 * time.Millisecond, 120 * time.Millisecond
-	urgencyStep                 = 2 * time.Second
+	timersPerBatch, deliveriesPerBatch, sweepsPerBatch = 512, 256, 256
+	// A round that leaves work behind is followed by one with a few more batches. To trust one
+	// quick round with more would be to hold up the requests when the collector joins the next.
+	roundGrowth, maxBatches = 3, 16
+	// A round may take twice as long as it waited for its turn, within these bounds, since
+	// requests wait for it. Both rise to double as it falls urgentAfter behind.
+	shortestRound, longestRound = 30 * time.Millisecond, 70 * time.Millisecond
+	urgentAfter                 = 2 * time.Second
 	// Sweeps fall due a second's worth at a time, and can wait this many milliseconds.
 	sweepPatience = 2000
 )
@@ -41,8 +42,8 @@ type chores struct {
 	// behind is what the round before left. Rounds have left urgent work since behindSince.
 	behind      leftover
 	behindSince time.Duration
-	// bursting holds from when a larger round gains nothing until all is done. Timers
-	// that a long queue has merely held up are no burst.
+	// bursting holds from when deliveries are left, or a larger round gains nothing on the
+	// timers, until all is done. Timers that a long queue has merely held up are no burst.
 	bursting bool
 }
 
@@ -127,10 +128,10 @@ func (c *chores) apply(at replica.Stamp, cmd *record.Command) shard.Result {
 // resize chooses the size of the next round from how the last one went.
 func (c *chores) resize() {
 	now := c.Runtime.Now()
-	switch {
-	case !c.left.urgent() || !c.behind.urgent():
+	if !c.left.urgent() || !c.behind.urgent() {
 		c.bursting, c.behindSince = false, c.proposed
-	case c.left.deliveries || c.left.lateness > c.behind.lateness:
+	}
+	if c.left.deliveries || c.behind.urgent() && c.left.lateness > c.behind.lateness {
 		c.bursting = true
 	}
 	if c.behind = c.left; c.bursting {
@@ -145,7 +146,8 @@ func (c *chores) resize() {
 
 // nextRound returns how many batches are to follow some that ran and waited for so long.
 func nextRound(batches int, ran, waited, behind time.Duration) int {
-	allowed := min(max(waited, shortestRound)*(2+behind/urgencyStep), longestRound)
+	allowed := min(max(2*waited, shortestRound), longestRound)
+	allowed += allowed * min(behind, urgentAfter) / urgentAfter
 	fitting := int(allowed * time.Duration(batches) / max(ran, 1))
-	return max(1, min(fitting, roundGrowth*batches, maxBatches))
+	return max(1, min(fitting, batches+roundGrowth, maxBatches))
 }
