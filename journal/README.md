@@ -23,7 +23,7 @@ One file for each decision: the problem, what was tried, and what failed.
 | [lost-disks](lost-disks.md) | A replica that has forgotten |
 | [admission](admission.md) | Refusing starts |
 | [slow-requests](slow-requests.md) | Where the slow requests came from |
-| [storms](storms.md) | Two ways of hurrying a storm that did not help |
+| [storms](storms.md) | Rounds sized by the clock, followers that give way, rationed jobs, and memory touched beforehand |
 | [security](security.md) | Doors that are closed by default, and what TLS costs |
 | [backup](backup.md) | A backup whose shards fit together |
 | [client-stream](client-stream.md) | Batching between clients and nodes |
