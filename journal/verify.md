@@ -65,6 +65,14 @@ Each was judged by someone who had not written the change.
 | A shard counts as down by the exact times of its faults (`1c41085`). | Stricter. Three planted violations pass the rule before it, and fail this one. |
 | The longer `--join` list is kept only for a founder with a bad disk and no note of its members. | Stricter than before. It still excuses a wiped and rebooted founder that no member can reach. |
 | The families' odd seeds wait for a signal in the child. | **Another workload** for half of the seeds. They now run both ways, which a second reviewer found as strict. |
+| `ids-spread` allows what the exact binomial tail allows (`3949e9d`). | The same for large shares, stricter for those under one id, and **laxer** for those of a few, where the old limit rejected a fair hash and cannot come back. A hash planted to crowd a quarter of the names failed two of 120 seeds by either rule, one of them the same, so neither is the guard against that: `TestSequentialNamesSpreadEvenly` is, and fails. |
+| A drain that could not be cancelled must be carried out, and is cancelled then (`3949e9d`). | Stricter about the drain, but **laxer** about the layout that it leaves, which `replicas-apart` no longer saw. Each shard of that layout must now have its replicas too. |
+| `signal_detour` no longer expects a second content for an id to be delivered (`6ea4a88`). | As strict: the promise changed, and the output is still exact. Delivering it, with or without declining, fails this script and `signal_id_contested`. Acknowledging it fails the latter. |
+| `TestOnlyOneReplicaIsHollowAtATime` stalls the snapshots that it used to outrun (`ac6272e`). | As strict. A leader that lets a second replica skip, and one that ends its cover too soon, each failed all three seeds. |
+| The simulation's beat wanders from 2 to 20 ms, not from 3 to 14 (`d4d3909`). | Sound: that is the engine's new range, and holds the old one. It hid nothing: at that commit the 666 seeds pass with the old range too. |
+| The link's tests send frames, not gRPC's pieces, and the mesh's first round waits for nothing (`d4d3909`). | As strict. The case that went, a piece that overruns its frame, cannot be written any more. An ignored checksum and a message that skips its round both fail. |
+| Three quarters of the seeds, and two of each script's three, ran with patches (`be41a59`). | **Laxer.** A follower that takes rows cannot show that it would have made others. A planted row that differs between replicas failed 16 of 20 seeds without patches, and 12 of 20 with them. All the old seeds run without patches again, and as many new ones with them. |
+| `TestQuietStoreKeepsFewFiles` allows 11 files, not 7 (`30d1c36`). | Laxer, but no fault test: the bound follows a deeper level 0. |
 
 Two failing seeds went away only because later commits shifted them. Seed 388 was the checker's fault: it took a node for
 stopped through a gap of 51 ms between two pauses. A shard now counts as down only by the exact times of its faults, and a

@@ -95,8 +95,19 @@ func (w *world) cancelDrains() {
 		member := m.MemberAt(n.address)
 		w.must(!member.Draining || !slices.ContainsFunc(m.Groups(), func(p *stored.Placement) bool { return slices.Contains(p.Replicas, member.Id) }),
 			"%s is drained and the cluster at rest, but it still holds a replica", n)
+		w.mustBeReplicated()
 		w.reshape(record.Drain, []*node{n}, func() { w.must(w.drain(n, true), "the drain of %s cannot be cancelled", n) })
 		w.settle(settleLimit)
+	}
+}
+
+// mustBeReplicated judges a layout that replicas-apart will not see, since that takes only the last.
+func (w *world) mustBeReplicated() {
+	m := w.catalog()
+	staying := slices.DeleteFunc(slices.Clone(m.Members), func(member *stored.Member) bool { return member.Gone || member.Draining })
+	for _, shard := range m.Shards {
+		nodes := slices.Compact(slices.Sorted(slices.Values(shard.Replicas)))
+		w.must(len(nodes) >= min(3, len(staying)), "after a drain, shard %d has its replicas on %v", shard.Id, shard.Replicas)
 	}
 }
 

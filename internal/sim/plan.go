@@ -48,15 +48,24 @@ type plan struct {
 	skipLogSyncs, dropRequestIDs bool
 }
 
+// patchedSeeds is where the seeds begin whose followers take their leaders' rows. Below it they
+// run all commands, since only then do the digests show that each gets the same rows from the log.
+const patchedSeeds = 1_000_000_000
+
+func patchPace(seed uint64) time.Duration {
+	if seed < patchedSeeds {
+		return 0
+	}
+	return []time.Duration{400, 100, 10, 100}[seed%4] * time.Millisecond
+}
+
 // plainPlan is for scripts, which bring their own faults.
 func plainPlan(seed uint64, size int) plan {
 	return plan{
 		seed: seed, size: size, joinList: min(size, 3), cores: 1, archive: vfs.NewMem(),
 		sizes: engine.Sizes{
 			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,
-			LogSegment: 16 << 10, LogSpare: 64 << 10, RelayFrom: engine.DefaultSizes.RelayFrom,
-			// Without patches, the replicas' digests show whether each gets the same rows from the log.
-			PatchEvery: []time.Duration{0, 100 * time.Millisecond, 20 * time.Millisecond}[seed%3],
+			LogSegment: 16 << 10, LogSpare: 64 << 10, RelayFrom: engine.DefaultSizes.RelayFrom, PatchEvery: patchPace(seed),
 		},
 		linkLatency: 500 * time.Microsecond, syncLatency: 2 * time.Millisecond,
 		storyGap: 300 * time.Millisecond, lostReplies: 0.03,
@@ -76,7 +85,7 @@ func drawPlan(seed uint64) plan {
 		BlockCache: oneOf(r, 64<<10, 4<<20), InstanceCache: oneOf(r, 0, 16<<10, 1<<20),
 		CheckpointBytes: oneOf(r, 24<<10, 64<<10, 1<<20), CheckpointEvery: oneOf(r, 2000*ms, 5000*ms, 15000*ms),
 		LogSegment: oneOf[int64](r, 8<<10, 16<<10, 64<<10), LogSpare: oneOf[int64](r, 16<<10, 16<<10, 64<<10, 1<<20),
-		RelayFrom: p.sizes.RelayFrom,
+		RelayFrom: p.sizes.RelayFrom, PatchEvery: p.sizes.PatchEvery,
 	}
 	p.trustDisks, p.roughStart = r.IntN(6) == 0, r.IntN(6) == 0
 	p.linkLatency, p.syncLatency = oneOf(r, ms/5, ms, 10*ms), oneOf(r, ms/2, 4*ms, 20*ms)
@@ -90,7 +99,6 @@ func drawPlan(seed uint64) plan {
 			}
 		}
 	}
-	p.sizes.PatchEvery = oneOf(r, 0, 10*ms, 100*ms, 400*ms)
 	return p
 }
 

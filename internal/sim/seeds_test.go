@@ -17,7 +17,7 @@ import (
 var (
 	onlySeed  = flag.Uint64("seed", 0, "run only this seed")
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed to run")
-	seedCount = flag.Uint64("seeds", 500, "how many seeds to run")
+	seedCount = flag.Uint64("seeds", 500, "how many seeds to run without patches, and with them")
 	showLogs  = flag.Bool("log", false, "print the logs of the nodes and the faults")
 )
 
@@ -34,13 +34,13 @@ func logs() io.Writer {
 	return nil
 }
 
-// seeds returns so many from -first-seed on, or the one that -seed names.
+// seeds returns so many from -first-seed on and as many with patches, or the one that -seed names.
 func seeds(count uint64) (all []uint64) {
 	if *onlySeed != 0 {
 		return []uint64{*onlySeed}
 	}
 	for i := range count {
-		all = append(all, *firstSeed+i)
+		all = append(all, *firstSeed+i, patchedSeeds+*firstSeed+i)
 	}
 	return all
 }
@@ -88,7 +88,7 @@ func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 		}
 	})
 	t.Logf("faults: %v\ncases: %v\nwith a live majority, the latest timer: %d ms, the longest wait: %d ms", struck, cases, latest, longest)
-	if len(seeds(count)) >= 100 {
+	if *onlySeed == 0 && count >= 100 {
 		maps.DeleteFunc(cases, func(_ string, n int) bool { return n > 0 })
 		require.Subset(t, slices.Concat(scriptedRules, rulesOutOfReach), slices.Collect(maps.Keys(cases)), "these rules had no case")
 	}
@@ -111,7 +111,7 @@ var rulesOutOfReach = []string{
 
 func TestASeedGivesTheSameRunEveryTime(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/20); seed++ {
+	for _, seed := range seeds(max(1, *seedCount/20)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			draw := []func(uint64) plan{drawPlan, drawMovingPlan}[seed%2]
