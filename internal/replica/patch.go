@@ -19,8 +19,13 @@ import (
 // place of committed entries that the follower has itself. For any other entry, or if no
 // patch comes in time, the follower runs the commands (backlog.go).
 
-// patchBytes ends a patch early, so that it holds up neither a link nor a follower's core.
-const patchBytes = 256 << 10
+const (
+	// patchBytes ends a patch early, so that it holds up neither a link nor a follower's core.
+	patchBytes = 256 << 10
+	// patchSlack is how many entries a follower may lack before a patch's first and still be
+	// sent it. One of the two is usually a sync or so behind the majority.
+	patchSlack = 16
+)
 
 // A Patcher is a Machine whose followers can take its rows instead of running its commands.
 type Patcher interface {
@@ -126,7 +131,7 @@ func (a *applier) sendPatch() {
 		}
 		g.run.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			// A follower that is short of entries needs its link for those.
-			if id != g.host.Self && progress.State == tracker.StateReplicate && progress.Match >= p.after {
+			if id != g.host.Self && progress.State == tracker.StateReplicate && progress.Match+patchSlack >= p.after {
 				g.host.Mesh.SendBytes(id, mesh.Patch, mesh.Later, p.encode)
 			}
 		})
