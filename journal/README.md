@@ -14,6 +14,7 @@ One file for each decision: the problem, what was tried, and what failed.
 | [decisions](decisions.md) | Which version of a decision, on every replica alike |
 | [write-back-store](write-back-store.md) | Rows wait in memory for a checkpoint |
 | [raft-log](raft-log.md) | One log for all of a node's groups |
+| [followers](followers.md) | Followers write their leader's rows instead of running its commands |
 | [mail](mail.md), [late-mail](late-mail.md) | Between shards, without channels |
 | [signal-detour](signal-detour.md) | A signal whose own shard is down, and waits that a message opens |
 | [scopes](scopes.md) | Subprocesses, 10,000 items in one instance, and a journal with two models |
