@@ -53,7 +53,7 @@ No patch is sent if its writes average over 160 bytes, as with large variables, 
 - **Bytes between nodes: 9.0 KB a shipment instead of 3.8.** Half of a patch is the instance's row. These runs were on loopback. The gain is
   32 to 74 µs, so it is gone on a network where a byte costs 6 to 14 ns more. `Sizes.PatchEvery` at zero turns patches off.
 - **Equal digests say less.** They no longer show that each replica would get the same rows from the log, and a leader whose rows have gone wrong passes
-  that on. So a quarter of the simulation's seeds, and one of each script's three, run without patches.
+  that on. So half of the simulation's seeds run without patches.
 - A new leader's block cache has seen few of the shard's reads. That was not measured on a large shard.
 
 ## What mattered
