@@ -15,7 +15,8 @@ to a door with `GOMAXPROCS=1` and a backend that answers at once. Two runs each.
 | 50,000 | none | 13.6, 13.3 µs | 0.5, 0.6 ms |
 | 50,000 | 2 ms | 4.0, 4.2 µs | 3.0, 3.1 ms |
 
-A third of the CPU for 2.5 ms is a good trade beside a replicated fsync. Other lengths were not tried.
+A third of the CPU for 2.5 ms is a good trade beside a replicated fsync. Later the length came to follow the node's load, which
+the node tells the client in each batch; see [turns](turns.md).
 
 ## Refused or unknown
 The client marks an attempt as sent under the same lock that lets its caller withdraw it. An attempt

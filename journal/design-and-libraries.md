@@ -13,7 +13,7 @@ Measured in spikes before any engine code, on pinned single cores, with three re
 |---|---|---|
 | etcd's Raft | Dragonboat | With a shared log and packed entries it took 2.5 µs a command against 7.5 to 14. Dragonboat 4 was never released, pins a 2022 Pebble, and cannot split a group. |
 | Pebble | PostgreSQL or FoundationDB under all shards | Either is the choke point that we must not have. |
-| grpc-go streams | unary calls, connect-go | 1 to 3 µs an item on a stream against 16 for a unary call, and 52 with connect-go. |
+| grpc-go streams | unary calls, connect-go | 1 to 3 µs an item on a stream against 16 for a unary call, and 52 with connect-go. Between nodes it later gave way to [plain TCP](mesh.md). |
 | our own BPMN and FEEL | | No usable Go library was to be had under a fitting licence. |
 
 ## Three measurements that shaped the rest
