@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -14,8 +15,9 @@ import (
 	"github.com/millrace-io/millrace/internal/localcluster"
 )
 
-// generatorGCPercent trades memory for fewer collections, which would show as latency.
-const generatorGCPercent = 400
+// These trade memory for fewer collections, which would show as latency. The ballast is never
+// touched, and only keeps a small heap from being collected every second.
+const generatorGCPercent, generatorBallast = 400, 128 << 20
 
 func init() {
 	cmd := &cobra.Command{Use: "bench", Short: "Measure a cluster with a checked workload"}
@@ -40,6 +42,7 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 			return errors.New("give --address (or MILLRACE_ADDRESS) for a running cluster, or --nodes to start one, not both")
 		}
 		debug.SetGCPercent(generatorGCPercent)
+		defer runtime.KeepAlive(make([]byte, generatorBallast))
 		cfg.Progress = cmd.ErrOrStderr()
 		report, err := bench.Run(cmd.Context(), s, cfg)
 		if err != nil {
