@@ -24,6 +24,8 @@ One file for each decision: the problem, what was tried, and what failed.
 | [lost-disks](lost-disks.md) | A replica that has forgotten |
 | [admission](admission.md) | Refusing starts |
 | [slow-requests](slow-requests.md) | Where the slow requests came from |
+| [turns](turns.md) | What a wake-up and a packet cost, and how to need fewer |
+| [mesh](mesh.md) | Direct links, a grid and a de Bruijn graph |
 | [storms](storms.md) | Rounds sized by the clock, followers that give way, rationed jobs, and memory touched beforehand |
 | [security](security.md) | Doors that are closed by default, and what TLS costs |
 | [backup](backup.md) | A backup whose shards fit together |
