@@ -13,6 +13,7 @@ One file for each decision: the problem, what was tried, and what failed.
 | [feel](feel.md) | Keeping FEEL deterministic and bounded |
 | [decisions](decisions.md) | Which version of a decision, on every replica alike |
 | [write-back-store](write-back-store.md) | Rows wait in memory for a checkpoint |
+| [growing-stores](growing-stores.md) | Look-ups that find nothing, fewer compactions, and an even pace |
 | [raft-log](raft-log.md) | One log for all of a node's groups |
 | [followers](followers.md) | Followers write their leader's rows instead of running its commands |
 | [mail](mail.md), [late-mail](late-mail.md) | Between shards, without channels |

@@ -72,4 +72,5 @@ still uses half its core, on turns.
 The part that grows with the data is the two look-ups that find nothing: is this start a repeat, and has this
 correlation key a mailbox. Each asks a filter in every level. They were 7% of a node's CPU with a million
 instances stored and 15% with five million, and the score falls with them. A filter of our own in memory would end
-that, but it would have to be saved with each checkpoint, or a restart would read every key.
+that, but it would have to be saved with each checkpoint, or a restart would read every key. A way round that was
+[found later](growing-stores.md).
