@@ -12,8 +12,8 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
 )
 
-// maxLinger bounds what a node may ask for.
-const maxLinger = 20 * time.Millisecond
+// firstLinger holds until a node asks for another, and maxLinger bounds that.
+const firstLinger, maxLinger = time.Millisecond, 20 * time.Millisecond
 
 // A stream is one Exchange call and the attempts that wait on it.
 type stream struct {
@@ -41,6 +41,7 @@ type attempt struct {
 
 func openStream(n *node) *stream {
 	s := &stream{address: n.address, outbox: exchange.NewOutbox[uint64](), pending: map[uint64]*attempt{}}
+	s.asked.Store(firstLinger.Microseconds())
 	s.alive, s.fail = context.WithCancelCause(n.open)
 	context.AfterFunc(s.alive, s.releaseAll)
 	go func() {
