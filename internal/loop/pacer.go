@@ -3,6 +3,7 @@ package loop
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -32,17 +33,20 @@ type Pacer struct {
 // NewPacer returns a pacer that also gives way to the system's loops.
 func NewPacer(s *System) *Pacer { return &Pacer{system: s, cores: float64(runtime.NumCPU())} }
 
-// Begin returns the function for one goroutine to call many times a millisecond while it works.
+// Begin returns the function for one piece of work to call many times a millisecond. It is safe
+// on any goroutine, since Pebble writes a file's blocks on one of its own.
 func (p *Pacer) Begin() (pace func()) {
-	began := p.system.Now()
+	var began atomic.Int64
+	began.Store(int64(p.system.Now()))
 	return func() {
 		now := p.system.Now()
-		if now-began < shortestTurn || p.system.stopped.Load() {
+		turn := now - time.Duration(began.Load())
+		if turn < shortestTurn || p.system.stopped.Load() {
 			return
 		}
-		time.Sleep(p.restAfter(min(now-began, longestTurn), now))
+		time.Sleep(p.restAfter(min(turn, longestTurn), now))
 		p.Yield()
-		began = p.system.Now()
+		began.Store(int64(p.system.Now()))
 	}
 }
 

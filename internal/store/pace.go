@@ -8,7 +8,7 @@ import (
 
 // A Pacer keeps the checkpoints and compactions of a node's stores out of the way of requests.
 type Pacer interface {
-	// Begin returns the function for one goroutine to call as it works. That may wait.
+	// Begin returns the function for one piece of work to call as it goes, on any goroutine. That may wait.
 	Begin() (pace func())
 	// Press says how far a store is behind, from 0 to 1.
 	Press(pressure float64)
@@ -44,7 +44,7 @@ func (s *Store) pressure(sublevels int) float64 {
 	return min(1, max(0, pressure))
 }
 
-// beginWork returns what paces one goroutine, until somebody waits for this store.
+// beginWork returns what paces one piece of work, until somebody waits for this store.
 func (d *disk) beginWork() func() {
 	pace := d.pacer.Begin()
 	return func() {
