@@ -106,9 +106,16 @@ func (c Cycle) Next(due, now int64) (rest Cycle, next int64, ok bool) {
 	if c.repetitions > 0 {
 		c.repetitions--
 	}
-	next, ok = c.after(max(due, now), due)
+	next, ok = c.after(due, due)
+	if ok && next <= now && (now-due > outage || next-due < shortestKept) {
+		next, ok = c.after(now, due)
+	}
 	return c, next, ok
 }
+
+// A turn that is later than outage, in milliseconds, has missed the bound that timers have. Up to
+// that, a cycle catches up. But one shorter than shortestKept might never, and hold up its shard.
+const outage, shortestKept = 5000, 1000
 
 // after returns the first time later than limit. An interval without a start of
 // its own counts from origin.

@@ -59,3 +59,18 @@ func FuzzTimesRise(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAnOutageLeavesOutTurnsOfASecondOrMore(t *testing.T) {
+	for _, c := range []struct {
+		text       string
+		late, next int64
+	}{
+		{"R/PT1S", 2500, 1000}, {"R/PT1S", 5000, 1000}, {"R/PT1S", 5001, 6000}, {"* * * * * *", 2500, 1000}, {"R/PT0.5S", 1200, 1500},
+	} {
+		const due = 60_000
+		cycle, err := Parse(c.text)
+		require.NoError(t, err)
+		_, next, _ := cycle.Next(due, due+c.late)
+		require.Equal(t, due+c.next, next, "%+v", c)
+	}
+}

@@ -122,3 +122,17 @@ func contested(key uint64, b *record.Broadcast) (result Result) {
 	result.Key = key
 	return result
 }
+
+// rivalled answers a signal whose id belongs to another. A detour may have delivered it all the
+// same, which shows once every shard has logged or declined the other.
+func rivalled(key uint64, other *record.Broadcast) Result {
+	switch {
+	case other.Contested:
+		return refuse(api.Code_UNKNOWN,
+			"request id %q was used with two contents while this signal's shard was down, and some instances may have had this one: look at their journals before you send it with a new id", other.RequestId)
+	case other.Unlogged > 0:
+		return Result{Hold: key, Provisional: true}
+	default:
+		return reused(other.RequestId)
+	}
+}

@@ -64,10 +64,10 @@ func signalIDKey(name, requestID string) rowKey { return in(tableSignalID).text(
 func (s *Shard) broadcast(slot uint32, op *record.Announcement, cmd *record.Command) Result {
 	id, definitions := op.RequestId, cmd.GetDefinitions()
 	if first := load[record.Answer](s.rows, signalIDKey(op.Name, id)); first != nil {
-		if first.Fingerprint != op.Fingerprint {
-			return reused(id)
-		}
 		b := s.broadcastRow(first.Key)
+		if first.Fingerprint != op.Fingerprint {
+			return rivalled(first.Key, b)
+		}
 		if b.StartsDue && len(definitions) > 0 {
 			b = s.startBySignal(first.Key, op, definitions)
 		}
