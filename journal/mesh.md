@@ -30,7 +30,8 @@ On paper we had expected direct links and the grid to tie at 48 nodes, and relay
 acknowledgement, and with what the host charges the machine for it, it is nearer 350, going by the core that a nearly idle node uses.
 
 **A relay knows nothing.** It passes on whole frames, with the header that the two ends already used to notice gaps and silence. So the router's account of
-what may still take effect did not change. A sender whose echo is 300 ms overdue goes direct for 2 s, and leaves out a relay that is suspect. Raft's packets, and anything
+what may still take effect did not change. A sender whose echo is 300 ms overdue goes direct for 2 s, and leaves out a relay that is suspect. That was not enough: between
+two nodes with little to say a ping, which goes direct, was answered first, and a relay that could not reach one of them was used for ever. A gap in the frames now counts too. Raft's packets, and anything
 large, always go direct. Below 16 peers a round nothing is relayed, so a small or quiet cluster pays nothing.
 
 ## Not built

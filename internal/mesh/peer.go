@@ -98,7 +98,11 @@ func (p *peer) noteLoss(h *header, now time.Duration) {
 	if h.previous > p.sent {
 		p.gaps++
 	}
-	if h.previous > p.sent || h.gaps != p.itsGaps || h.boot != p.boot {
+	missing := h.previous > p.sent || h.gaps != p.itsGaps
+	if missing {
+		p.directUntil = now + directFor // It may be a relay that cannot reach one of the two.
+	}
+	if missing || h.boot != p.boot {
 		p.itsGaps, p.lossAt = h.gaps, now
 	}
 }

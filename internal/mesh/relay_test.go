@@ -84,3 +84,16 @@ func TestAPromptBringsARoundForwardButNotTwiceInHalfABeat(t *testing.T) {
 	r.Advance(a.Beat() / 2)
 	require.Len(t, a.sent, 3)
 }
+
+// With so little to say, a ping is answered before the sender has missed its echo.
+func TestARelayThatOnlyLosesFramesIsGoneAroundToo(t *testing.T) {
+	r, from, relay, to := relayingRig()
+	r.count(from, to, time.Second)
+	relay.Address = func(node uint64) string { return map[uint64]string{1: "1", 3: "1"}[node] }
+	to.got = nil
+	from.say(to.Self, Soon, "lost")
+	r.Advance(6 * tick)
+	from.say(to.Self, Soon, "again")
+	r.Advance(tick)
+	require.Equal(t, []string{"again"}, to.got)
+}
