@@ -113,7 +113,7 @@ func contested(key uint64, b *record.Broadcast) (result Result) {
 	switch {
 	case b.Delivered > 0:
 		result = refuse(api.Code_UNKNOWN,
-			"request id %q was used with other content while this signal's shard was down, and some instances have had that instead: send it with a new id if all are to get it", b.RequestId)
+			"request id %q was used with other content while this signal's shard was down, and some instances may have had that instead: look at their journals before you send it with a new id", b.RequestId)
 	case len(b.Delivering) > 0:
 		result.Hold = key
 	default:
