@@ -89,7 +89,7 @@ func (r *run) load(what string, c *cohort, awaited func(*cohort) *cohort) {
 	}
 	r.say("loading %s", what)
 	unmeasured := newMeter()
-	r.withWorkers(unmeasured, []string{bookCarrier}, "", func() {
+	r.withWorkers(unmeasured, []string{bookCarrier}, nil, func() {
 		r.each("loading "+what, len(c.keys), func(i int) {
 			if it := c.item(i); it.role != listening || r.audience(r.signalFor(it)) > 0 {
 				c.keys[i], _ = r.send(unmeasured, r.startRequest(it, time.Now(), true))

@@ -45,7 +45,8 @@ const (
 	countDoubled        counter = "signalsDoubled"
 	countResidents      counter = "residents"
 	countResidentsEnded counter = "residentsFinished"
-	countSubjects       counter = "subjects" // A storm's timers, or a fan-out's subscribers.
+	countStormTimers    counter = "stormTimers"
+	countSubscribers    counter = "subscribers"
 	countCensuses       counter = "censuses"
 	countUnrecovered    counter = "unrecovered"
 	countWrong          counter = "wrong"

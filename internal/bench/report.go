@@ -190,11 +190,11 @@ func (r *Report) addScenarioFigures(m *meter) {
 	counts, samples := m.Counts, m.Samples
 	r.BurstJobsMs = round(samples[burstDone].Max - samples[burstDone].Min)
 	if journals, seen := samples[stormLate], samples[stormSeen]; journals.Count+seen.Count > 0 {
-		r.StormFigures = &StormFigures{counts[countSubjects], journals.Min, max(journals.Max, seen.Max), seen.Min, seen.Max}
+		r.StormFigures = &StormFigures{counts[countStormTimers], journals.Min, max(journals.Max, seen.Max), seen.Min, seen.Max}
 	}
 	if samples[signalSeen].Count > 0 {
 		r.SignalFigures = &SignalFigures{
-			Subscribers: counts[countSubjects], AcknowledgedMs: samples[signalAck].Max,
+			Subscribers: counts[countSubscribers], AcknowledgedMs: samples[signalAck].Max,
 			LastDeliveryMs: max(samples[signalDelivery].Max, samples[signalSeen].Max), LastDeliveryJournalMs: samples[signalDelivery].Max,
 			DeliveriesMissed: counts[countMissed], DeliveriesDoubled: counts[countDoubled],
 			ShardsTouchedMean: round(samples[signalShards].mean()), ShardsTouchedMax: samples[signalShards].Max,

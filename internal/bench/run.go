@@ -37,6 +37,7 @@ var Scenarios = []Scenario{
 	{"overload", "Offer three times the score, and watch the recovery", time.Minute, 0, 0, (*run).overload},
 	{"storm", "Fire many cold timers at one instant, while shipments go on", time.Minute, 100_000, 0, (*run).storm},
 	{"fanout", "Close a port on many cold shipments, while others go on", time.Minute, 0, 100_000, (*run).fanout},
+	{"bursts", "Close a port at the instant of a storm, while shipments go on", time.Minute, 100_000, 25_000, (*run).bursts},
 	{"signals", "Send many signals with a few subscribers each", holdDuration, 0, 3, (*run).signals},
 	{"views", "Search and count the residents, while shipments go on", time.Minute, 0, 0, (*run).views},
 	{"large", "Carry shipments that start with 10 KB of variables", holdDuration, 0, 0, (*run).large},

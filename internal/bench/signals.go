@@ -12,24 +12,32 @@ const signalWatchGap = 100
 
 func (r *run) fanout() *meter {
 	r.chooseRate(1)
+	subscribers := r.loadSubscribers()
+	r.chill()
+	return r.conduct(r.withClosure(r.shipmentTrial(r.rate, r.cfg.Duration), subscribers))
+}
+
+func (r *run) loadSubscribers() *cohort {
 	c := r.newCohort(stranded, r.cfg.share(r.cfg.Subscribers))
 	// A signal is owed only to waits that are open, so every one is seen to be.
 	r.load("the closure's subscribers", c, whole)
-	r.chill()
+	return c
+}
 
+// withClosure adds the signal that c waits for to a trial.
+func (r *run) withClosure(t trial, c *cohort) trial {
 	var sent time.Time
-	t := r.shipmentTrial(r.rate, r.cfg.Duration)
-	t.burstType = reroute
+	t.burstTypes = append(t.burstTypes, reroute)
 	t.drive = append(t.drive, func(m *meter) {
 		sent = m.Start.Add(r.eventOffset())
 		r.closePort(m, sent)
 		r.await(c.tail(), finished)
 	})
 	t.audits = append(t.audits, func(m *meter) {
-		m.add(countSubjects, len(c.keys))
+		m.add(countSubscribers, len(c.keys))
 		r.audit(m, c, finished, func(_ int, got reading) { m.delivered(sent, got) })
 	})
-	return r.conduct(t)
+	return t
 }
 
 // closePort is called by every generator alike, and the request id makes it one signal.

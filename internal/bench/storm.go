@@ -21,6 +21,17 @@ func (r *run) eventOffset() time.Duration { return r.cfg.Duration / 3 }
 
 func (r *run) storm() *meter {
 	r.chooseRate(1)
+	return r.conduct(r.stormTrial())
+}
+
+func (r *run) bursts() *meter {
+	r.chooseRate(1)
+	subscribers := r.loadSubscribers()
+	return r.conduct(r.withClosure(r.stormTrial(), subscribers))
+}
+
+// stormTrial loads the timers, and so fixes the start.
+func (r *run) stormTrial() trial {
 	start := r.cfg.StartAt
 	if start.IsZero() {
 		start = r.together(r.timeToLoad(r.cfg.Timers))
@@ -31,13 +42,13 @@ func (r *run) storm() *meter {
 	r.chill()
 
 	t := r.shipmentTrial(r.rate, r.cfg.Duration)
-	t.start, t.burstType = start, release
+	t.start, t.burstTypes = start, []string{release}
 	t.drive = append(t.drive, func(m *meter) { r.watchStorm(m, c) })
 	t.audits = append(t.audits, func(m *meter) {
-		m.add(countSubjects, len(c.keys))
+		m.add(countStormTimers, len(c.keys))
 		r.audit(m, c, finished, func(int, reading) {})
 	})
-	return r.conduct(t)
+	return t
 }
 
 // timeToLoad errs on the long side, since a resident takes more steps than a timer.

@@ -93,8 +93,8 @@ type trial struct {
 	// start is zero for as soon as possible.
 	start    time.Time
 	jobTypes []string
-	// burstType, if set, is that of the jobs which a storm or a closure creates.
-	burstType string
+	// burstTypes are those of the jobs which a storm or a closure creates.
+	burstTypes []string
 	// drive runs side by side from the start. All that it sets off must be over when it returns.
 	drive []func(*meter)
 	// audits run afterwards, when the servers' CPU time no longer counts.
@@ -103,7 +103,7 @@ type trial struct {
 
 func (r *run) conduct(t trial) *meter {
 	m := newMeter()
-	r.withWorkers(m, t.jobTypes, t.burstType, func() {
+	r.withWorkers(m, t.jobTypes, t.burstTypes, func() {
 		if t.start.IsZero() && r.meeting != nil {
 			t.start = r.together(notice)
 		}

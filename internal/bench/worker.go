@@ -33,7 +33,7 @@ const (
 
 // withWorkers keeps workers on every door while during runs. Then it sees
 // through the jobs that they hold, which may be another generator's.
-func (r *run) withWorkers(m *meter, jobTypes []string, burstType string, during func()) {
+func (r *run) withWorkers(m *meter, jobTypes, burstTypes []string, during func()) {
 	polling, stop := context.WithCancel(r.ctx)
 	calling, finish := context.WithCancel(r.ctx)
 	defer finish()
@@ -43,7 +43,7 @@ func (r *run) withWorkers(m *meter, jobTypes []string, burstType string, during 
 		for _, jobType := range jobTypes {
 			r.employ(polling, &worker{ctx: r.ctx, meter: m, door: d, jobType: jobType})
 		}
-		if burstType != "" {
+		for _, burstType := range burstTypes {
 			apart = append(apart, newMeter())
 			r.employ(polling, &worker{ctx: calling, meter: apart[len(apart)-1], door: d, jobType: burstType, yields: true})
 		}
