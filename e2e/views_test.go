@@ -125,6 +125,12 @@ func TestTheVariantsOfTheMainJobGetRightAnswers(t *testing.T) {
 	}
 }
 
+func TestTheBenchmarkOfBurstsSeesEveryTimerAndDelivery(t *testing.T) {
+	t.Parallel()
+	output := found(t, 3).door(0).run("bench", "bursts", "--timers", "300", "--subscribers", "200", "--rate", "20", "--duration", "1s", "--residents", "0", "--json")
+	require.Regexp(t, `(?s)"wrong": 0,.*"stormTimers": 300,.*"subscribers": 200,`, output)
+}
+
 func TestAPageIsFullEvenIfOneShardHasAllOfIt(t *testing.T) {
 	t.Parallel()
 	d, variables := found(t, 3).door(0), object{}

@@ -43,5 +43,5 @@ large, always go direct. Below 16 peers a round nothing is relayed, so a small o
 
 ## Next
 
-The graph levelled packets and CPU between 12 and 48 nodes, and not the score. A request waits 10 ms longer and depends on two more machines, so it meets the limit of 100 ms at a lower rate. And
-keys are spread evenly, so the slowest machine of 48 sets the pace. Giving a slow machine fewer keys to lead is the next thing to try. Beyond a few hundred nodes √N is itself too many, and the graph needs a third hop.
+The graph levelled packets and CPU between 12 and 48 nodes, and not the score, which fell to 55%. A request waits 10 ms longer and depends on two more machines, so it meets the limit of 100 ms at a lower rate. And
+keys are spread evenly, so the slowest machine of 48 sets the pace. Giving a slow machine fewer keys to lead is the next thing to try. Narrow signals, which take three commits in a row, suffer most. Beyond a few hundred nodes √N is itself too many, and the graph needs a third hop.
