@@ -126,8 +126,8 @@ func (r *run) work(ctx context.Context, m *meter, job client.Job, received time.
 		m.add(countForeignJobs, 1)
 		return
 	}
-	if sent := r.variablesAt(it, job.Type); job.Type != reroute && !sameJSON(job.Variables, sent) {
-		r.wrong(it, "job %d came with variables %s, but %s were sent", job.Key, job.Variables, sent)
+	if job.Type != reroute && !sameJSON(job.Variables, r.variablesAt(it, job.Type)) {
+		r.wrong(it, "job %d came with variables %s, but %s were sent", job.Key, job.Variables, r.variablesAt(it, job.Type))
 	}
 	result := r.result(it, job.Type)
 	result.JobKey = job.Key

@@ -1,8 +1,6 @@
 package mesh
 
-import (
-	"time"
-)
+import "time"
 
 // A node that has something for very many peers in each round sends those frames by way of
 // a few, inside its frames to them. A relay passes them on as they are, so the two ends
@@ -34,9 +32,7 @@ func (m *Mesh) sendByRelays() {
 	now := m.Runtime.Now()
 	for _, p := range m.lingering {
 		if relay := m.relayFor(p, now); relay != nil {
-			frame := m.seal(p)
-			relay.carries = true
-			m.SendBytes(relay.id, relayed, Soon, func(outer []byte) []byte { return append(outer, frame...) })
+			m.enclose(relay, m.seal(p))
 		}
 	}
 }
@@ -65,7 +61,12 @@ func (m *Mesh) receiveRelayed(from uint64, frame []byte) {
 	if p == nil || h.from != from {
 		return
 	}
-	p.carries = true
 	m.passedOn++
-	m.SendBytes(h.to, relayed, Soon, func(outer []byte) []byte { return append(outer, frame...) })
+	m.enclose(p, frame)
+}
+
+// enclose puts a whole frame inside the next one to p.
+func (m *Mesh) enclose(p *peer, frame []byte) {
+	p.carries = true
+	m.SendBytes(p.id, relayed, Soon, func(outer []byte) []byte { return append(outer, frame...) })
 }

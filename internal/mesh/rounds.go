@@ -30,7 +30,6 @@ func (m *Mesh) Prompt() {
 	if now := m.Runtime.Now(); now-m.lastPrompt >= m.Beat()/2 {
 		m.lastPrompt = now
 		m.round()
-		m.awaitRound()
 	}
 }
 
