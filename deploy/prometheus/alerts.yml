@@ -66,6 +66,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a replica that is not caught up and voting. Its /readyz says why."
 
+      # Damage is mostly found at start-up, before the first scrape, where increase() would miss it.
+      - alert: MillraceFileDamaged
+        expr: millrace_damaged_files_total > 0 unless millrace_damaged_files_total == millrace_damaged_files_total offset 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found a damaged file in the last hour. Check its disk."
+
       - alert: MillraceWritesSlow
         expr: |
           histogram_quantile(0.99, sum by (job, le) (

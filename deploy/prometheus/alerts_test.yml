@@ -15,6 +15,19 @@ tests:
           - exp_labels: {job: millrace, group: "1", severity: page}
             exp_annotations: {summary: "Group 1 has no leader, so its instances stand still."}
 
+  - name: damage that was found before the first scrape warns for an hour
+    interval: 1m
+    input_series:
+      - {series: 'millrace_damaged_files_total{job="millrace", instance="a"}', values: "1x90"}
+      - {series: 'millrace_damaged_files_total{job="millrace", instance="b"}', values: "0x90"}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: MillraceFileDamaged
+        exp_alerts:
+          - exp_labels: {job: millrace, instance: a, severity: warning}
+            exp_annotations: {summary: "a has found a damaged file in the last hour. Check its disk."}
+      - {eval_time: 70m, alertname: MillraceFileDamaged}
+
   - name: one late timer among many
     interval: 1m
     input_series:

@@ -75,6 +75,8 @@ type Sizes struct {
 	LogSegment, LogSpare                       int64
 	// PatchEvery is how often a leader sends its followers rows. With zero they run all commands themselves.
 	PatchEvery time.Duration
+	// ScrubEvery is the least time between two scrubs of the same files. With zero there are none.
+	ScrubEvery time.Duration
 	// RelayFrom is how many peers a node must be writing to at once before it uses relays.
 	RelayFrom float64
 }
@@ -86,6 +88,7 @@ const slowReplicaFactor = 16
 var DefaultSizes = Sizes{
 	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
 	LogSegment: 16 << 20, LogSpare: 256 << 20, PatchEvery: 100 * time.Millisecond, RelayFrom: 16,
+	ScrubEvery: time.Minute,
 }
 
 // An Engine is an api.Backend, for requests that gateway.Checked has passed.
@@ -253,7 +256,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Pacer: e.Pacer, Strict: e.Strict},
 		Canvass:     func() ([]uint64, bool) { return e.newsroom.Canvass() },
 		Established: e.finishMove, Abandoned: e.abandonMove, CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
-		PatchEvery: e.Sizes.PatchEvery,
+		PatchEvery: e.Sizes.PatchEvery, ScrubEvery: e.Sizes.ScrubEvery,
 	})
 	if err != nil {
 		return err

@@ -24,6 +24,7 @@ type Health struct {
 	LogBytes int64
 	replica.LogWrites
 	Relayed uint64
+	replica.Scrubbed
 }
 
 // Health reports how the node is.
@@ -34,7 +35,7 @@ func (e *Engine) Health(done func(Health)) {
 			return
 		}
 		replicas := e.host.Status()
-		done(Health{e.trouble(replicas), replicas, e.log.Bytes(), e.host.LogWrites(), e.mesh.Relayed()})
+		done(Health{e.trouble(replicas), replicas, e.log.Bytes(), e.host.LogWrites(), e.mesh.Relayed(), e.host.Scrubbed()})
 	})
 }
 

@@ -30,6 +30,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("log_bytes", "Size of the Raft log on disk.", float64(h.LogBytes))
 	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsync.", float64(h.Syncs))
 	s.counter("log_sync_seconds_total", "Time spent on those.", h.SyncTime.Seconds())
+	s.counter("scrubbed_bytes_total", "Bytes of stores and of the Raft log whose checksums were verified in the background.", float64(h.ScrubbedBytes))
+	s.counter("damaged_files_total", "Damaged files that were found that way.", float64(h.DamagedFiles))
 	if usage, err := vfs.Default.GetDiskUsage(c.data); err == nil {
 		s.gauge("disk_free_bytes", "Room left on the disk of --data.", float64(usage.AvailBytes))
 		s.gauge("disk_size_bytes", "Size of the disk of --data.", float64(usage.TotalBytes))
@@ -70,6 +72,7 @@ func (s scrape) counter(name, help string, value float64) {
 func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.gauge("replica_leading", "Whether this replica leads its group.", oneIf(r.Leading))
 	s.gauge("replica_waiting", "Whether this replica must hear from other nodes before it trusts its disk.", oneIf(len(r.Awaited) > 0))
+	s.gauge("replica_verified", "Whether all of this replica's files have been scrubbed since the node started.", oneIf(r.Verified))
 	s.gauge("replica_term", "The Raft term.", float64(r.Term))
 	s.gauge("replica_applied_index", "The last entry applied.", float64(r.Applied))
 	s.counter("replica_patched_entries_total", "Entries for which a follower took its leader's rows instead of running them.", float64(r.Patched))

@@ -63,6 +63,8 @@ type Log struct {
 	chain uint64
 	// carriedTo is about where the entries end that were last carried forward.
 	carriedTo int64
+	// damagedSegment is the number of the newest segment in which a check has found damage, or zero.
+	damagedSegment uint64
 
 	pending     bool
 	outstanding *Batch
@@ -158,7 +160,7 @@ func (l *Log) segmentFor(size int64) (s *segment, isNew bool) {
 		return newSegment(1, l.end, l.options.Nonce), true
 	}
 	last := l.segments[len(l.segments)-1]
-	if l.end-last.start+size > l.options.SegmentBytes {
+	if l.end-last.start+size > l.options.SegmentBytes || l.condemned(last) {
 		return newSegment(last.number+1, l.end, l.options.Nonce), true
 	}
 	return last, false
@@ -179,7 +181,7 @@ func (l *Log) dropReleased() []*segment {
 }
 
 func (l *Log) canDropOldest() bool {
-	return len(l.segments) > 1 && l.Bytes() > l.options.SpareBytes &&
+	return len(l.segments) > 1 && (l.Bytes() > l.options.SpareBytes || l.Ailing()) &&
 		!slices.ContainsFunc(l.groups, func(g *Group) bool { return g.needsBefore(l.segments[1].start) })
 }
 
@@ -187,7 +189,7 @@ func (l *Log) canDropOldest() bool {
 // it all released.
 func (l *Log) excessEnd() int64 {
 	for i, s := range l.segments {
-		if l.end-s.start <= l.options.SpareBytes || i == len(l.segments)-1 {
+		if l.end-s.start <= l.options.SpareBytes && !l.condemned(s) || i == len(l.segments)-1 {
 			return s.start
 		}
 	}

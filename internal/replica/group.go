@@ -49,6 +49,7 @@ type group struct {
 	heir
 	tail    tail
 	tailers []tailer
+	scrub   scrubSchedule
 	// forks counts the heirs that are taking over its files.
 	forks   int
 	removed bool

@@ -48,6 +48,8 @@ type Config struct {
 	CheckpointEvery time.Duration
 	// A leader sends a patch this long after the first entry in it, or with zero none.
 	PatchEvery time.Duration
+	// ScrubEvery is the least time between two scrubs of the same files. With zero there are none.
+	ScrubEvery time.Duration
 	// TrustDisks declares that a disk is never replaced by an older copy of itself.
 	TrustDisks bool
 	// Established says that this node leads a move's first heir, and Abandoned that it leads a
@@ -85,6 +87,8 @@ type Host struct {
 	checkpointsQueued atomic.Int32
 	// archive writes backups, to a disk that may be far away.
 	archive loop.Loop
+	// verifying reads whole files or ranges of rows, slowly, to look for damage.
+	verifying loop.Loop
 
 	groups []*group
 	byID   map[uint64]*group
@@ -101,7 +105,8 @@ type Host struct {
 	writing               bool
 	afterBatch, afterNext []func()
 
-	disk diskWatch
+	disk     diskWatch
+	scrubber *scrubber
 }
 
 // NewHost returns a host without groups.
@@ -111,10 +116,12 @@ func NewHost(config Config) (*Host, error) {
 		syncLoop:    config.Runtime.NewLoop(loop.Sync),
 		background:  config.Runtime.NewLoop(loop.Background),
 		checkpoints: config.Runtime.NewLoop(loop.Background),
+		verifying:   config.Runtime.NewLoop(loop.Background),
 		archive:     config.Runtime.NewLoop(loop.Background),
 		byID:        map[uint64]*group{},
 	}
 	h.turnFunc = h.turn
+	h.scrubber = newScrubber(h)
 	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
 	h.Mesh.HandleBytes(mesh.Patch, h.receivePatch)
 	mesh.Handle(h.Mesh, mesh.Probe, func(from uint64, p *wire.Probe) {
@@ -203,6 +210,8 @@ type Status struct {
 	// Patched counts the entries for which it took the leader's rows, since it was opened.
 	Patched uint64
 	Store   store.Health
+	// Verified says that all its files have been scrubbed since the node started.
+	Verified bool
 }
 
 // Status describes the node's replicas, by group, but for those that a move has yet to
@@ -215,6 +224,8 @@ func (h *Host) Status() []Status {
 		}
 		s := Status{Group: g.ID, Trouble: g.trouble(), Store: g.vitals.Health, Lateness: time.Duration(g.applier.lateness.Load())}
 		s.Patched = g.applier.patched.Load()
+		s.Trouble = cmp.Or(s.Trouble, h.scrubber.trouble(g))
+		s.Verified = g.scrub.verified
 		if s.Awaited = slices.Clone(g.proof.awaited); g.stranded() {
 			s.Awaited = g.others()
 		}
@@ -231,6 +242,7 @@ func (h *Host) tick() {
 	for _, g := range h.groups {
 		g.tick()
 	}
+	h.scrubber.beginPassIfDue()
 	h.wake()
 }
 

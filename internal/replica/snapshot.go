@@ -123,7 +123,7 @@ func (t *transfers) stopFetching(g *group) {
 // it, up to a limit. Any of them may be the one to lead.
 func (g *group) releaseLog() (all bool) {
 	index := g.durable.Index
-	if g.host.Log.Bytes() < g.host.LogLimit && !g.host.disk.nearlyFull.Load() {
+	if g.host.Log.Bytes() < g.host.LogLimit && !g.host.disk.nearlyFull.Load() && !g.host.Log.Ailing() {
 		index = g.tailed(min(index, g.replicated))
 	}
 	for _, s := range g.transfers.sending {
