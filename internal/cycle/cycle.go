@@ -99,23 +99,15 @@ func (c Cycle) First(now int64) (due int64, ok bool) {
 	return c.after(now, now)
 }
 
-// Next takes a cycle that was due and has fired at now. It returns what remains of
-// it, and when that is due, if ever. Times that an outage has passed over are left
-// out, without counting as repetitions, and the later ones keep their places.
-func (c Cycle) Next(due, now int64) (rest Cycle, next int64, ok bool) {
+// Next takes a cycle that has fired for a due time. It returns what remains of it, and
+// when that is due, if ever. No turn is left out, so after an outage that time may have passed.
+func (c Cycle) Next(due int64) (rest Cycle, next int64, ok bool) {
 	if c.repetitions > 0 {
 		c.repetitions--
 	}
 	next, ok = c.after(due, due)
-	if ok && next <= now && (now-due > outage || next-due < shortestKept) {
-		next, ok = c.after(now, due)
-	}
 	return c, next, ok
 }
-
-// A turn that is later than outage, in milliseconds, has missed the bound that timers have. Up to
-// that, a cycle catches up. But one shorter than shortestKept might never, and hold up its shard.
-const outage, shortestKept = 5000, 1000
 
 // after returns the first time later than limit. An interval without a start of
 // its own counts from origin.

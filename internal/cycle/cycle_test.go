@@ -12,14 +12,14 @@ import (
 // origin is a Thursday.
 var origin = time.Date(2030, 1, 31, 12, 0, 0, 0, time.UTC).UnixMilli()
 
-// firings returns the first few times of a cycle, each fired so many milliseconds late.
-func firings(t *testing.T, c Cycle, late int64) (times []int64) {
+// firings returns the first few times of a cycle.
+func firings(t *testing.T, c Cycle) (times []int64) {
 	due, ok := c.First(origin)
 	for ok && len(times) < 4 {
 		times = append(times, due)
 		stored, err := Parse(c.String())
 		require.NoError(t, err)
-		c, due, ok = stored.Next(due, due+late)
+		c, due, ok = stored.Next(due)
 	}
 	return times
 }
@@ -27,8 +27,6 @@ func firings(t *testing.T, c Cycle, late int64) (times []int64) {
 // TestCycles runs testdata/cycles, which has a cycle on each line.
 func TestCycles(t *testing.T) {
 	datadriven.RunTest(t, "testdata/cycles", func(t *testing.T, d *datadriven.TestData) (out string) {
-		var late time.Duration
-		d.MaybeScanArgs(t, "late", &late)
 		for text := range strings.SplitSeq(d.Input, "\n") {
 			c, err := Parse(text)
 			if err != nil {
@@ -36,7 +34,7 @@ func TestCycles(t *testing.T) {
 				continue
 			}
 			out += text + " =>"
-			for _, at := range firings(t, c, late.Milliseconds()) {
+			for _, at := range firings(t, c) {
 				out += time.UnixMilli(at).UTC().Format(" Mon 2006-01-02 15:04:05.999,")
 			}
 			out = strings.TrimSuffix(out, ",") + "\n"
@@ -52,25 +50,10 @@ func FuzzTimesRise(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		if c, err := Parse(text); err == nil {
 			before := origin - 1
-			for _, at := range firings(t, c, 0) {
+			for _, at := range firings(t, c) {
 				require.Greater(t, at, before)
 				before = at
 			}
 		}
 	})
-}
-
-func TestOnlyAnOutageLeavesOutTurnsOfASecondOrMore(t *testing.T) {
-	for _, c := range []struct {
-		text       string
-		late, next int64
-	}{
-		{"R/PT1S", 2500, 1000}, {"R/PT1S", 5000, 1000}, {"R/PT1S", 5001, 6000}, {"* * * * * *", 2500, 1000}, {"R/PT0.5S", 1200, 1500},
-	} {
-		const due = 60_000
-		cycle, err := Parse(c.text)
-		require.NoError(t, err)
-		_, next, _ := cycle.Next(due, due+c.late)
-		require.Equal(t, due+c.next, next, "%+v", c)
-	}
 }

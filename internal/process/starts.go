@@ -43,12 +43,12 @@ func (r *Runner) FirstStart(start *bpmn.Element, now int64) (due int64, rest str
 	return e.dueAt, e.name, f == nil && e.dueAt != 0
 }
 
-// NextStart returns the same for one that was due, and has fired now.
-func NextStart(rest string, due, now int64) (int64, string, bool) {
+// NextStart returns the same for one that has fired for a due time.
+func NextStart(rest string, due int64) (int64, string, bool) {
 	if rest == "" {
 		return 0, "", false
 	}
 	c, _ := cycle.Parse(rest) // It wrote that text itself.
-	c, due, ok := c.Next(due, now)
+	c, due, ok := c.Next(due)
 	return due, c.String(), ok
 }

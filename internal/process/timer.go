@@ -63,7 +63,7 @@ func (r *Runner) fireCycle(w *Wait) {
 	}
 	r.work += cycleWork
 	c, _ := cycle.Parse(w.Name) // It wrote that text itself.
-	if rest, due, ok := c.Next(w.DueAt, r.now); ok {
+	if rest, due, ok := c.Next(w.DueAt); ok {
 		r.emit(&event{kind: timerScheduled, element: w.element, subject: w.token.id, name: rest.String(), dueAt: due})
 	}
 }

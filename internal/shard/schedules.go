@@ -79,7 +79,8 @@ func (s *Shard) fireSchedule(timer rowKey, definition uint64) {
 	s.createUnasked(i, s.runner.StartByTimer(i.Instance, definition, process.Cause{Time: s.meta.Now}, m.Elements[due.Element], due.DueAt))
 
 	var again bool
-	if due.DueAt, due.Cycle, again = process.NextStart(due.Cycle, due.DueAt, s.meta.Passed); !again {
+	due.DueAt, due.Cycle, again = process.NextStart(due.Cycle, due.DueAt)
+	if !again {
 		schedule.Timers = schedule.Timers[1:]
 	}
 	s.saveSchedule(schedule, s.meta.Passed)

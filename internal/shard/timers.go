@@ -12,7 +12,8 @@ const Never = math.MaxInt64
 
 // timerKey sorts timers by due time, then by the age of their instances, which
 // is the order that those have on disk. A date in the past counts as due when it
-// was set, so that no timer appears far behind the ones already fired.
+// was set, so that no timer appears far behind the ones already fired. A cycle
+// that catches up after an outage therefore joins the end of the queue for each of its turns.
 func timerKey(inst *process.Instance, w *process.Wait) rowKey {
 	return in(tableTimer).time(max(w.DueAt, w.OpenedAt)).key(inst.Key).number(w.ID)
 }

@@ -124,9 +124,7 @@ func judgeTicks(ticks []record.Event, period time.Duration) (c complaints) {
 		if before := ticks[n-1]; before.Element != tick.Element {
 			replaced[before.Element] = true
 		} else {
-			// Only the times that had passed when the one before fired may be left out.
-			gap := tick.DueAt.Sub(before.DueAt)
-			c.unless(gap > 0 && gap%period == 0 && tick.DueAt.Add(-period) <= before.Time, "%s fired for %s and then for %s", tick.Element, before.DueAt, tick.DueAt)
+			c.unless(tick.DueAt.Sub(before.DueAt) == period, "%s fired for %s and then for %s", tick.Element, before.DueAt, tick.DueAt)
 		}
 	}
 	return c

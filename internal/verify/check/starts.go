@@ -56,7 +56,7 @@ func timersStartOnceATurn(h *history, t *tally) {
 		t.expect(len(c.firings) == c.Turns || len(c.firings) < c.Turns && !owed, c.sent, "%s started %d instances: %v", c, len(c.firings), c.firings)
 		for i, s := range c.firings {
 			onBeat := s.DueAt >= c.Due && s.DueAt.Sub(c.Due)%c.Delay == 0
-			t.expect(onBeat && (i == 0 || c.firings[i-1].DueAt != s.DueAt), s.DueAt, "%s is due at %s, which is no turn of %s or one already taken", s, s.DueAt, c)
+			t.expect(onBeat && (i == 0 || c.firings[i-1].DueAt.Add(c.Delay) == s.DueAt), s.DueAt, "%s is due at %s, which is not the next turn of %s", s, s.DueAt, c)
 		}
 	}
 }
