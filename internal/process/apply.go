@@ -14,6 +14,9 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		return false
 	}
 	inst.Version++
+	if e.changesNothing() {
+		return true
+	}
 	switch e.kind {
 	case instanceStarted:
 		inst.DefinitionKey, inst.BusinessID, inst.StartedAt = e.number, e.text, now

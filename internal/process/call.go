@@ -102,7 +102,7 @@ func (r *Runner) CatchFromChild(inst *Instance, c Cause, waitID uint64, from Thr
 		th.kind = bpmn.Escalation
 	}
 	catcher := inst.Wait(waitID).token.catcher(th)
-	if catcher == nil || catcher.event.NonInterrupting && inst.load() > deafLoad {
+	if catcher == nil {
 		return nil
 	}
 	r.begin(inst, &c)

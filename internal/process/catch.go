@@ -42,14 +42,16 @@ func (r *Runner) stageWaits(t *token, catches []*bpmn.Element) (f *failure) {
 func (r *Runner) trigger(w *Wait, e *event, doc []byte, freed int) {
 	e.subject = w.ID
 	r.react(w.token, w.element, e, doc, freed)
-	if r.inst.load() > deafLoad && r.inst.Wait(w.ID) != nil {
-		r.emit(w.closed())
-	}
 }
 
 // react emits e, by which a catch of t's happens, and moves on from there.
 func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, freed int) {
 	r.work += elementWork
+	// A timer needs no such bound: it fires once, or else fireCycle looks for room.
+	if e.kind != timerFired && r.inst.tooFullFor(catch) {
+		r.recordWithoutPath(t, catch, e)
+		return
+	}
 	if catch.Kind == bpmn.StartEvent {
 		r.activate(t, catch.Scope)
 	}

@@ -7,10 +7,6 @@ import "github.com/millrace-io/millrace/internal/bpmn"
 // It has room for a multi-instance of 10,000 subprocesses, each with a task and a boundary event.
 const maxLoad = 50_000
 
-// deafLoad is where a non-interrupting catch stops listening. Its messages, signals and escalations
-// cannot be refused, so each that finds the instance full leaves a token with an incident behind.
-const deafLoad = maxLoad + maxLoad/10
-
 // eventLoad is the most that a non-interrupting event adds by happening.
 const eventLoad = 2
 

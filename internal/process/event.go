@@ -75,6 +75,7 @@ const (
 	decisionRequested
 	decisionEvaluated
 	decisionFailed
+	pathSkipped
 )
 
 var eventKinds = [...]struct {
@@ -148,6 +149,7 @@ var eventKinds = [...]struct {
 	decisionRequested:   {name: "DECISION_REQUESTED"},
 	decisionEvaluated:   {name: "DECISION_EVALUATED"},
 	decisionFailed:      {name: "DECISION_FAILED"},
+	pathSkipped:         {name: "PATH_SKIPPED"},
 }
 
 // An event holds what a reader is shown without needing the state before it,
@@ -164,7 +166,7 @@ type event struct {
 	// tokenKey is set by the event that gives the subject its key.
 	tokenKey uint64
 	// number is a start's definition key, the position from 1 of the flow that an
-	// exclusive gateway took, 1 for an incident in leaving an element, or a caller's wait.
+	// exclusive gateway took, 1 for an incident in leaving an element, a caller's wait, or withoutPath.
 	number               uint64
 	dueAt                int64
 	retries              int32

@@ -235,33 +235,3 @@ func TestWaitsFollowsStepsRunMeanwhile(t *testing.T) {
 	}
 	require.Equal(t, api.State_COMPLETED, h.live.State)
 }
-
-func TestANonInterruptingCatchStopsListeningOnceTheInstanceIsOverfull(t *testing.T) {
-	h, _ := started(t, `
-work: serviceTask; job work
-note: boundaryEvent; on work; message note ="key"; non-interrupting
-read: serviceTask; job read
-start -> work
-note -> read`, "")
-	for range deafLoad {
-		_, refusal := h.runner.Send(h.live, Cause{Time: 1}, &api.SendMessage{Name: "note"})
-		require.Nil(t, refusal)
-	}
-	require.False(t, h.live.Awaits(MessageWait))
-	require.LessOrEqual(t, h.live.load(), deafLoad+eventLoad)
-	require.NotEmpty(t, h.live.inbox["note"], "the later messages are kept")
-}
-
-func TestAChildsEscalationsPassAnOverfullInstanceBy(t *testing.T) {
-	h, _ := started(t, `
-call: callActivity; call child
-noted: boundaryEvent; on call; escalation SLOW; non-interrupting
-read: serviceTask; job read
-start -> call
-noted -> read`, "")
-	call := h.live.waits[0].ID
-	for range deafLoad {
-		h.runner.CatchFromChild(h.live, Cause{Time: 1}, call, Thrown{Escalation: true, Code: "SLOW"})
-	}
-	require.LessOrEqual(t, h.live.load(), deafLoad+eventLoad)
-}

@@ -45,8 +45,8 @@ func (r *Runner) Send(inst *Instance, c Cause, req *api.SendMessage) ([]byte, *R
 	r.begin(inst, &c)
 	e := event{kind: messageReceived, name: req.Name, variables: req.Variables}
 	i := slices.IndexFunc(inst.waits, func(w *Wait) bool { return w.Kind == MessageWait && w.Name == req.Name })
-	// A paused instance can have both a wait and mail for it, which goes first.
-	if i < 0 || len(inst.inbox[req.Name]) > 0 {
+	// A paused or overfull instance can have both a wait and mail for it, which goes first.
+	if i < 0 || len(inst.inbox[req.Name]) > 0 || inst.tooFullFor(inst.waits[i].element) {
 		if !inst.hasRoom(letterSize(req.Name, req.Variables)) {
 			return nil, tooLarge()
 		}
@@ -66,6 +66,7 @@ func (r *Runner) Send(inst *Instance, c Cause, req *api.SendMessage) ([]byte, *R
 // one, so that each message's path runs before the next overwrites its variables.
 func (r *Runner) takeMail() {
 	r.mailDue = false
+	r.mailNeedsRoom = false
 	if len(r.inst.inbox) == 0 || !r.inst.Awaits(MessageWait) {
 		return
 	}
@@ -74,7 +75,12 @@ func (r *Runner) takeMail() {
 	var oldest letter
 	for _, w := range r.inst.waits {
 		letters := r.inst.inbox[w.Name]
-		if w.Kind == MessageWait && len(letters) > 0 && (taker == nil || letters[0].version < oldest.version) {
+		if w.Kind != MessageWait || len(letters) == 0 {
+			continue
+		}
+		if r.inst.tooFullFor(w.element) {
+			r.mailNeedsRoom = true
+		} else if taker == nil || letters[0].version < oldest.version {
 			taker, oldest = w, letters[0]
 		}
 	}

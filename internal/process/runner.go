@@ -79,7 +79,9 @@ type Runner struct {
 	closings closings
 	// mailDue is set while a message in the inbox may have a wait to take it.
 	mailDue bool
-	brief   bool
+	// mailNeedsRoom is set while one may have a wait that the instance is too full for.
+	mailNeedsRoom bool
+	brief         bool
 
 	scope  expressionScope
 	staged []event
@@ -96,6 +98,7 @@ func (r *Runner) Work() int { return r.earlierWork + r.work }
 func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.earlierWork += r.work
 	r.inst, r.now, r.work, r.mailDue = inst, c.Time, 0, inst.paused()
+	r.mailNeedsRoom = inst.overfull()
 	r.step, r.brief = beginStep(r.step, inst.Key, c), c.Brief
 	r.closings.before, inst.closings = inst.Version, &r.closings
 	inst.strait = strait{}
@@ -130,7 +133,7 @@ func (r *Runner) run() {
 	inst := r.inst
 	forgiven := min(r.work, requestWork)
 	r.earlierWork, r.work = r.earlierWork+forgiven, r.work-forgiven
-	for len(inst.arrivals) > 0 || r.mailDue {
+	for len(inst.arrivals) > 0 || r.mailDue || r.mailNeedsRoom && !inst.overfull() {
 		switch {
 		case r.work >= stepWork || r.brief:
 			r.pause()

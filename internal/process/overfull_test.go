@@ -1,0 +1,84 @@
+package process
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// overfilled returns an instance that has had so many signals that it can begin no further path.
+// Each path waits for a job.
+func overfilled(t *testing.T) *harness {
+	h, _ := started(t, `
+call: callActivity; call child
+news: boundaryEvent; on call; signal news; non-interrupting
+note: boundaryEvent; on call; message note ="key"; non-interrupting
+slow: boundaryEvent; on call; escalation SLOW; non-interrupting
+read: serviceTask; job read
+start -> call
+news -> read
+note -> read
+slow -> read`, "")
+	news := h.waitAt("news")
+	for h.live.load() <= overfullLoad {
+		h.quickly(end(news, nil))
+	}
+	return h
+}
+
+// waitAt returns the oldest wait of an element.
+func (h *harness) waitAt(elementID string) *Wait {
+	for w := range h.live.Waits() {
+		if w.element.ID == elementID {
+			return w
+		}
+	}
+	h.t.Fatalf("%s does not wait", elementID)
+	return nil
+}
+
+func typesOf(events []*api.Event) (types []string) {
+	for _, e := range events {
+		types = append(types, e.Type)
+	}
+	return types
+}
+
+func TestAnOverfullInstanceRecordsWhatItCannotRefuse(t *testing.T) {
+	h := overfilled(t)
+	load := h.live.load()
+	doc := []byte(`{"n":1}`)
+	call := h.waitAt("call").ID
+	escalate := func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+		return inst, r.CatchFromChild(inst, c, call, Thrown{Escalation: true, Code: "SLOW", Variables: doc}), nil
+	}
+	for eventType, in := range map[string]input{
+		"SIGNAL_RECEIVED":   end(h.waitAt("news"), doc),
+		"MESSAGE_RECEIVED":  end(h.waitAt("note"), doc),
+		"ESCALATION_CAUGHT": escalate,
+	} {
+		events := h.must(in)
+		require.Equal(t, []string{eventType, "PATH_SKIPPED"}, typesOf(events))
+		require.Equal(t, doc, events[0].Variables)
+		require.Equal(t, load, h.live.load())
+	}
+	require.True(t, h.live.Summary().HasIncident, "an operator must be able to find the instance")
+}
+
+func TestAnOverfullInstanceCatchesAgainOnceItHasRoom(t *testing.T) {
+	h := overfilled(t)
+	events := h.quickly(request((*Runner).Send, &api.SendMessage{Name: "note"}))
+	require.Equal(t, []string{"MESSAGE_RECEIVED"}, typesOf(events), "a message for the instance's key waits in the inbox")
+
+	events = nil
+	for range 3 {
+		events = append(events, h.quickly(end(h.waitAt("read"), nil))...)
+	}
+	require.Equal(t, 1, count(events, "MESSAGE_CONSUMED"))
+
+	events = h.must(end(h.waitAt("news"), nil))
+	require.Equal(t, 1, count(events, "SIGNAL_RECEIVED"))
+	require.Zero(t, count(events, "PATH_SKIPPED"))
+}
