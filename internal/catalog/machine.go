@@ -72,7 +72,11 @@ func (m *Machine) Apply(_ replica.Stamp, commands [][]byte, replies []replica.Re
 			response = m.changeResources(&cmd)
 		}
 		if len(replies) > 0 {
-			replies[i](&wire.Reply{Response: response})
+			reply := &wire.Reply{Response: response}
+			if response.GetDeployment() != nil {
+				reply.Receipt = &record.Receipt{Fence: m.current.fenceFor(m.current.processesIn(cmd.Deploy, cmd.Delete))}
+			}
+			replies[i](reply)
 		}
 	}
 }

@@ -38,7 +38,8 @@ type Map struct {
 	// deleted has the keys of deleted resources. They are kept for their instances.
 	deleted map[uint64]bool
 	starts
-	resources resources
+	startEventsVersion uint64
+	resources          resources
 }
 
 // A Definition is one version of a process.
@@ -63,8 +64,13 @@ func (m *Map) With(changes ...*record.Change) *Map {
 		next.unshare()
 	}
 	for i, c := range changes {
-		if next.apply(c); c.Backup {
-			next.LastBackup = m.Version() + uint64(i) + 1
+		version := m.Version() + uint64(i) + 1
+		next.apply(c)
+		if c.Backup {
+			next.LastBackup = version
+		}
+		if next.fenceFor(next.processesIn(c.Sources, c.Deleted)) != nil {
+			next.startEventsVersion = version
 		}
 	}
 	next.formRing()

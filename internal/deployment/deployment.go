@@ -17,6 +17,10 @@ import (
 // maxDefined keeps a deployment's command small, however its files are filled.
 const maxDefined = 1000
 
+// maxStartableBytes bounds what a deployment makes a shard log. A shard stores a copy of the whole
+// file for each process that a message or a signal can start.
+const maxStartableBytes = 64 << 20
+
 // Parse returns a source for each file, without keys and versions. A name that ends
 // in .dmn or .form says so, and any other file is BPMN. The error lists every problem.
 func Parse(resources []*api.Resource) ([]*record.Source, error) {
@@ -39,6 +43,10 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 	if n := len(p.definedIn); n > maxDefined {
 		p.problems = append(p.problems, fmt.Errorf("a deployment may define %d processes, decisions and forms, and this one has %d: deploy them in parts", maxDefined, n))
 	}
+	if p.startableBytes > maxStartableBytes {
+		p.problems = append(p.problems, fmt.Errorf("each process with a message or signal start event is stored with its whole file, which comes to %d MiB here "+
+			"and may be at most %d: put these processes into smaller files", p.startableBytes>>20, maxStartableBytes>>20))
+	}
 	return sources, errors.Join(p.problems...)
 }
 
@@ -46,6 +54,8 @@ type parser struct {
 	definedIn map[name]string
 	problems  []error
 	needs     []need
+	// startableBytes is bounded by maxStartableBytes.
+	startableBytes int
 }
 
 type name struct{ kind, id string }
@@ -92,6 +102,9 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			ListensAfterCall:      process.ListensAfterCall(),
 		}
 		source.Processes = append(source.Processes, deployed)
+		if len(process.MessageStarts) > 0 || len(process.SignalStarts) > 0 {
+			p.startableBytes += len(r.Content)
+		}
 		for _, e := range process.Elements {
 			if e.Call != nil {
 				p.need(r, e, "process", e.Call.Process)

@@ -57,6 +57,20 @@ func TestADeploymentDefinesOnlySoMuch(t *testing.T) {
 	require.ErrorContains(t, err, "this one has 1001: deploy them in parts")
 }
 
+func TestALargeFileMayHoldOnlySoManyStartableProcesses(t *testing.T) {
+	deploy := func(processes int) error {
+		var xml strings.Builder
+		fmt.Fprintf(&xml, `<definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL"><!--%s--><signal id="s" name="s"/>`, strings.Repeat(" ", 1<<20))
+		for i := range processes {
+			fmt.Fprintf(&xml, `<process id="p%d" isExecutable="true"><startEvent id="e%[1]d"><signalEventDefinition signalRef="s"/></startEvent></process>`, i)
+		}
+		_, err := Parse([]*api.Resource{file("large.bpmn", []byte(xml.String()+"</definitions>"))})
+		return err
+	}
+	require.NoError(t, deploy(60))
+	require.ErrorContains(t, deploy(70), "put these processes into smaller files")
+}
+
 func TestWhatIsBoundToTheDeploymentMustBeInIt(t *testing.T) {
 	parent := file("parent.bpmn", bpmntest.Sketch("parent", "call: callActivity; call shipment bindingType deployment\nstart -> call"))
 	_, err := Parse([]*api.Resource{parent, file("shipment.bpmn", models.Shipment)})

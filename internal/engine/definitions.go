@@ -24,18 +24,33 @@ func (e *Engine) deploy(cmd *record.Command, op *api.Deploy, deadline time.Durat
 	e.changeResources(cmd, &record.CatalogCommand{Deploy: sources}, deadline, done)
 }
 
-// changeResources has the catalog make a change, and then tells every node.
+// changeResources has the catalog make a change. Then it tells every node, and meanwhile waits for
+// the shards whose start events the change concerns.
 func (e *Engine) changeResources(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, done func(*api.Response)) {
 	change.RequestId, change.Fingerprint = cmd.Request.RequestId, cmd.Fingerprint
-	e.send(router.Catalog, wire.Call_WRITE, marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response) {
+	e.ask(router.Catalog, wire.Call_WRITE, marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response, receipt *record.Receipt) {
 		deployed := response.GetDeployment()
 		if deployed == nil {
 			done(response)
 			return
 		}
+		pending := 2
+		finishOne := func() {
+			pending--
+			if pending == 0 {
+				done(response)
+			}
+		}
 		e.newsroom.Announce(deployed.Key, deployed.UnreachedNodes, func(unreached []uint64) {
 			deployed.UnreachedNodes = unreached
-			done(response)
+			finishOne()
+		})
+		e.awaitFence(receipt.GetFence(), deadline, func(behind []uint64) {
+			if len(behind) > 0 {
+				response = api.Failure(api.Code_UNKNOWN, "this change is stored, but the shards %v have not confirmed its message and signal start events, "+
+					"and may still start what they did before: repeat it with the same request id", behind)
+			}
+			finishOne()
 		})
 	})
 }

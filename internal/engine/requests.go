@@ -134,20 +134,13 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 		}
 		cmd.Slot = keys.Slot(op.Migrate.InstanceKey)
 	case *api.Request_Publish:
-		if !e.settled.Load() {
-			e.park(req, deadline, done)
-			return
-		}
-		cmd.Slot, cmd.Definitions = keys.SlotOf(m.Salt, cmp.Or(op.Publish.CorrelationKey, req.RequestId)), m.StartedBy(op.Publish.Name)
-		if op.Publish.CorrelationKey == "" && len(cmd.Definitions) > 0 {
+		// The shard decides what a message starts. This node's copy of the catalog only decides how it is admitted.
+		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Publish.CorrelationKey, req.RequestId))
+		if op.Publish.CorrelationKey == "" && len(m.StartedBy(op.Publish.Name)) > 0 {
 			kind = wire.Call_START // No live instance gets it.
 		}
 	case *api.Request_Broadcast:
-		if !e.settled.Load() {
-			e.park(req, deadline, done)
-			return
-		}
-		cmd.Slot, cmd.Definitions = keys.SlotOf(m.Salt, op.Broadcast.Name), m.StartedBySignal(op.Broadcast.Name)
+		cmd.Slot = keys.SlotOf(m.Salt, op.Broadcast.Name)
 		e.broadcast(cmd, op.Broadcast, deadline, done)
 		return
 	default:

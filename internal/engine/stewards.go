@@ -44,10 +44,11 @@ type boundMail struct {
 // thing, and the mail waits in its outbox until it has.
 func (m *boundMail) lookUp() {
 	e := m.engine
-	if !e.settled.Load() {
-		m.done(nil, steward.Unconfirmed)
-	} else if m.binding.Kind == record.Binding_SIGNAL_STARTS {
+	if m.binding.Kind == record.Binding_SIGNAL_STARTS {
+		// The receiver decides what a signal starts. These only decide how it is admitted.
 		m.deliver(e.copy.Map().StartedBySignal(m.binding.Id)...)
+	} else if !e.settled.Load() {
+		m.done(nil, steward.Unconfirmed)
 	} else if key := e.copy.Map().Bound(m.binding); key != 0 {
 		m.deliver(key)
 	} else {
@@ -99,6 +100,16 @@ func (e *stewardsNode) Schedules(slots keys.Range, known uint64) ([]*record.Sche
 	}
 	return m.Schedules(slots), m.Version()
 }
+
+func (e *stewardsNode) StartEvents(slots keys.Range, since uint64) *record.StartEvents {
+	m := e.copy.Map()
+	if m.StartEventsVersion() <= since {
+		return nil
+	}
+	return m.StartEvents(slots)
+}
+
+func (e *stewardsNode) Model(definition uint64) *record.Model { return e.copy.Map().Model(definition) }
 
 func (e *stewardsNode) Supply(shard uint64, jobType string, available bool) {
 	e.loop.Post(func() { e.dispatcher.Supply(shard, jobType, available) })

@@ -73,7 +73,7 @@ func (x Binding_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Binding_Type.Descriptor instead.
 func (Binding_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6, 0}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Binding_Kind int32
@@ -84,7 +84,7 @@ const (
 	Binding_DECISION     Binding_Kind = 1
 	Binding_FORM         Binding_Kind = 2
 	Binding_REQUIREMENTS Binding_Kind = 3
-	// The id is a signal's name, and stands for all the processes that it starts.
+	// The id is a signal's name. If it starts processes, the mail is admitted like a start.
 	Binding_SIGNAL_STARTS Binding_Kind = 30
 )
 
@@ -130,7 +130,7 @@ func (x Binding_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Binding_Kind.Descriptor instead.
 func (Binding_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6, 1}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10, 1}
 }
 
 // Command is one change to a shard. Exactly one of its parts is set.
@@ -141,7 +141,8 @@ type Command struct {
 	Slot    uint32       `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	// A hash of the request's content, to tell a repeat from a reused id.
 	Fingerprint uint64 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// The definition that a start uses, or those that a message can start.
+	// The definition that a start uses, or the resource that a mail's binding names. For a message
+	// or a signal the shard fills in those that it starts.
 	Definitions []uint64 `protobuf:"varint,4,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
 	// The definition is deleted, so only a repeat of an earlier request can succeed.
 	Deleted bool `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
@@ -159,6 +160,7 @@ type Command struct {
 	Model         *Model          `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
 	Settings      *Settings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
 	Schedules     []*Schedule     `protobuf:"bytes,31,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	StartEvents   *StartEvents    `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,261 @@ func (x *Command) GetSchedules() []*Schedule {
 	return nil
 }
 
+func (x *Command) GetStartEvents() *StartEvents {
+	if x != nil {
+		return x.StartEvents
+	}
+	return nil
+}
+
+// StartEvents updates a shard's table of message and signal start events. An empty one
+// changes nothing, and is sent for its receipt.
+type StartEvents struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CatalogVersion uint64                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	Events         []*StartEvent          `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// More updates are needed to reach that version.
+	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Meta.relays by the same catalog. The processes may need it, and a message may come through a node that lacks it.
+	Relays        uint32 `protobuf:"varint,4,opt,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartEvents) Reset() {
+	*x = StartEvents{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartEvents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartEvents) ProtoMessage() {}
+
+func (x *StartEvents) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartEvents.ProtoReflect.Descriptor instead.
+func (*StartEvents) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StartEvents) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *StartEvents) GetEvents() []*StartEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *StartEvents) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *StartEvents) GetRelays() uint32 {
+	if x != nil {
+		return x.Relays
+	}
+	return 0
+}
+
+// StartEvent says which definitions a message name or a signal name starts. With none it deletes the row.
+type StartEvent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signal        bool                   `protobuf:"varint,1,opt,name=signal,proto3" json:"signal,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Definitions   []uint64               `protobuf:"varint,3,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartEvent) Reset() {
+	*x = StartEvent{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartEvent) ProtoMessage() {}
+
+func (x *StartEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartEvent.ProtoReflect.Descriptor instead.
+func (*StartEvent) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StartEvent) GetSignal() bool {
+	if x != nil {
+		return x.Signal
+	}
+	return false
+}
+
+func (x *StartEvent) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StartEvent) GetDefinitions() []uint64 {
+	if x != nil {
+		return x.Definitions
+	}
+	return nil
+}
+
+// StartEventsProgress says that a shard, whose slots end at last_slot, has all the start events of a version of the catalog.
+type StartEventsProgress struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CatalogVersion uint64                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	LastSlot       uint32                 `protobuf:"varint,2,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StartEventsProgress) Reset() {
+	*x = StartEventsProgress{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartEventsProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartEventsProgress) ProtoMessage() {}
+
+func (x *StartEventsProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartEventsProgress.ProtoReflect.Descriptor instead.
+func (*StartEventsProgress) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StartEventsProgress) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *StartEventsProgress) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
+// Fence names the shards that must have the start events of a version of the catalog before
+// a deployment or a deletion is acknowledged: all of them, or the owners of some slots.
+type Fence struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CatalogVersion uint64                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	AllSlots       bool                   `protobuf:"varint,2,opt,name=all_slots,json=allSlots,proto3" json:"all_slots,omitempty"`
+	Slots          []uint32               `protobuf:"varint,3,rep,packed,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Fence) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *Fence) GetAllSlots() bool {
+	if x != nil {
+		return x.AllSlots
+	}
+	return false
+}
+
+func (x *Fence) GetSlots() []uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
 // Note is an entry for a group's replicas themselves, and the row that sums those up.
 type Note struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -313,7 +570,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +582,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +595,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{1}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Note) GetBehaviour() uint32 {
@@ -384,7 +641,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +653,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +666,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Work) GetTimers() uint32 {
@@ -453,7 +710,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +722,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +735,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Model) GetDefinition() *api.Definition {
@@ -519,7 +776,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +788,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +801,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetDedupWindow() int64 {
@@ -600,7 +857,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +869,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +882,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mail) GetSlot() uint32 {
@@ -776,7 +1033,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +1045,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +1058,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Binding) GetKind() Binding_Kind {
@@ -850,7 +1107,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1119,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1132,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Decide) GetInstance() uint64 {
@@ -906,7 +1163,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1175,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1188,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Caller) GetInstance() uint64 {
@@ -975,7 +1232,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1244,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1257,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Call) GetCaller() *Caller {
@@ -1047,7 +1304,7 @@ type ChildNews struct {
 
 func (x *ChildNews) Reset() {
 	*x = ChildNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1316,7 @@ func (x *ChildNews) String() string {
 func (*ChildNews) ProtoMessage() {}
 
 func (x *ChildNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1329,7 @@ func (x *ChildNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildNews.ProtoReflect.Descriptor instead.
 func (*ChildNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChildNews) GetCaller() *Caller {
@@ -1131,7 +1388,7 @@ type Throw struct {
 
 func (x *Throw) Reset() {
 	*x = Throw{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1400,7 @@ func (x *Throw) String() string {
 func (*Throw) ProtoMessage() {}
 
 func (x *Throw) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1413,7 @@ func (x *Throw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throw.ProtoReflect.Descriptor instead.
 func (*Throw) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Throw) GetThrower() uint64 {
@@ -1241,7 +1498,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1510,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1523,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Schedule) GetProcessId() string {
@@ -1323,7 +1580,7 @@ type StartTimer struct {
 
 func (x *StartTimer) Reset() {
 	*x = StartTimer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1592,7 @@ func (x *StartTimer) String() string {
 func (*StartTimer) ProtoMessage() {}
 
 func (x *StartTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1605,7 @@ func (x *StartTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTimer.ProtoReflect.Descriptor instead.
 func (*StartTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StartTimer) GetElement() uint32 {
@@ -1386,7 +1643,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1655,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1668,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Confirmation) GetOutboxKey() []byte {
@@ -1460,14 +1717,18 @@ type Receipt struct {
 	// Answers a throw whose reply could not be held, since its call still was.
 	Early bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
 	// Answers a signal whose id the receiver has had with other content.
-	Declined      bool `protobuf:"varint,6,opt,name=declined,proto3" json:"declined,omitempty"`
+	Declined bool `protobuf:"varint,6,opt,name=declined,proto3" json:"declined,omitempty"`
+	// Answers an update of the start events.
+	StartEvents *StartEventsProgress `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
+	// From the catalog, with its answer to a deployment or a deletion.
+	Fence         *Fence `protobuf:"bytes,61,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1740,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1753,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Receipt) GetPast() *Past {
@@ -1551,6 +1812,20 @@ func (x *Receipt) GetDeclined() bool {
 	return false
 }
 
+func (x *Receipt) GetStartEvents() *StartEventsProgress {
+	if x != nil {
+		return x.StartEvents
+	}
+	return nil
+}
+
+func (x *Receipt) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 // Past is the signals that a name had when a shard joined its directory.
 type Past struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1564,7 +1839,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1851,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1864,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Past) GetIds() []uint64 {
@@ -1625,7 +1900,7 @@ type Taker struct {
 
 func (x *Taker) Reset() {
 	*x = Taker{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1912,7 @@ func (x *Taker) String() string {
 func (*Taker) ProtoMessage() {}
 
 func (x *Taker) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1925,7 @@ func (x *Taker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taker.ProtoReflect.Descriptor instead.
 func (*Taker) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Taker) GetInstance() uint64 {
@@ -1711,7 +1986,7 @@ type WaitNews struct {
 
 func (x *WaitNews) Reset() {
 	*x = WaitNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1998,7 @@ func (x *WaitNews) String() string {
 func (*WaitNews) ProtoMessage() {}
 
 func (x *WaitNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +2011,7 @@ func (x *WaitNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitNews.ProtoReflect.Descriptor instead.
 func (*WaitNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WaitNews) GetName() string {
@@ -1797,7 +2072,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +2084,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +2097,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Offer) GetName() string {
@@ -1881,7 +2156,7 @@ type Vacancy struct {
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2168,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2181,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Vacancy) GetName() string {
@@ -1960,7 +2235,7 @@ type InterestNews struct {
 
 func (x *InterestNews) Reset() {
 	*x = InterestNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2247,7 @@ func (x *InterestNews) String() string {
 func (*InterestNews) ProtoMessage() {}
 
 func (x *InterestNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2260,7 @@ func (x *InterestNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestNews.ProtoReflect.Descriptor instead.
 func (*InterestNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InterestNews) GetName() string {
@@ -2036,7 +2311,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2323,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2336,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -2109,7 +2384,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2396,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2409,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Announcement) GetName() string {
@@ -2194,7 +2469,7 @@ type Heard struct {
 
 func (x *Heard) Reset() {
 	*x = Heard{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2481,7 @@ func (x *Heard) String() string {
 func (*Heard) ProtoMessage() {}
 
 func (x *Heard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2494,7 @@ func (x *Heard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heard.ProtoReflect.Descriptor instead.
 func (*Heard) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Heard) GetKey() uint64 {
@@ -2267,7 +2542,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2554,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2567,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reached) GetSignal() uint64 {
@@ -2374,14 +2649,17 @@ type Meta struct {
 	Width uint32 `protobuf:"varint,70,opt,name=width,proto3" json:"width,omitempty"`
 	// The ways in which, by what is deployed, one instance's step may open another's wait
 	// for a signal: a set of ByCall and BySuccession. It only grows.
-	Relays        uint32 `protobuf:"varint,30,opt,name=relays,proto3" json:"relays,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relays uint32 `protobuf:"varint,30,opt,name=relays,proto3" json:"relays,omitempty"`
+	// The last version of the catalog of which the shard has all start events, and the last of which it has any.
+	StartEventsVersion uint64 `protobuf:"varint,60,opt,name=start_events_version,json=startEventsVersion,proto3" json:"start_events_version,omitempty"`
+	StartEventsBegun   uint64 `protobuf:"varint,61,opt,name=start_events_begun,json=startEventsBegun,proto3" json:"start_events_begun,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2671,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2684,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Meta) GetFormat() uint32 {
@@ -2521,6 +2799,20 @@ func (x *Meta) GetRelays() uint32 {
 	return 0
 }
 
+func (x *Meta) GetStartEventsVersion() uint64 {
+	if x != nil {
+		return x.StartEventsVersion
+	}
+	return 0
+}
+
+func (x *Meta) GetStartEventsBegun() uint64 {
+	if x != nil {
+		return x.StartEventsBegun
+	}
+	return 0
+}
+
 // Answer is what a request id was first answered with.
 type Answer struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2535,7 +2827,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2839,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2852,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -2613,7 +2905,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2917,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2930,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Mailbox) GetLast() uint64 {
@@ -2706,7 +2998,7 @@ type Letter struct {
 
 func (x *Letter) Reset() {
 	*x = Letter{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +3010,7 @@ func (x *Letter) String() string {
 func (*Letter) ProtoMessage() {}
 
 func (x *Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +3023,7 @@ func (x *Letter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Letter.ProtoReflect.Descriptor instead.
 func (*Letter) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Letter) GetPosition() uint64 {
@@ -2804,7 +3096,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +3108,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +3121,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Lane) GetProcessId() string {
@@ -2927,7 +3219,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +3231,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3244,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -2990,7 +3282,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3294,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3307,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Message) GetName() string {
@@ -3115,7 +3407,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3419,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3432,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -3211,7 +3503,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3515,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3528,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Broadcast) GetName() string {
@@ -3334,7 +3626,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3638,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3651,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -3400,7 +3692,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3704,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3717,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Pass) GetSerial() uint64 {
@@ -3495,7 +3787,7 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xf1\x04\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xb5\x05\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
@@ -3511,7 +3803,25 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04work\x18\a \x01(\v2\x18.millrace.record.v1.WorkR\x04work\x12/\n" +
 	"\x05model\x18\b \x01(\v2\x19.millrace.record.v1.ModelR\x05model\x128\n" +
 	"\bsettings\x18\t \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\x12:\n" +
-	"\tschedules\x18\x1f \x03(\v2\x1c.millrace.record.v1.ScheduleR\tschedules\"l\n" +
+	"\tschedules\x18\x1f \x03(\v2\x1c.millrace.record.v1.ScheduleR\tschedules\x12B\n" +
+	"\fstart_events\x18< \x01(\v2\x1f.millrace.record.v1.StartEventsR\vstartEvents\"\xa0\x01\n" +
+	"\vStartEvents\x12'\n" +
+	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x126\n" +
+	"\x06events\x18\x02 \x03(\v2\x1e.millrace.record.v1.StartEventR\x06events\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\x12\x16\n" +
+	"\x06relays\x18\x04 \x01(\rR\x06relays\"Z\n" +
+	"\n" +
+	"StartEvent\x12\x16\n" +
+	"\x06signal\x18\x01 \x01(\bR\x06signal\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
+	"\vdefinitions\x18\x03 \x03(\x04R\vdefinitions\"[\n" +
+	"\x13StartEventsProgress\x12'\n" +
+	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1b\n" +
+	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\"c\n" +
+	"\x05Fence\x12'\n" +
+	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1b\n" +
+	"\tall_slots\x18\x02 \x01(\bR\ballSlots\x12\x14\n" +
+	"\x05slots\x18\x03 \x03(\rR\x05slots\"l\n" +
 	"\x04Note\x12\x1c\n" +
 	"\tbehaviour\x18\x01 \x01(\rR\tbehaviour\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
@@ -3627,7 +3937,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
 	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x14\n" +
-	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xdd\x01\n" +
+	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xda\x02\n" +
 	"\aReceipt\x12,\n" +
 	"\x04past\x18\x01 \x01(\v2\x18.millrace.record.v1.PastR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
@@ -3636,7 +3946,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\breferred\x18\x03 \x01(\bR\breferred\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x14\n" +
 	"\x05early\x18\x05 \x01(\bR\x05early\x12\x1a\n" +
-	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"?\n" +
+	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12J\n" +
+	"\fstart_events\x18< \x01(\v2'.millrace.record.v1.StartEventsProgressR\vstartEvents\x12/\n" +
+	"\x05fence\x18= \x01(\v2\x19.millrace.record.v1.FenceR\x05fence\"?\n" +
 	"\x04Past\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
 	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\x9e\x01\n" +
@@ -3706,7 +4018,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"\x8d\x04\n" +
+	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"\xed\x04\n" +
 	"\x04Meta\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x16\n" +
@@ -3729,7 +4041,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"generation\x18P \x01(\rR\n" +
 	"generation\x12\x14\n" +
 	"\x05width\x18F \x01(\rR\x05width\x12\x16\n" +
-	"\x06relays\x18\x1e \x01(\rR\x06relays\"{\n" +
+	"\x06relays\x18\x1e \x01(\rR\x06relays\x120\n" +
+	"\x14start_events_version\x18< \x01(\x04R\x12startEventsVersion\x12,\n" +
+	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegun\"{\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +
@@ -3845,103 +4159,111 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
-	(Binding_Type)(0),        // 0: millrace.record.v1.Binding.Type
-	(Binding_Kind)(0),        // 1: millrace.record.v1.Binding.Kind
-	(*Command)(nil),          // 2: millrace.record.v1.Command
-	(*Note)(nil),             // 3: millrace.record.v1.Note
-	(*Work)(nil),             // 4: millrace.record.v1.Work
-	(*Model)(nil),            // 5: millrace.record.v1.Model
-	(*Settings)(nil),         // 6: millrace.record.v1.Settings
-	(*Mail)(nil),             // 7: millrace.record.v1.Mail
-	(*Binding)(nil),          // 8: millrace.record.v1.Binding
-	(*Decide)(nil),           // 9: millrace.record.v1.Decide
-	(*Caller)(nil),           // 10: millrace.record.v1.Caller
-	(*Call)(nil),             // 11: millrace.record.v1.Call
-	(*ChildNews)(nil),        // 12: millrace.record.v1.ChildNews
-	(*Throw)(nil),            // 13: millrace.record.v1.Throw
-	(*Schedule)(nil),         // 14: millrace.record.v1.Schedule
-	(*StartTimer)(nil),       // 15: millrace.record.v1.StartTimer
-	(*Confirmation)(nil),     // 16: millrace.record.v1.Confirmation
-	(*Receipt)(nil),          // 17: millrace.record.v1.Receipt
-	(*Past)(nil),             // 18: millrace.record.v1.Past
-	(*Taker)(nil),            // 19: millrace.record.v1.Taker
-	(*WaitNews)(nil),         // 20: millrace.record.v1.WaitNews
-	(*Offer)(nil),            // 21: millrace.record.v1.Offer
-	(*Vacancy)(nil),          // 22: millrace.record.v1.Vacancy
-	(*InterestNews)(nil),     // 23: millrace.record.v1.InterestNews
-	(*Signal)(nil),           // 24: millrace.record.v1.Signal
-	(*Announcement)(nil),     // 25: millrace.record.v1.Announcement
-	(*Heard)(nil),            // 26: millrace.record.v1.Heard
-	(*Reached)(nil),          // 27: millrace.record.v1.Reached
-	(*Meta)(nil),             // 28: millrace.record.v1.Meta
-	(*Answer)(nil),           // 29: millrace.record.v1.Answer
-	(*Mailbox)(nil),          // 30: millrace.record.v1.Mailbox
-	(*Letter)(nil),           // 31: millrace.record.v1.Letter
-	(*Lane)(nil),             // 32: millrace.record.v1.Lane
-	(*Skip)(nil),             // 33: millrace.record.v1.Skip
-	(*Message)(nil),          // 34: millrace.record.v1.Message
-	(*Interest)(nil),         // 35: millrace.record.v1.Interest
-	(*Broadcast)(nil),        // 36: millrace.record.v1.Broadcast
-	(*Span)(nil),             // 37: millrace.record.v1.Span
-	(*Pass)(nil),             // 38: millrace.record.v1.Pass
-	(*api.Request)(nil),      // 39: millrace.v1.Request
-	(*api.Definition)(nil),   // 40: millrace.v1.Definition
-	(*api.Requirements)(nil), // 41: millrace.v1.Requirements
-	(*api.Decision)(nil),     // 42: millrace.v1.Decision
-	(*api.Delivery)(nil),     // 43: millrace.v1.Delivery
+	(Binding_Type)(0),           // 0: millrace.record.v1.Binding.Type
+	(Binding_Kind)(0),           // 1: millrace.record.v1.Binding.Kind
+	(*Command)(nil),             // 2: millrace.record.v1.Command
+	(*StartEvents)(nil),         // 3: millrace.record.v1.StartEvents
+	(*StartEvent)(nil),          // 4: millrace.record.v1.StartEvent
+	(*StartEventsProgress)(nil), // 5: millrace.record.v1.StartEventsProgress
+	(*Fence)(nil),               // 6: millrace.record.v1.Fence
+	(*Note)(nil),                // 7: millrace.record.v1.Note
+	(*Work)(nil),                // 8: millrace.record.v1.Work
+	(*Model)(nil),               // 9: millrace.record.v1.Model
+	(*Settings)(nil),            // 10: millrace.record.v1.Settings
+	(*Mail)(nil),                // 11: millrace.record.v1.Mail
+	(*Binding)(nil),             // 12: millrace.record.v1.Binding
+	(*Decide)(nil),              // 13: millrace.record.v1.Decide
+	(*Caller)(nil),              // 14: millrace.record.v1.Caller
+	(*Call)(nil),                // 15: millrace.record.v1.Call
+	(*ChildNews)(nil),           // 16: millrace.record.v1.ChildNews
+	(*Throw)(nil),               // 17: millrace.record.v1.Throw
+	(*Schedule)(nil),            // 18: millrace.record.v1.Schedule
+	(*StartTimer)(nil),          // 19: millrace.record.v1.StartTimer
+	(*Confirmation)(nil),        // 20: millrace.record.v1.Confirmation
+	(*Receipt)(nil),             // 21: millrace.record.v1.Receipt
+	(*Past)(nil),                // 22: millrace.record.v1.Past
+	(*Taker)(nil),               // 23: millrace.record.v1.Taker
+	(*WaitNews)(nil),            // 24: millrace.record.v1.WaitNews
+	(*Offer)(nil),               // 25: millrace.record.v1.Offer
+	(*Vacancy)(nil),             // 26: millrace.record.v1.Vacancy
+	(*InterestNews)(nil),        // 27: millrace.record.v1.InterestNews
+	(*Signal)(nil),              // 28: millrace.record.v1.Signal
+	(*Announcement)(nil),        // 29: millrace.record.v1.Announcement
+	(*Heard)(nil),               // 30: millrace.record.v1.Heard
+	(*Reached)(nil),             // 31: millrace.record.v1.Reached
+	(*Meta)(nil),                // 32: millrace.record.v1.Meta
+	(*Answer)(nil),              // 33: millrace.record.v1.Answer
+	(*Mailbox)(nil),             // 34: millrace.record.v1.Mailbox
+	(*Letter)(nil),              // 35: millrace.record.v1.Letter
+	(*Lane)(nil),                // 36: millrace.record.v1.Lane
+	(*Skip)(nil),                // 37: millrace.record.v1.Skip
+	(*Message)(nil),             // 38: millrace.record.v1.Message
+	(*Interest)(nil),            // 39: millrace.record.v1.Interest
+	(*Broadcast)(nil),           // 40: millrace.record.v1.Broadcast
+	(*Span)(nil),                // 41: millrace.record.v1.Span
+	(*Pass)(nil),                // 42: millrace.record.v1.Pass
+	(*api.Request)(nil),         // 43: millrace.v1.Request
+	(*api.Definition)(nil),      // 44: millrace.v1.Definition
+	(*api.Requirements)(nil),    // 45: millrace.v1.Requirements
+	(*api.Decision)(nil),        // 46: millrace.v1.Decision
+	(*api.Delivery)(nil),        // 47: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	39, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
-	7,  // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
-	16, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
-	4,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
-	5,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
-	6,  // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	14, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
-	40, // 7: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	41, // 8: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	42, // 9: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	20, // 10: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
-	21, // 11: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
-	23, // 12: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
-	24, // 13: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
-	27, // 14: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
-	22, // 15: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
-	25, // 16: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
-	20, // 17: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
-	8,  // 18: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
-	11, // 19: millrace.record.v1.Mail.call:type_name -> millrace.record.v1.Call
-	12, // 20: millrace.record.v1.Mail.child:type_name -> millrace.record.v1.ChildNews
-	13, // 21: millrace.record.v1.Mail.throw:type_name -> millrace.record.v1.Throw
-	9,  // 22: millrace.record.v1.Mail.decide:type_name -> millrace.record.v1.Decide
-	1,  // 23: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
-	0,  // 24: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	10, // 25: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
-	10, // 26: millrace.record.v1.ChildNews.caller:type_name -> millrace.record.v1.Caller
-	10, // 27: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
-	5,  // 28: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	15, // 29: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	17, // 30: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	18, // 31: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.Past
-	19, // 32: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
-	19, // 33: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
-	6,  // 34: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	31, // 35: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
-	32, // 36: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
-	19, // 37: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
-	33, // 38: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
-	19, // 39: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
-	43, // 40: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	19, // 41: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
-	37, // 42: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	24, // 43: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	43, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	11, // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
+	20, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
+	8,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
+	9,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
+	10, // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
+	18, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
+	3,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
+	4,  // 8: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
+	44, // 9: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	45, // 10: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	46, // 11: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	24, // 12: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
+	25, // 13: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
+	27, // 14: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
+	28, // 15: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
+	31, // 16: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
+	26, // 17: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
+	29, // 18: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
+	24, // 19: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
+	12, // 20: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
+	15, // 21: millrace.record.v1.Mail.call:type_name -> millrace.record.v1.Call
+	16, // 22: millrace.record.v1.Mail.child:type_name -> millrace.record.v1.ChildNews
+	17, // 23: millrace.record.v1.Mail.throw:type_name -> millrace.record.v1.Throw
+	13, // 24: millrace.record.v1.Mail.decide:type_name -> millrace.record.v1.Decide
+	1,  // 25: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
+	0,  // 26: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	14, // 27: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
+	14, // 28: millrace.record.v1.ChildNews.caller:type_name -> millrace.record.v1.Caller
+	14, // 29: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
+	9,  // 30: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	19, // 31: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	21, // 32: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	22, // 33: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.Past
+	5,  // 34: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
+	6,  // 35: millrace.record.v1.Receipt.fence:type_name -> millrace.record.v1.Fence
+	23, // 36: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
+	23, // 37: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
+	10, // 38: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	35, // 39: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
+	36, // 40: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
+	23, // 41: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
+	37, // 42: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
+	23, // 43: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
+	47, // 44: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	23, // 45: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
+	41, // 46: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	28, // 47: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -3955,7 +4277,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -125,8 +125,6 @@ type cluster struct {
 	now, doubt int64
 
 	definitions map[string]uint64
-	// startedBy is for the names of messages and of signals alike.
-	startedBy   map[string][]uint64
 	deployments uint64
 	// relays takes any process for one that is called.
 	relays    uint32
@@ -137,7 +135,7 @@ type cluster struct {
 }
 
 func newCluster(t testing.TB) *cluster {
-	c := &cluster{t: t, now: epoch, definitions: map[string]uint64{}, startedBy: map[string][]uint64{}}
+	c := &cluster{t: t, now: epoch, definitions: map[string]uint64{}}
 	for n := range shardCount {
 		c.shards = append(c.shards, newReplica(t, slotsOf(n), 64<<20))
 	}
@@ -179,15 +177,23 @@ func (c *cluster) deploy(processID, sketch string) {
 	require.NoError(c.t, err)
 	c.definitions[processID] = key
 	c.noteRelays(processes[0])
-	for _, name := range processes[0].MessageStarts {
-		c.startedBy[name] = append(c.startedBy[name], key)
-	}
-	for _, name := range processes[0].SignalStarts {
-		c.startedBy[name] = append(c.startedBy[name], key)
-	}
 	model := &record.Model{Xml: xml, Definition: &api.Definition{Key: key, ProcessId: processID}}
 	if c.everywhere(&record.Command{Model: model}); len(processes[0].TimerStarts) > 0 {
 		c.schedule(&record.Schedule{ProcessId: processID, CatalogVersion: key, Definition: key, Model: model})
+	}
+	for _, name := range processes[0].MessageStarts {
+		c.addStartEvent(false, name, key)
+	}
+	for _, name := range processes[0].SignalStarts {
+		c.addStartEvent(true, name, key)
+	}
+}
+
+// addStartEvent is what the leaders log when a deployment has a name start one more definition.
+func (c *cluster) addStartEvent(signal bool, name string, definition uint64) {
+	for _, r := range c.shards {
+		event := &record.StartEvent{Signal: signal, Name: name, Definitions: append(r.startEvents().lookUp(signal, name), definition)}
+		c.commit(r, &record.Command{StartEvents: &record.StartEvents{CatalogVersion: r.StartEventsNewerThan() + 1, Events: []*record.StartEvent{event}}})
 	}
 }
 
@@ -214,9 +220,7 @@ func (c *cluster) unschedule(processID string) {
 // bound is a mail as a node sends it, with what its binding names.
 func (c *cluster) bound(m *record.Mail) *record.Command {
 	cmd := &record.Command{Mail: m}
-	if m.Binding.GetKind() == record.Binding_SIGNAL_STARTS {
-		cmd.Definitions = c.startedBy[m.Binding.Id]
-	} else if key := c.definitions[m.Binding.GetId()]; key != 0 {
+	if key := c.definitions[m.Binding.GetId()]; key != 0 && m.Announcement == nil {
 		cmd.Definitions = []uint64{key}
 	}
 	return cmd
@@ -230,9 +234,9 @@ func (c *cluster) command(id, place string, req *api.Request) *record.Command {
 	case *api.Request_Start:
 		cmd.Definitions = []uint64{c.definitions[op.Start.ProcessId]}
 	case *api.Request_Publish:
-		place, cmd.Definitions = cmp.Or(op.Publish.CorrelationKey, id), c.startedBy[op.Publish.Name]
+		place = cmp.Or(op.Publish.CorrelationKey, id)
 	case *api.Request_Broadcast:
-		place, cmd.Definitions = op.Broadcast.Name, c.startedBy[op.Broadcast.Name]
+		place = op.Broadcast.Name
 	}
 	cmd.Slot = keys.SlotOf(testSalt, place)
 	if key, _ := req.Target(); key != 0 {
@@ -345,7 +349,7 @@ func (c *cluster) outliveEverything() {
 	c.t.Fatal("the sweeps never end")
 }
 
-// rowCounts leaves out the meta rows, the models and the schedules, which stay for good.
+// rowCounts leaves out the meta rows, the models, the schedules and the start events, which stay for good.
 func (c *cluster) rowCounts() map[string]int {
 	counts := map[string]int{}
 	for _, r := range c.shards {
@@ -356,7 +360,9 @@ func (c *cluster) rowCounts() map[string]int {
 			})
 		}
 	}
-	delete(counts, fmt.Sprint("table ", tableSchedule))
+	for _, table := range []byte{tableSchedule, tableMessageStart, tableSignalStart} {
+		delete(counts, fmt.Sprint("table ", table))
+	}
 	return counts
 }
 

@@ -49,6 +49,9 @@ var tableOwners = map[byte]owner{
 	tablePast:         copied,
 	tableOpening:      func(_ *Config, key, _ []byte) uint32 { return keys.Slot(keys.FromAge(key[9:])) },
 
+	tableMessageStart: copied,
+	tableSignalStart:  leadingName,
+
 	tableOutbox: sender,
 }
 

@@ -42,6 +42,8 @@ const (
 	tableOutbox       = store.Ordered | 11 // slot, kind, ...
 	tableSignalID     = store.Ordered | 12 // name, request id
 	tableOpening      = store.Ordered | 13 // pass, instance
+	tableMessageStart = store.Ordered | 20 // name
+	tableSignalStart  = store.Ordered | 21 // name
 )
 
 // A rowKey is built part by part, each sorting as its value does.

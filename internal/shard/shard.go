@@ -163,6 +163,7 @@ func (s *Shard) Begin(earliest, latest int64) {
 
 // Apply runs one command of the commit. It may keep the command's parts, but not the command.
 func (s *Shard) Apply(cmd *record.Command) Result {
+	cmd.Definitions = s.startEvents().resolve(cmd)
 	for _, key := range cmd.Definitions {
 		if !s.hasLogged(key) {
 			return Result{NeedsModel: key}
@@ -188,6 +189,8 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 		for _, schedule := range cmd.Schedules {
 			s.reschedule(schedule)
 		}
+	case cmd.StartEvents != nil:
+		result = s.updateStartEvents(cmd.StartEvents)
 	case cmd.Settings != nil:
 		s.meta.Settings = cmd.Settings
 	default:

@@ -13,7 +13,6 @@ func (w *world) amendments() map[string]func(record.Record) []record.Record {
 	return map[string]func(record.Record) []record.Record{
 		"lease-exclusive":        w.byLeader,
 		"expired-reaches-nobody": excuseStalledOpenings,
-		"message-starts":         excuseUnreachedNodes,
 	}
 }
 
@@ -42,19 +41,5 @@ func excuseStalledOpenings(history record.Record) []record.Record {
 				})
 		})
 	})
-	return []record.Record{history}
-}
-
-// excuseUnreachedNodes drops the messages that went through a node which the
-// deployment of their start event named as not reached.
-func excuseUnreachedNodes(history record.Record) []record.Record {
-	deployment := history.Calls[slices.IndexFunc(history.Calls, func(c *record.Call) bool { return c.Op == record.Deploy && c.OK() })]
-	excused := map[string]bool{}
-	for _, c := range history.Calls {
-		if c.Op == record.Publish && slices.ContainsFunc(deployment.Unreached, func(id int) bool { return history.Layouts[0].Address(id) == c.Node }) {
-			excused[c.Token] = true
-		}
-	}
-	history.Calls = without(history.Calls, func(c *record.Call) bool { return excused[c.Token] })
 	return []record.Record{history}
 }

@@ -35,6 +35,8 @@ type lead struct {
 	readers   *readers
 	inquiries *inquiries
 	endings   *endings
+
+	startEvents *startEventSync
 }
 
 type heldReply struct {
@@ -50,6 +52,7 @@ func newLead(s *Steward) *lead {
 	l.postman, l.jobs, l.readers = newPostman(l), newJobs(l), &readers{lead: l}
 	l.inquiries = &inquiries{lead: l}
 	l.endings = &endings{lead: l, waiting: map[uint64][]awaiter{}}
+	l.startEvents = &startEventSync{lead: l}
 	l.tick()
 	return l
 }
@@ -85,6 +88,7 @@ func (l *lead) propose(cmd *record.Command, done func(ok bool)) {
 func (l *lead) tick() {
 	now := l.Runtime.Now()
 	l.dropHeld(func(h heldReply) bool { return now-h.since > holdFor })
+	l.startEvents.poll()
 	l.chores.work()
 	l.lookout.tick()
 	l.postman.tick()
@@ -119,6 +123,7 @@ func (l *lead) committed(at replica.Stamp, results []shard.Result, replies []rep
 	l.postman.send(effects.Mail)
 	l.endings.committed()
 	l.seat.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.Backlog().NextTimer)) * time.Millisecond)
+	l.startEvents.poll()
 	l.chores.work()
 }
 

@@ -123,6 +123,10 @@ func (r *rig) Deliver(uint32, *record.Binding, []byte, func(*record.Receipt, Out
 
 func (*rig) Schedules(keys.Range, uint64) ([]*record.Schedule, uint64) { return nil, 0 }
 
+func (*rig) StartEvents(keys.Range, uint64) *record.StartEvents { return nil }
+
+func (*rig) Model(uint64) *record.Model { return nil }
+
 func (r *rig) Expect(bytes int) { r.expected += bytes }
 
 func (r *rig) Supply(_ uint64, jobType string, available bool) { r.supplied[jobType] = available }

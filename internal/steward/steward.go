@@ -31,6 +31,11 @@ type Node interface {
 	// Schedules returns the node's version of the catalog and, if that is not the one
 	// given, the timer start events that it has for some slots.
 	Schedules(slots keys.Range, known uint64) (schedules []*record.Schedule, version uint64)
+	// StartEvents returns the message and signal start events that the node's catalog has for some
+	// slots, or nil unless they have changed since a version.
+	StartEvents(slots keys.Range, since uint64) *record.StartEvents
+	// Model returns a definition that StartEvents has named.
+	Model(definition uint64) *record.Model
 	// Supply says whether a shard that this node leads has jobs of a type to hand out.
 	Supply(shard uint64, jobType string, available bool)
 	// Expect says that a storm will soon need so much more memory.

@@ -112,7 +112,7 @@ func signalsStartEachProcessOnce(h *history, t *tally) {
 	for _, signal := range h.requestsOf(record.Signal) {
 		for _, d := range listening[signal.Name] {
 			starts := where(signal.effects, func(s *step) bool { return s.starts() && s.in.Process == d.Process })
-			owed := signal.ack != nil && d.acked < signal.sent && len(d.ack.Unreached) == 0
+			owed := signal.ack != nil && d.acked < signal.sent
 			ok := len(starts) == 0 && !owed || len(starts) == 1 && starts[0].Time <= signal.acked.Add(lead+h.slack)
 			t.expect(ok, signal.sent, "%s started %s as %v", signal, d.Process, starts)
 		}

@@ -1,0 +1,84 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/router"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+// fenceRetryInterval is how soon a shard that lacks a deployment's start events is asked again.
+const fenceRetryInterval = 25 * time.Millisecond
+
+// A fenceWait holds back the reply to a deployment or a deletion until the shards concerned have
+// logged its message and signal start events; shard/start_events.go explains why.
+//
+// A shard that does not answer cannot be left out. It may be alive beyond a partition, where it
+// must go on taking messages, because it cannot tell that from a catalog that is down.
+//
+// A fenceWait belongs to the control loop.
+type fenceWait struct {
+	engine   *Engine
+	version  uint64
+	deadline time.Duration
+	// pending counts the ranges of slots that have neither confirmed nor timed out.
+	pending int
+	// behind has the shards that timed out.
+	behind []uint64
+	done   func(behind []uint64)
+}
+
+// awaitFence calls done once all the fence's shards have confirmed it, or at the deadline with those
+// that have not. A nil fence has no shards.
+func (e *Engine) awaitFence(fence *record.Fence, deadline time.Duration, done func(behind []uint64)) {
+	w := &fenceWait{engine: e, version: fence.GetCatalogVersion(), deadline: deadline, pending: 1, done: done}
+	if fence.GetAllSlots() {
+		w.askOwners(allSlots)
+	}
+	for _, slot := range fence.GetSlots() {
+		w.askOwners(keys.Range{First: slot, Last: slot})
+	}
+	w.finishOne()
+}
+
+// askOwners asks each shard that owns some of the slots, as far as this node knows.
+func (w *fenceWait) askOwners(slots keys.Range) {
+	for slots.First <= slots.Last {
+		last := min(slots.Last, w.engine.copy.Map().Owner(slots.First).LastSlot)
+		w.pending++
+		w.ask(keys.Range{First: slots.First, Last: last})
+		slots.First = last + 1
+	}
+}
+
+// ask logs an empty update, whose receipt says how far the shard is. The commit also prompts the
+// leader to look at its node's copy of the catalog.
+func (w *fenceWait) ask(slots keys.Range) {
+	req := &router.Request{To: router.Slot(slots.First), Body: marshal(&record.Command{StartEvents: new(record.StartEvents)}), Deadline: w.deadline}
+	req.Done = func(reply *wire.Reply) {
+		progress := reply.GetReceipt().GetStartEvents()
+		switch {
+		case reply == nil:
+			w.behind = append(w.behind, req.Group())
+			w.finishOne()
+		case progress.GetCatalogVersion() < w.version:
+			w.engine.loop.After(fenceRetryInterval, func() { w.ask(slots) })
+		default:
+			// The shard may have split, and then it speaks only for the first of these slots.
+			w.askOwners(keys.Range{First: progress.LastSlot + 1, Last: slots.Last})
+			w.finishOne()
+		}
+	}
+	w.engine.router.Send(req)
+}
+
+func (w *fenceWait) finishOne() {
+	w.pending--
+	if w.pending == 0 {
+		slices.Sort(w.behind)
+		w.done(slices.Compact(w.behind))
+	}
+}

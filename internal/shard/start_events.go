@@ -1,0 +1,150 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/store"
+)
+
+// startEventTable says which process definitions each message name and signal name starts.
+//
+// The problem: a message or signal that is acknowledged after a deployment must start what that
+// deployment says. The node that receives it cannot know that, because it may have been paused or
+// cut off during the deployment. It cannot ask the catalog either, because publications must go on
+// while the catalog is down.
+//
+// So the receiving node does not decide. Each shard keeps this table in its own rows, and looks a
+// name up when it applies the message or signal. The steps of a deployment are:
+//
+//  1. The catalog commits it, and the change spreads to every node's copy.
+//  2. Each shard's leader sees that its node's copy is ahead of the table. It logs the models that
+//     the shard lacks, and then the rows that differ (steward/start_events.go).
+//  3. The node that took the deployment acknowledges it only once every shard concerned has applied
+//     those rows (engine/fence.go).
+//
+// The invariant: whatever a shard logs after a deployment was acknowledged comes later in its log
+// than that deployment's rows. The table never returns to an earlier version of the catalog,
+// even under a leader whose node has an older copy.
+type startEventTable struct {
+	rows *store.Store
+	meta *record.Meta
+}
+
+func (s *Shard) startEvents() startEventTable { return startEventTable{s.rows, s.meta} }
+
+// Every shard has all message names, since a correlation key can lie in any slot. A signal starts
+// its processes on the shard of its name, so only that shard has it.
+func startEventKey(signal bool, name string) rowKey {
+	if signal {
+		return in(tableSignalStart).text(name)
+	}
+	return in(tableMessageStart).text(name)
+}
+
+// lookUp returns the keys of the definitions that a name starts.
+func (t startEventTable) lookUp(signal bool, name string) []uint64 {
+	if t.meta.StartEventsBegun == 0 {
+		return nil
+	}
+	return load[record.StartEvent](t.rows, startEventKey(signal, name)).GetDefinitions()
+}
+
+// resolve returns the definitions that a command uses. For a message or a signal they come from
+// the table, and for anything else from the node that sent it.
+func (t startEventTable) resolve(cmd *record.Command) []uint64 {
+	if publish := cmd.Request.GetPublish(); publish != nil {
+		return t.lookUp(false, publish.Name)
+	}
+	if broadcast := cmd.Request.GetBroadcast(); broadcast != nil {
+		return t.lookUp(true, broadcast.Name)
+	}
+	if announcement := cmd.Mail.GetAnnouncement(); announcement != nil {
+		if cmd.PostponeStarts {
+			return nil
+		}
+		return t.lookUp(true, announcement.Name)
+	}
+	return cmd.Definitions
+}
+
+// newerThan returns the version of the catalog that an update must exceed to be applied.
+func (t startEventTable) newerThan() uint64 {
+	if t.meta.StartEventsBegun > t.meta.StartEventsVersion {
+		return t.meta.StartEventsBegun - 1 // The rest of that version is still to come.
+	}
+	return t.meta.StartEventsVersion
+}
+
+// update ignores rows from a version of the catalog that the table has passed.
+func (t startEventTable) update(update *record.StartEvents) {
+	if update.CatalogVersion <= t.newerThan() {
+		return
+	}
+	for _, event := range update.Events {
+		key := startEventKey(event.Signal, event.Name)
+		if len(event.Definitions) > 0 {
+			value, err := event.MarshalVT()
+			check(err)
+			t.rows.Put(key, value)
+		} else if t.rows.Get(key) != nil {
+			t.rows.Delete(key)
+		}
+	}
+	t.meta.Relays |= update.Relays
+	t.meta.StartEventsBegun = update.CatalogVersion
+	if !update.Partial {
+		t.meta.StartEventsVersion = update.CatalogVersion
+	}
+}
+
+// difference returns the updates that would make the table hold exactly the wanted events.
+func (t startEventTable) difference(wanted []*record.StartEvent) (updates []*record.StartEvent) {
+	isWanted := map[string]bool{}
+	for _, event := range wanted {
+		isWanted[string(startEventKey(event.Signal, event.Name))] = true
+		if !slices.Equal(t.lookUp(event.Signal, event.Name), event.Definitions) {
+			updates = append(updates, event)
+		}
+	}
+	for _, table := range []rowKey{in(tableMessageStart), in(tableSignalStart)} {
+		t.rows.Scan(table, table.end(), func(key, _ []byte) bool {
+			if !isWanted[string(key)] {
+				updates = append(updates, &record.StartEvent{Signal: key[0] == tableSignalStart, Name: textAt(key, 1)})
+			}
+			return true
+		})
+	}
+	return updates
+}
+
+// updateStartEvents applies an update whose models the shard has logged, and reports how far the table is.
+func (s *Shard) updateStartEvents(update *record.StartEvents) Result {
+	update.Events = slices.DeleteFunc(update.Events, func(event *record.StartEvent) bool {
+		return !s.Keeps(startEventKey(event.Signal, event.Name), nil)
+	})
+	if missing := s.MissingModels(update.Events); len(missing) > 0 {
+		return Result{NeedsModel: missing[0]}
+	}
+	s.startEvents().update(update)
+	progress := &record.StartEventsProgress{CatalogVersion: s.meta.StartEventsVersion, LastSlot: s.Slots.Last}
+	return Result{Receipt: &record.Receipt{StartEvents: progress}}
+}
+
+// StartEventsNewerThan returns the version of the catalog that an update of the start events must exceed.
+func (s *Shard) StartEventsNewerThan() uint64 { return s.startEvents().newerThan() }
+
+// StartEventUpdates returns the updates that would leave the shard with exactly the wanted start events.
+func (s *Shard) StartEventUpdates(wanted []*record.StartEvent) []*record.StartEvent {
+	return s.startEvents().difference(wanted)
+}
+
+// MissingModels returns the keys of the definitions that some start events name and the shard has not logged.
+func (s *Shard) MissingModels(events []*record.StartEvent) []uint64 {
+	var named []uint64
+	for _, event := range events {
+		named = append(named, event.Definitions...)
+	}
+	slices.Sort(named)
+	return slices.DeleteFunc(slices.Compact(named), s.hasLogged)
+}
