@@ -30,6 +30,13 @@ func useViewRoutes(d door, definition rest.Key) {
 		[]rest.ProcessDefinition{read[rest.ProcessDefinition](d, "/v2/process-definitions/%d", definition)},
 		search[rest.DefinitionPage](d, "process-definitions", object{"processDefinitionId": "order", "isLatestVersion": true}).Items)
 
+	position := search[rest.DefinitionPage](d, "process-definitions", nil).Position
+	require.Regexp(t, `^catalog:[1-9]\d*$`, position)
+	d.must(post(object{"minPosition": position}, "/v2/process-definitions/search"))
+	require.Equal(t, 400, d.send(post(object{"minPosition": position + "000"}, "/v2/process-definitions/search")).status)
+	require.Equal(t, 400, d.send(post(object{"filter": object{"type": "START_EVENT"}}, "/v2/element-instances/search")).status)
+	require.Equal(t, "ACTIVE", search[rest.ElementPage](d, "element-instances", nil).OnlyState)
+
 	instance := search[rest.InstancePage](d, "process-instances", object{"state": "ACTIVE"}).Items[0]
 	require.Equal(t, d.instance(instance.ProcessInstanceKey).View, instance)
 	element := search[rest.ElementPage](d, "element-instances", object{"type": "SERVICE_TASK"}).Items[0]

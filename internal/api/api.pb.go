@@ -1061,6 +1061,8 @@ type Response struct {
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The key of the instance started, message published, signal broadcast or resource deleted.
 	Key uint64 `protobuf:"varint,4,opt,name=key,proto3" json:"key,omitempty"`
+	// For a read of what is deployed: the version of the catalog that the answer reflects.
+	CatalogVersion uint64 `protobuf:"varint,90,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Response_Definition
@@ -1139,6 +1141,13 @@ func (x *Response) GetDetail() string {
 func (x *Response) GetKey() uint64 {
 	if x != nil {
 		return x.Key
+	}
+	return 0
+}
+
+func (x *Response) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
 	}
 	return 0
 }
@@ -6610,12 +6619,13 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05drain\x18F \x01(\v2\x12.millrace.v1.DrainH\x00R\x05drain\x12L\n" +
 	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecision\x12=\n" +
 	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResourceB\x04\n" +
-	"\x02op\"\xcd\a\n" +
+	"\x02op\"\xf6\a\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\x04R\x03key\x129\n" +
+	"\x03key\x18\x04 \x01(\x04R\x03key\x12'\n" +
+	"\x0fcatalog_version\x18Z \x01(\x04R\x0ecatalogVersion\x129\n" +
 	"\n" +
 	"definition\x18\x05 \x01(\v2\x17.millrace.v1.DefinitionH\x00R\n" +
 	"definition\x124\n" +

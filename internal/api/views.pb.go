@@ -162,7 +162,11 @@ type Search struct {
 	From        *Place      `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	MinPosition []*Progress `protobuf:"bytes,6,rep,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
 	// Cuts the values of variables to 8,191 bytes.
-	Truncate      bool `protobuf:"varint,7,opt,name=truncate,proto3" json:"truncate,omitempty"`
+	Truncate bool `protobuf:"varint,7,opt,name=truncate,proto3" json:"truncate,omitempty"`
+	// For definitions: Response.catalog_version of an earlier answer, which this one must reach.
+	MinCatalogVersion uint64 `protobuf:"varint,8,opt,name=min_catalog_version,json=minCatalogVersion,proto3" json:"min_catalog_version,omitempty"`
+	// Only between nodes: finds the instances that may have had a matching item which has ended.
+	Ended         bool `protobuf:"varint,9,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +246,20 @@ func (x *Search) GetMinPosition() []*Progress {
 func (x *Search) GetTruncate() bool {
 	if x != nil {
 		return x.Truncate
+	}
+	return false
+}
+
+func (x *Search) GetMinCatalogVersion() uint64 {
+	if x != nil {
+		return x.MinCatalogVersion
+	}
+	return 0
+}
+
+func (x *Search) GetEnded() bool {
+	if x != nil {
+		return x.Ended
 	}
 	return false
 }
@@ -1130,7 +1148,7 @@ var File_millrace_v1_views_proto protoreflect.FileDescriptor
 
 const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
-	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\x89\x03\n" +
+	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\xcf\x03\n" +
 	"\x06Search\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.millrace.v1.Search.KindR\x04kind\x126\n" +
 	"\n" +
@@ -1140,7 +1158,9 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12&\n" +
 	"\x04from\x18\x05 \x01(\v2\x12.millrace.v1.PlaceR\x04from\x128\n" +
 	"\fmin_position\x18\x06 \x03(\v2\x15.millrace.v1.ProgressR\vminPosition\x12\x1a\n" +
-	"\btruncate\x18\a \x01(\bR\btruncate\"b\n" +
+	"\btruncate\x18\a \x01(\bR\btruncate\x12.\n" +
+	"\x13min_catalog_version\x18\b \x01(\x04R\x11minCatalogVersion\x12\x14\n" +
+	"\x05ended\x18\t \x01(\bR\x05ended\"b\n" +
 	"\x04Kind\x12\r\n" +
 	"\tINSTANCES\x10\x00\x12\r\n" +
 	"\tINCIDENTS\x10\x01\x12\f\n" +

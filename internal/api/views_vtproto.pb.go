@@ -49,6 +49,21 @@ func (m *Search) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ended {
+		i--
+		if m.Ended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.MinCatalogVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinCatalogVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Truncate {
 		i--
 		if m.Truncate {
@@ -918,6 +933,12 @@ func (m *Search) SizeVT() (n int) {
 	if m.Truncate {
 		n += 2
 	}
+	if m.MinCatalogVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinCatalogVersion))
+	}
+	if m.Ended {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1433,6 +1454,45 @@ func (m *Search) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Truncate = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinCatalogVersion", wireType)
+			}
+			m.MinCatalogVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinCatalogVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -73,13 +73,20 @@ func (g *gathering) close() {
 func (e *Engine) search(op *api.Search, done func(*api.Response)) {
 	m := e.copy.Map()
 	if op.Kind == api.Search_DEFINITIONS {
-		done(found(searchDefinitions(m, op)))
+		e.searchDefinitions(op, done)
+		return
+	}
+	if search.AsksWhereEndedInstancesWere(op) {
+		done(refuseEnded(op.Kind))
 		return
 	}
 	slots, share := slotsOf(search.NewFilter(op.Conditions), m.Salt), op.Limit
 	if slots == allSlots {
 		// Instances are spread evenly, so a shard seldom has more of a page than this.
 		share = min(share, 2*op.Limit/uint32(len(m.Shards))+8)
+	}
+	if op.From == nil && search.IncludesEnded(op) {
+		done = e.refuseIfOnlyEndedMatch(op, slots, done)
 	}
 	e.searchShards(op, slots, share, done)
 }

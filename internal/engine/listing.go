@@ -7,7 +7,46 @@ import (
 	"github.com/millrace-io/millrace/internal/search"
 )
 
-func searchDefinitions(m *catalog.Map, op *api.Search) *api.Found {
+// readCatalog answers a read of what is deployed from a copy that has all that the catalog had
+// committed when the read came. A node's own copy alone would not do: it may have missed a change that
+// another node has already shown. Reads that come together share one question to the catalog.
+func (e *Engine) readCatalog(answer func(*catalog.Map) *api.Response, done func(*api.Response)) {
+	finish := func(response *api.Response) {
+		e.load.Add(-1)
+		done(response)
+	}
+	if e.load.Add(1) > maxLoadForStarts {
+		finish(tooManyRequests())
+		return
+	}
+	e.loop.Post(func() {
+		e.newsroom.Refresh(func(fresh bool) {
+			if !fresh {
+				finish(api.Failure(api.Code_UNAVAILABLE, "this node cannot reach the catalog, so it may not know all that is deployed; try again, or ask another node"))
+				return
+			}
+			m := e.copy.Map()
+			e.aside.Post(func() { finish(withCatalogVersion(answer(m), m)) })
+		})
+	})
+}
+
+func withCatalogVersion(response *api.Response, m *catalog.Map) *api.Response {
+	response.CatalogVersion = m.Version()
+	return response
+}
+
+func (e *Engine) searchDefinitions(op *api.Search, done func(*api.Response)) {
+	e.readCatalog(func(m *catalog.Map) *api.Response {
+		if m.Version() < op.MinCatalogVersion {
+			return api.Failure(api.Code_INVALID_ARGUMENT, "minPosition names version %d of the catalog, which is at %d: send a position that this cluster gave",
+				op.MinCatalogVersion, m.Version())
+		}
+		return found(matchingDefinitions(m, op))
+	}, done)
+}
+
+func matchingDefinitions(m *catalog.Map, op *api.Search) *api.Found {
 	filter, matches := search.NewFilter(op.Conditions), &api.Found{Exact: true}
 	for key := uint64(1); m.Definition(key) != nil; key++ {
 		d := m.Definition(key).Definition
@@ -39,21 +78,19 @@ func ofListing(d *api.Definition, latest bool) search.Facts {
 	}
 }
 
-// getDefinition also gives a deleted one, which instances may still run.
+// getDefinition also gives a deleted one, which instances may still run. So a definition never
+// changes or goes away, and a node that has it need not ask the catalog.
 func (e *Engine) getDefinition(key uint64, done func(*api.Response)) {
-	answer := func(fresh bool) {
-		switch d := e.copy.Map().Definition(key); {
-		case d != nil:
-			done(found(&api.Found{Items: []*api.Item{{Instance: &api.View{Definition: d.Definition}, Xml: d.XML}}}))
-		case fresh:
-			done(api.Failure(api.Code_NOT_FOUND, "there is no process definition %d: a search of definitions lists them", key))
-		default:
-			done(api.Failure(api.Code_UNAVAILABLE, "this node does not have process definition %d and cannot reach the catalog; try again", key))
+	answer := func(m *catalog.Map) *api.Response {
+		d := m.Definition(key)
+		if d == nil {
+			return api.Failure(api.Code_NOT_FOUND, "there is no process definition %d: a search of definitions lists them", key)
 		}
+		return found(&api.Found{Items: []*api.Item{{Instance: &api.View{Definition: d.Definition}, Xml: d.XML}}})
 	}
-	if e.copy.Map().Definition(key) != nil {
-		answer(false)
-	} else {
-		e.loop.Post(func() { e.newsroom.Refresh(answer) })
+	if m := e.copy.Map(); m.Definition(key) != nil {
+		done(answer(m))
+		return
 	}
+	e.readCatalog(answer, done)
 }

@@ -15,15 +15,29 @@ import (
 	"github.com/millrace-io/millrace/internal/variables"
 )
 
-// A lookUp is a read that the node answers from its own copy of the catalog.
+// A lookUp finds a resource in a copy of the catalog, and answers a request with it.
 type lookUp struct {
 	what   string
 	find   func(*catalog.Map) *catalog.Resource
 	answer func(*catalog.Resource) *api.Response
 }
 
-// consult answers on the caller's goroutine if it can. As for a start, only the
-// catalog can say that there is no such thing.
+func (l lookUp) notFound() *api.Response {
+	return api.Failure(api.Code_NOT_FOUND, "%s is not deployed: deploy it first, or check the spelling", l.what)
+}
+
+// readResource answers a read, which must not show what another node has shown to be replaced or deleted.
+func (e *Engine) readResource(l lookUp, done func(*api.Response)) {
+	e.readCatalog(func(m *catalog.Map) *api.Response {
+		if r := l.find(m); r != nil {
+			return l.answer(r)
+		}
+		return l.notFound()
+	}, done)
+}
+
+// consult answers a request that runs a resource, on the caller's goroutine if it can. As for a
+// start, the node's own copy will do, and only the catalog can say that there is no such thing.
 func (e *Engine) consult(l lookUp, weight int64, done func(*api.Response)) {
 	if r := l.find(e.copy.Map()); r != nil && e.settled.Load() {
 		done(l.answer(r))
@@ -43,7 +57,7 @@ func (e *Engine) consult(l lookUp, weight int64, done func(*api.Response)) {
 			case r != nil && (fresh || e.settled.Load()):
 				e.aside.Post(func() { finish(l.answer(r)) })
 			case fresh:
-				finish(api.Failure(api.Code_NOT_FOUND, "%s is not deployed: deploy it first, or check the spelling", l.what))
+				finish(l.notFound())
 			default:
 				finish(api.Failure(api.Code_UNAVAILABLE, "this node is not sure of %s and cannot reach the catalog; try again", l.what))
 			}
@@ -93,7 +107,7 @@ func (e *Engine) getResource(op *api.GetResource, done func(*api.Response)) {
 		return
 	}
 	find := func(m *catalog.Map) *catalog.Resource { return resourceOfKind(m, op.Kind, op.Key) }
-	e.consult(lookUp{fmt.Sprint(strings.ToLower(op.Kind.String()), " ", op.Key), find, describeResource}, 1, done)
+	e.readResource(lookUp{fmt.Sprint(strings.ToLower(op.Kind.String()), " ", op.Key), find, describeResource}, done)
 }
 
 func (e *Engine) getTaskForm(key uint64, done func(*api.Response)) {
@@ -108,7 +122,7 @@ func (e *Engine) getTaskForm(key uint64, done func(*api.Response)) {
 				Kind: record.Binding_FORM, Id: task.FormId, Type: record.Binding_Type(task.FormBinding), Tag: task.FormVersionTag, From: task.Definition.GetKey(),
 			}
 			find := func(m *catalog.Map) *catalog.Resource { return m.BoundResource(binding) }
-			e.consult(lookUp{fmt.Sprintf("the task's version of form %q", task.FormId), find, describeResource}, 1, done)
+			e.readResource(lookUp{fmt.Sprintf("the task's version of form %q", task.FormId), find, describeResource}, done)
 		}
 	})
 }

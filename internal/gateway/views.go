@@ -17,6 +17,7 @@ const (
 
 func (c *check) search(s *api.Search) {
 	s.Limit = min(cmp.Or(s.Limit, defaultItems), maxItems)
+	s.Ended = false
 	c.minPosition(s.MinPosition)
 	if api.Fields[s.Kind] == nil {
 		c.invalid("there is no search of kind %d", s.Kind)

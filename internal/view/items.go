@@ -32,6 +32,12 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 			item.Instance = summary
 			return yield(item)
 		}
+		if s.req.Ended {
+			if s.hasEndedMatch(kept) {
+				emit(new(api.Item), 0, "")
+			}
+			return
+		}
 		switch s.req.Kind {
 		case api.Search_INSTANCES:
 			if s.admits(ofTimes(kept.StartedAt, kept.EndedAt), ofInstance(kept.Instance)) {

@@ -38,6 +38,7 @@ type Search struct {
 	found       *api.Found
 	counted     bool
 	bytes, work int
+	steps       int
 }
 
 // Search prepares a search.
@@ -80,11 +81,24 @@ func (s *Search) NeedsIndex() bool { return !s.lookUp }
 
 // Step does a slice of the search, and reports whether the page is complete.
 func (s *Search) Step() (done bool) {
-	if s.work = 0; s.lookUp {
+	s.work = 0
+	s.steps++
+	return s.step() || s.req.Ended && s.steps >= maxEndedSteps
+}
+
+func (s *Search) clauses() []clause {
+	if s.req.Ended {
+		return []clause{s.view.endedClause(s.req.Kind, s.filter)}
+	}
+	return s.view.clauses(s.req.Kind, s.filter)
+}
+
+func (s *Search) step() (done bool) {
+	if s.lookUp {
 		return s.stepThroughInstances()
 	}
 	// Terms come and go, so they are found anew.
-	clauses := s.view.clauses(s.req.Kind, s.filter)
+	clauses := s.clauses()
 	if s.found == nil {
 		s.begin(clauses)
 	}

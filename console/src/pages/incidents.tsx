@@ -29,7 +29,7 @@ const retryAll = (incidents: Incident[]) =>
   incidents.length > 1 && <Retry label={`Retry these ${incidents.length}`} incidents={incidents} />;
 
 export function IncidentsPage({ query }: { query: Query }) {
-  const filter = { ...sharedFilter(query), errorMessage: query.message && { $like: `*${query.message}*` } };
+  const filter = { ...sharedFilter(query), state: "ACTIVE", errorMessage: query.message && { $like: `*${query.message}*` } };
   const none =
     Object.keys(query).length > 0 ? (
       <Empty title="No open incident matches" />

@@ -111,7 +111,7 @@ const mostListed = 50;
 const mostIncidents = 3;
 
 function Incidents({ of, model }: { of: Instance; model?: Model }) {
-  const query = { filter: { processInstanceKey: of.processInstanceKey }, page: { limit: mostListed } };
+  const query = { filter: { processInstanceKey: of.processInstanceKey, state: "ACTIVE" }, page: { limit: mostListed } };
   const incidents = useRead(() => search<Incident>("incidents", query), [of.journalVersion]).value?.items ?? [];
   if (incidents.length === 0) return null;
   return (

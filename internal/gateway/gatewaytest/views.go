@@ -34,5 +34,10 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 	if req.GetSearch().GetLimit() == 1 && req.GetSearch().From == nil {
 		found.Next, found.Exact = place, false
 	}
-	return &api.Response{Result: &api.Response_Found{Found: found}}
+	response := &api.Response{Result: &api.Response_Found{Found: found}}
+	if req.GetSearch().GetKind() == api.Search_DEFINITIONS {
+		found.Coverage = nil
+		response.CatalogVersion = 12
+	}
+	return response
 }

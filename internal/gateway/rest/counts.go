@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/api"
@@ -13,7 +14,7 @@ const minPositionDoc = "The position of an earlier answer, which this one must r
 
 // Coverage says what an answer reflects.
 type Coverage struct {
-	Position      string   `json:"position" doc:"FIRST-LAST:N for each shard that answered: its slots, and the commits that this reflects."`
+	Position      string   `json:"position" doc:"FIRST-LAST:N for each shard that answered: its slots, and the commits that this reflects. For definitions it is catalog:N."`
 	MissingShards []uint64 `json:"missingShards" doc:"The shards that did not answer, and are left out."`
 }
 
@@ -29,12 +30,30 @@ func parseProgress(text string) (p *api.Progress, ok bool) {
 	return p, err == nil && progressOf(p) == text
 }
 
+// catalogPrefix begins the position of an answer that comes from the catalog and not from shards.
+const catalogPrefix = "catalog:"
+
+func catalogPosition(version uint64) string { return catalogPrefix + strconv.FormatUint(version, 10) }
+
+// catalogVersion returns zero for the position of an answer from shards.
+func (c *call) catalogVersion(token string) uint64 {
+	digits, ok := strings.CutPrefix(token, catalogPrefix)
+	if !ok {
+		return 0
+	}
+	version, err := strconv.ParseUint(digits, 10, 64)
+	if err != nil {
+		c.invalid("minPosition is %.40q: send the position of an earlier answer", token)
+	}
+	return version
+}
+
 func coverageOf(c *api.Coverage) Coverage {
 	return Coverage{strings.Join(list(c.GetPosition(), progressOf), ","), ids(c.GetMissingShards())}
 }
 
 func (c *call) position(token string) []*api.Progress {
-	if token == "" {
+	if token == "" || c.catalogVersion(token) != 0 {
 		return nil
 	}
 	return list(strings.Split(token, ","), func(part string) *api.Progress {

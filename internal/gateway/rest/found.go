@@ -17,11 +17,11 @@ type (
 )
 
 func instancePageOf(resp *api.Response) InstancePage {
-	return InstancePage(pageOf(resp, func(item *api.Item) View { return viewOf(item.Instance) }))
+	return InstancePage(pageOf(api.Search_INSTANCES, resp, func(item *api.Item) View { return viewOf(item.Instance) }))
 }
 
 func userTaskPageOf(resp *api.Response) UserTaskPage {
-	return UserTaskPage(pageOf(resp, func(item *api.Item) UserTask { return userTaskOf(item.UserTask) }))
+	return UserTaskPage(pageOf(api.Search_USER_TASKS, resp, func(item *api.Item) UserTask { return userTaskOf(item.UserTask) }))
 }
 
 // A ProcessDefinition is one version of a process.
@@ -41,7 +41,7 @@ func processDefinitionOf(item *api.Item) ProcessDefinition {
 }
 
 func definitionPageOf(resp *api.Response) DefinitionPage {
-	return DefinitionPage(pageOf(resp, processDefinitionOf))
+	return DefinitionPage(pageOf(api.Search_DEFINITIONS, resp, processDefinitionOf))
 }
 
 func getDefinition(c *call) *api.Request {
@@ -85,7 +85,7 @@ type Incident struct {
 }
 
 func incidentPageOf(resp *api.Response) IncidentPage {
-	return IncidentPage(pageOf(resp, func(item *api.Item) Incident {
+	return IncidentPage(pageOf(api.Search_INCIDENTS, resp, func(item *api.Item) Incident {
 		e, i := item.Element, item.Element.Incident
 		return Incident{
 			Key(i.Key), api.OnlyState[api.Search_INCIDENTS], i.Type, i.Message, timeOf(i.RaisedAt),
@@ -108,7 +108,7 @@ type ElementInstance struct {
 }
 
 func elementPageOf(resp *api.Response) ElementPage {
-	return ElementPage(pageOf(resp, func(item *api.Item) ElementInstance {
+	return ElementPage(pageOf(api.Search_ELEMENTS, resp, func(item *api.Item) ElementInstance {
 		e := item.Element
 		return ElementInstance{
 			Key(e.Key), api.OnlyState[api.Search_ELEMENTS], e.ElementId, cmp.Or(e.Name, e.ElementId), e.Type, timeOf(e.StartedAt),
@@ -128,7 +128,7 @@ type Variable struct {
 }
 
 func variablePageOf(resp *api.Response) VariablePage {
-	return VariablePage(pageOf(resp, func(item *api.Item) Variable {
+	return VariablePage(pageOf(api.Search_VARIABLES, resp, func(item *api.Item) Variable {
 		v := item.Variable
 		return Variable{v.Name, string(v.Value), v.Truncated, Key(v.ScopeKey), Key(v.ScopeKey), ownerOf(item.Instance)}
 	}))

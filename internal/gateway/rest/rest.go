@@ -16,6 +16,9 @@ import (
 // RequestIDHeader carries the request id of a write.
 const RequestIDHeader = "Idempotency-Key"
 
+// positionHeader names the version of the catalog that a read of what is deployed reflects.
+const positionHeader = "Millrace-Position"
+
 // New returns the routes of /v2, /api/v1 and /openapi.json. Requests are checked
 // before backend sees them.
 func New(backend api.Backend) *Mux {
@@ -42,7 +45,11 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 	}
 	answered := make(chan *api.Response, 1)
 	backend.Submit(r.Context(), req, func(resp *api.Response) { answered <- resp })
-	switch resp := <-answered; {
+	resp := <-answered
+	if resp.CatalogVersion != 0 {
+		w.Header().Set(positionHeader, catalogPosition(resp.CatalogVersion))
+	}
+	switch {
 	case resp.Code != api.Code_OK:
 		refuse(w, r, problemOf(resp))
 	case route.reply.render == nil:

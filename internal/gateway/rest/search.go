@@ -76,6 +76,7 @@ func (b *searchRequest[Filter]) parse(c *call, kind api.Search_Kind) *api.Reques
 	return &api.Request{Op: &api.Request_Search{Search: &api.Search{
 		Kind: kind, Conditions: c.conditions(kind, b.Filter), NewestFirst: c.newestFirst(kind, b.Sort),
 		Limit: uint32(b.Page.Limit), From: c.place(b.Page.After), MinPosition: c.position(b.MinPosition),
+		MinCatalogVersion: c.catalogVersion(b.MinPosition),
 	}}}
 }
 
@@ -105,8 +106,9 @@ func (c *call) place(cursor string) *api.Place {
 
 // A Page is some of what a search has found.
 type Page[Item any] struct {
-	Items []Item `json:"items"`
-	Page  Paging `json:"page"`
+	Items     []Item `json:"items"`
+	Page      Paging `json:"page"`
+	OnlyState string `json:"onlyState,omitempty" doc:"The items, and totalItems, cover only this state: those that have ended are left out."`
 	Coverage
 }
 
@@ -118,7 +120,7 @@ type Paging struct {
 	HasMore           bool   `json:"hasMore" doc:"There may be further items, even if this page is short."`
 }
 
-func pageOf[Item any](resp *api.Response, convert func(*api.Item) Item) Page[Item] {
+func pageOf[Item any](kind api.Search_Kind, resp *api.Response, convert func(*api.Item) Item) Page[Item] {
 	found := resp.GetFound()
 	paging := Paging{TotalItems: found.GetTotal(), HasMoreTotalItems: !found.GetExact(), HasMore: found.GetNext() != nil}
 	end := found.GetNext()
@@ -131,5 +133,9 @@ func pageOf[Item any](resp *api.Response, convert func(*api.Item) Item) Page[Ite
 		encoded, _ := end.MarshalVT()
 		paging.EndCursor = base64.StdEncoding.EncodeToString(encoded)
 	}
-	return Page[Item]{list(found.GetItems(), convert), paging, coverageOf(found.GetCoverage())}
+	page := Page[Item]{Items: list(found.GetItems(), convert), Page: paging, OnlyState: api.OnlyState[kind], Coverage: coverageOf(found.GetCoverage())}
+	if kind == api.Search_DEFINITIONS {
+		page.Position = catalogPosition(resp.CatalogVersion)
+	}
+	return page
 }
