@@ -3,9 +3,12 @@ package e2e
 import (
 	"fmt"
 	"math"
+	"net/http"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,11 +60,13 @@ func TestThreeNodesGrowToNineUnderLoad(t *testing.T) {
 	l := c.load()
 	l.advance(500)
 	began := time.Now()
+	complaints := c.watchReadiness(0, 1, 2)
 	_, err := c.Grow(6)
 	require.NoError(t, err)
 	picture := c.awaitBalance(0, 9)
 	t.Logf("%d shards after %s: %v", len(picture.Shards), time.Since(began), shares(picture, 9))
 	require.Less(t, time.Since(began), time.Minute, "the README promises a minute")
+	require.Empty(t, complaints(), "established nodes stay ready during moves")
 	l.advance(500)
 	l.audit()
 }
@@ -85,6 +90,53 @@ func TestADrainedNodeCanBeStoppedAndADeadOneIsReplaced(t *testing.T) {
 	c.awaitBalance(0, 3)
 	c.Nodes = c.Nodes[:3]
 	l.advance(300)
+	l.audit()
+}
+
+// watchReadiness polls some nodes as a load balancer would. The result stops it, and returns what they said when they were not ready.
+func (c *cluster) watchReadiness(nodes ...int) (stop func() []string) {
+	var complaints []string
+	var stopping atomic.Bool
+	var watcher sync.WaitGroup
+	doors := make([]door, len(nodes))
+	for i, node := range nodes {
+		doors[i] = c.door(node)
+	}
+	watcher.Go(func() {
+		for ; !stopping.Load() && c.t.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
+			for _, d := range doors {
+				if resp := d.try(get("/readyz")); resp.status != http.StatusOK {
+					complaints = append(complaints, d.address+": "+resp.body)
+				}
+			}
+		}
+	})
+	return func() []string {
+		stopping.Store(true)
+		watcher.Wait()
+		return slices.Compact(slices.Sorted(slices.Values(complaints)))
+	}
+}
+
+func TestANewNodeReplacesADeadOneWhileTheOthersStayReady(t *testing.T) {
+	c := launch(t, localcluster.Config{Nodes: 3, Spares: 1})
+	c.door(0).must(deployment(orderModel))
+	l := c.load()
+	l.advance(300)
+	dead := c.door(2).cluster().Self
+	complaints := c.watchReadiness(0, 1)
+
+	c.Nodes[2].Kill()
+	_, err := c.Grow(1)
+	require.NoError(t, err)
+	await(t, "the dead node's replicas are replaced, long before its grace is over", func() bool {
+		return !holds(c.door(0).cluster(), dead)
+	})
+	c.awaitBalance(0, 3)
+	l.advance(300)
+	require.Empty(t, complaints())
+
+	c.Nodes = slices.Delete(slices.Clone(c.Nodes), 2, 3)
 	l.audit()
 }
 

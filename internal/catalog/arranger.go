@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/api"
@@ -27,11 +28,30 @@ type arranger struct {
 	firstStir, lastStir int
 	rests               map[uint64]rest
 	// planned is the version that was last planned from, with nothing left to do.
-	planned   uint64
-	proposing bool
+	planned    uint64
+	attendance *attendance
+	// waiting says that a roll call or a proposal is under way.
+	waiting bool
 }
 
 type rest struct{ turns, until int }
+
+func newArranger(m *Machine) *arranger {
+	a := &arranger{Machine: m, rests: map[uint64]rest{}}
+	a.attendance = newAttendance(a.callRoll)
+	return a
+}
+
+// callRoll calls done on the catalog's loop, unless this leader's term has ended by then.
+func (a *arranger) callRoll(nodes []uint64, done func(silent []uint64)) {
+	a.config.RollCall(nodes, func(silent []uint64) {
+		a.seat.Loop().Post(func() {
+			if a.arranger == a {
+				done(silent)
+			}
+		})
+	})
+}
 
 func (a *arranger) run() {
 	if a.arranger != a {
@@ -39,25 +59,49 @@ func (a *arranger) run() {
 	}
 	a.seat.Loop().After(arrangeEvery, a.run)
 	a.turn++
-	stirring := a.turn-a.lastStir < lullTurns && a.turn-a.firstStir < longestWaitTurns
-	if stirring || a.proposing || a.planned == a.current.Version() {
+	a.attendance.recheck(a.current, func() { a.planned = 0 })
+	if !a.waiting {
+		a.advance(nil)
+	}
+}
+
+// advance logs the next change, if one is called for. It first calls the roll, unless all the
+// nodes that the change depends on are among those that have just been asked.
+func (a *arranger) advance(asked []uint64) {
+	change := a.plan()
+	if change == nil {
 		return
 	}
-	rested := true
-	change := a.current.Plan(func(group uint64) bool {
-		resting := a.turn < a.rests[group].until
-		rested = rested && !resting
-		return resting
-	})
-	if change == nil {
-		if rested {
-			a.planned = a.current.Version()
-		}
+	a.waiting = true
+	needed := a.attendance.toAsk(a.current, change)
+	if slices.ContainsFunc(needed, func(node uint64) bool { return !slices.Contains(asked, node) }) {
+		a.attendance.take(needed, func() {
+			a.waiting = false
+			a.advance(needed)
+		})
 		return
 	}
 	command, _ := (&record.CatalogCommand{Arrange: &record.Arrangement{After: a.current.Version(), Change: change}}).MarshalVT()
-	a.proposing = true
-	a.seat.Propose(command, func(*wire.Reply) { a.proposing = false })
+	a.seat.Propose(command, func(*wire.Reply) { a.waiting = false })
+}
+
+// plan returns nil if nothing is to be changed now.
+func (a *arranger) plan() *record.Change {
+	stirring := a.turn-a.lastStir < lullTurns && a.turn-a.firstStir < longestWaitTurns
+	if stirring || a.planned == a.current.Version() {
+		return nil
+	}
+	rested := true
+	resting := func(group uint64) bool {
+		resting := a.turn < a.rests[group].until
+		rested = rested && !resting
+		return resting
+	}
+	change := a.current.Plan(Conditions{Resting: resting, Silent: a.attendance.silent, ReplaceSilent: a.config.ReplaceSilent})
+	if change == nil && rested {
+		a.planned = a.current.Version()
+	}
+	return change
 }
 
 // stir notes that a node has come or is to go.
@@ -77,6 +121,7 @@ func (a *arranger) rest(group uint64) {
 func (m *Machine) arrange(a *record.Arrangement) *api.Response {
 	if a.After == m.current.Version() {
 		m.commit(a.Change)
+		m.raiseBehaviour()
 	}
 	return &api.Response{Key: m.current.Version()}
 }

@@ -21,26 +21,37 @@ const (
 // Machine is the catalog's replicated state. The key of each of its responses is
 // the version that a node needs in order to have seen the outcome.
 type Machine struct {
+	config  MachineConfig
 	rows    *store.Store
 	current *Map
-	changed func(*Map)
 	seat    replica.Seat
 	// arranger is nil on a follower.
 	arranger *arranger
 }
 
-// OpenMachine returns the catalog in a seat's store. The founding changes are not
-// logged: every replica is created from them. changed hears of each new version.
-func OpenMachine(seat replica.Seat, founding []*record.Change, changed func(*Map)) *Machine {
-	changes := slices.Clone(founding)
+// MachineConfig is what a Machine is handed.
+type MachineConfig struct {
+	// Founding has the first changes. They are not logged: every replica is created from them.
+	Founding []*record.Change
+	// Changed hears of each new version.
+	Changed func(*Map)
+	// RollCall is how the leader finds out which nodes are alive.
+	RollCall RollCall
+	// ReplaceSilent lets a new node take the place of a silent one.
+	ReplaceSilent bool
+}
+
+// OpenMachine returns the catalog in a seat's store.
+func OpenMachine(seat replica.Seat, config MachineConfig) *Machine {
+	changes := slices.Clone(config.Founding)
 	seat.Store().Scan([]byte{tableChange}, []byte{tableChange, 0xFF}, func(_, value []byte) bool {
 		change := new(record.Change)
 		decode(value, change)
 		changes = append(changes, change)
 		return true
 	})
-	m := &Machine{seat: seat, rows: seat.Store(), current: new(Map).With(changes...), changed: changed}
-	changed(m.current)
+	m := &Machine{seat: seat, rows: seat.Store(), current: new(Map).With(changes...), config: config}
+	config.Changed(m.current)
 	return m
 }
 
@@ -88,7 +99,7 @@ func (m *Machine) Query(_ *wire.Call, reply replica.Reply) {
 
 // Lead implements replica.Machine.
 func (m *Machine) Lead() {
-	m.arranger = &arranger{Machine: m, rests: map[uint64]rest{}}
+	m.arranger = newArranger(m)
 	m.arranger.run()
 }
 
@@ -102,7 +113,7 @@ func (m *Machine) commit(change *record.Change) {
 	m.current = m.current.With(change)
 	value, _ := change.MarshalVT()
 	m.rows.Insert(binary.BigEndian.AppendUint64([]byte{tableChange}, m.current.Version()), value)
-	m.changed(m.current)
+	m.config.Changed(m.current)
 }
 
 // changeResources deploys, deletes or begins a backup, once for each request id.

@@ -38,7 +38,7 @@ func newCatalog(t *testing.T) *catalog {
 func (c *catalog) Behaviour() uint32 { return c.Map.Behaviour }
 
 func (c *catalog) reopen() {
-	c.machine = OpenMachine(c, []*record.Change{founding()}, func(m *Map) { c.Map = m })
+	c.machine = OpenMachine(c, MachineConfig{Founding: []*record.Change{founding()}, Changed: func(m *Map) { c.Map = m }})
 }
 
 func (c *catalog) apply(cmd *record.CatalogCommand) (response *api.Response) {

@@ -11,6 +11,32 @@ import (
 
 func isActive(member *record.Member) bool { return !member.Gone && !member.Draining }
 
+// isNew reports whether a member has joined and has not been given a place yet.
+func isNew(member *record.Member) bool { return member.Cell == 0 }
+
+// replaceSilent returns silent members as given up, one for each new node that is alive.
+//
+// The grace period saves copying data for a node that may come back. A new node is about to be sent
+// a share of the data anyway, so it had better be the share that is short of a replica. No more
+// nodes are given up than have come, so an outage during a join does not set the whole cluster moving.
+func (m *Map) replaceSilent(silent map[uint64]bool) (givenUp []*record.Member) {
+	active := m.active()
+	spares := 0
+	for _, member := range active {
+		if isNew(member) && !silent[member.Id] {
+			spares++
+		}
+	}
+	for _, member := range active {
+		if silent[member.Id] && !isNew(member) && len(givenUp) < spares {
+			gone := proto.CloneOf(member)
+			gone.Gone = true
+			givenUp = append(givenUp, gone)
+		}
+	}
+	return givenUp
+}
+
 // active returns the nodes that are to hold replicas.
 func (m *Map) active() []*record.Member {
 	return slices.DeleteFunc(slices.Clone(m.Members), func(member *record.Member) bool { return !isActive(member) })
@@ -56,14 +82,19 @@ func (m *Machine) join(node *record.Member) *api.Response {
 func (m *Machine) list(member *record.Member) *api.Response {
 	if !proto.Equal(member, m.current.Member(member.Id)) {
 		m.commit(&record.Change{Members: []*record.Member{member}})
-		if shared := sharedBehaviour(m.current.Members); shared > m.current.Behaviour {
-			m.commit(&record.Change{Behaviour: shared})
-		}
+		m.raiseBehaviour()
 		if m.arranger != nil {
 			m.arranger.stir()
 		}
 	}
 	return &api.Response{Key: m.current.Version()}
+}
+
+// raiseBehaviour switches the cluster to the latest behaviour that all its members know.
+func (m *Machine) raiseBehaviour() {
+	if shared := sharedBehaviour(m.current.Members); shared > m.current.Behaviour {
+		m.commit(&record.Change{Behaviour: shared})
+	}
 }
 
 // amend changes what the catalog says of a node.

@@ -23,6 +23,7 @@ const (
 // A planner works out the next moves from one version of the catalog.
 type planner struct {
 	*Map
+	Conditions
 	placer *placer
 	// teams has the nodes that each node's shards belong on.
 	teams map[uint64]team
@@ -33,22 +34,39 @@ type planner struct {
 	// A node leads perNode shards, and takes part in as many moves at once.
 	perNode int
 	busy    map[uint64]int
-	resting func(group uint64) bool
 	planned []*record.Move
 	lastID  uint64
 }
 
-// Plan returns the next change that brings the cluster nearer to where it should be, or
-// nil. It does not move the groups that are resting.
-func (m *Map) Plan(resting func(group uint64) bool) *record.Change {
+// Conditions are what the catalog's leader knows beyond the catalog. The zero value is a cluster
+// in which all is well.
+type Conditions struct {
+	// Resting, if set, reports whether a group must not be moved now.
+	Resting func(group uint64) bool
+	// Silent has the nodes that do not answer. No replica is placed on them.
+	Silent map[uint64]bool
+	// ReplaceSilent lets a new node take the place of a silent one before its grace period is over.
+	ReplaceSilent bool
+}
+
+func (c Conditions) resting(group uint64) bool { return c.Resting != nil && c.Resting(group) }
+
+func (c Conditions) silent(node uint64) bool { return c.Silent[node] }
+
+// Plan returns the next change that brings the cluster nearer to where it should be, or nil.
+func (m *Map) Plan(conditions Conditions) *record.Change {
 	active := m.active()
 	if len(active) < len(m.Catalog.Replicas) {
 		return nil // A replica that may come back is better than none.
 	}
+	if givenUp := m.replaceSilent(conditions.Silent); conditions.ReplaceSilent && len(givenUp) > 0 {
+		// The new nodes get their cells in the same change, so that none replaces a second node.
+		return &record.Change{Members: append(givenUp, m.With(&record.Change{Members: givenUp}).regroup()...)}
+	}
 	if members := m.regroup(); len(members) > 0 {
 		return &record.Change{Members: members}
 	}
-	p := m.newPlanner(active, resting)
+	p := m.newPlanner(active, conditions)
 	p.placeCatalog()
 	p.eachShard(p.rescue)
 	p.balance()
@@ -61,13 +79,13 @@ func (m *Map) Plan(resting func(group uint64) bool) *record.Change {
 
 // Settled reports whether no move is under way and none is called for.
 func (m *Map) Settled() bool {
-	return len(m.Moves) == 0 && m.Plan(func(uint64) bool { return false }) == nil
+	return len(m.Moves) == 0 && m.Plan(Conditions{}) == nil
 }
 
-func (m *Map) newPlanner(active []*record.Member, resting func(uint64) bool) *planner {
+func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planner {
 	p := &planner{
 		Map: m, placer: newPlacer(active), leads: map[uint64][]*record.Placement{}, load: map[uint64]float64{}, busy: map[uint64]int{},
-		mean: keys.Slots / float64(len(active)), perNode: shardsPerNode(active), resting: resting, lastID: m.LastGroup,
+		mean: keys.Slots / float64(len(active)), perNode: shardsPerNode(active), Conditions: conditions, lastID: m.LastGroup,
 	}
 	for _, shard := range m.Shards {
 		p.count(shard)
@@ -124,9 +142,10 @@ func (p *planner) movable(group *record.Placement) bool {
 		!slices.ContainsFunc(p.Moves, from) && !slices.ContainsFunc(p.planned, from) && !p.stranded(group) && !p.resting(group.Id)
 }
 
-// try plans a move, unless one of its nodes has enough to do.
+// try plans a move, unless one of its nodes has enough to do, or is to get a replica and is silent.
 func (p *planner) try(from *record.Placement, to ...*record.Placement) bool {
-	if !p.movable(from) || !p.free(NodesOf(to...)) {
+	targets := NodesOf(to...)
+	if !p.movable(from) || !p.free(targets) || slices.ContainsFunc(targets, p.silent) {
 		return false
 	}
 	for _, heir := range to {

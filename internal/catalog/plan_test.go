@@ -56,7 +56,7 @@ func (h *chronicle) lose(ids ...uint64) {
 func (h *chronicle) settle() {
 	for h.moves, h.rounds = 0, 0; !h.Settled(); h.rounds++ {
 		require.Less(h.t, h.rounds, 2000, "the moves never end")
-		if change := h.Plan(func(uint64) bool { return false }); change != nil {
+		if change := h.Plan(Conditions{}); change != nil {
 			h.commit(change)
 			h.moves += len(change.Moves)
 		}
@@ -191,4 +191,37 @@ func TestEveryLayoutComesToRest(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoReplicaIsPlacedOnASilentNode(t *testing.T) {
+	for size := 3; size <= 12; size++ {
+		nodes := founders(size+2, 1, layouts["no zones"])
+		for dead := uint64(1); dead <= uint64(size); dead++ {
+			h := newChronicle(t, nodes[:size])
+			h.join(nodes[size:]...)
+			conditions := Conditions{Silent: map[uint64]bool{dead: true}}
+			for change := h.Plan(conditions); change != nil; change = h.Plan(conditions) {
+				h.commit(change)
+				for _, move := range change.Moves {
+					require.NotContains(t, NodesOf(move.To...), dead)
+					h.commit(&record.Change{Finished: []uint64{MoveID(move)}})
+				}
+			}
+			require.False(t, h.Member(dead).Gone)
+			h.settle()
+		}
+	}
+}
+
+func TestANewNodeReplacesOnlyOneSilentNode(t *testing.T) {
+	nodes := founders(32, 1, layouts["no zones"])
+	h := newChronicle(t, nodes[:30])
+	conditions := Conditions{Silent: map[uint64]bool{7: true, 8: true, 9: true, 32: true}, ReplaceSilent: true}
+	require.Nil(t, h.Plan(conditions), "silence alone moves nothing")
+
+	h.join(nodes[30:]...)
+	h.commit(h.Plan(conditions))
+	require.Len(t, h.active(), 31, "only one of the two new nodes is alive")
+	require.True(t, h.Member(7).Gone)
+	require.Empty(t, h.Plan(conditions).GetMembers())
 }

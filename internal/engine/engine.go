@@ -218,6 +218,7 @@ func (e *Engine) joinIfMember() {
 	e.Logger.Info("member of a cluster", "cluster", clusterName(m), "nodes", len(m.Members), "shards", len(m.Shards))
 	e.member.Store(true)
 	e.newsroom.Settle(func() {
+		e.lastOldGroup = e.copy.Map().LastGroup
 		e.settled.Store(true)
 		for _, p := range e.unsettled {
 			p.proceed()

@@ -15,6 +15,9 @@ type holdings struct {
 	held []*record.Placement
 	// estates has what each shard leaves its heirs on this node, apart from its rows.
 	estates map[uint64]*steward.Estate
+	// lastOldGroup is the last group that an earlier run of this node may have heard of. It is
+	// set once the copy of the catalog is trusted.
+	lastOldGroup uint64
 }
 
 // arrange makes the node's replicas those that the latest catalog calls for.
@@ -56,6 +59,7 @@ func (e *Engine) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes i
 	}
 	if origin != nil {
 		g.Origin = replica.Origin{Move: catalog.MoveID(origin), Pending: m.Move(catalog.MoveID(origin)) != nil}
+		g.Origin.Fresh = e.settled.Load() && p.Id > e.lastOldGroup
 		config.Heir, config.Inherits = true, e.estates[origin.From]
 	}
 	if m.HoldsCatalog(p.Id) {
@@ -70,8 +74,15 @@ func (e *Engine) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes i
 }
 
 func (e *Engine) openCatalog(seat replica.Seat) (replica.Machine, error) {
-	return catalog.OpenMachine(seat, e.copy.Map().Founding(), func(latest *catalog.Map) {
-		e.loop.Post(func() { e.copy.Add(0, latest.Changes) })
+	return catalog.OpenMachine(seat, catalog.MachineConfig{
+		Founding: e.copy.Map().Founding(),
+		Changed: func(latest *catalog.Map) {
+			e.loop.Post(func() { e.copy.Add(0, latest.Changes) })
+		},
+		RollCall: func(nodes []uint64, done func(silent []uint64)) {
+			e.loop.Post(func() { e.newsroom.CallRoll(nodes, done) })
+		},
+		ReplaceSilent: e.ReplaceAfter != 0,
 	}), nil
 }
 

@@ -71,6 +71,7 @@ func (h *Host) newGroup(config GroupConfig) *group {
 		dir:         h.Store.FS.PathJoin(h.Dir, fmt.Sprint(config.ID)),
 
 		latestWrites: map[uint64]uint64{},
+		readiness:    readiness{founding: config.Origin.Fresh},
 	}
 	if n := len(h.spareLoops) - 1; n >= 0 {
 		g.applyLoop, h.spareLoops = h.spareLoops[n], h.spareLoops[:n]

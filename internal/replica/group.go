@@ -38,6 +38,7 @@ type group struct {
 	proof     proof
 	run       *run
 	transfers transfers
+	readiness readiness
 
 	// decision is the latest that the store holds.
 	decision decision

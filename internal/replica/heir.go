@@ -21,6 +21,8 @@ type Origin struct {
 	Move uint64
 	// Pending says that the catalog has not heard the end of the move.
 	Pending bool
+	// Fresh says that no earlier run of this node can have heard of the move.
+	Fresh bool
 	// Restored says that the state is a part of a backup. OpenPart is nil if this node lacks that.
 	Restored bool
 	OpenPart func() (*backup.Reader, error)
@@ -68,7 +70,7 @@ func (g *group) dormant() bool {
 		return true
 	}
 	// An heir that has not heard from the others cannot tell whether it is in charge already.
-	return g.unborn() && g.Origin.Pending && g.log.Proven() && !g.forking && g.waited == 0 && g.proof.floor.Index == 0 &&
+	return g.unborn() && g.Origin.Pending && (g.log.Proven() || g.readiness.founding) && !g.forking && g.waited == 0 && g.proof.floor.Index == 0 &&
 		!slices.ContainsFunc(g.host.groups, func(parent *group) bool { return parent.decision.sealed && parent.decision.move == g.Origin.Move })
 }
 

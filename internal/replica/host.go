@@ -198,7 +198,7 @@ func (h *Host) Resign() { h.resigned = true }
 type Status struct {
 	Group, Term uint64
 	Leading     bool
-	// Trouble says why the replica is not caught up and voting, or is empty.
+	// Trouble says why the replica is not caught up and voting, or is empty; see readiness.
 	Trouble string
 	// Awaited are the nodes that it must hear from before it trusts its disk.
 	Awaited []uint64
@@ -222,7 +222,7 @@ func (h *Host) Status() []Status {
 		if g.dormant() {
 			continue
 		}
-		s := Status{Group: g.ID, Trouble: g.trouble(), Store: g.vitals.Health, Lateness: time.Duration(g.applier.lateness.Load())}
+		s := Status{Group: g.ID, Trouble: g.unreadiness(), Store: g.vitals.Health, Lateness: time.Duration(g.applier.lateness.Load())}
 		s.Patched = g.applier.patched.Load()
 		s.Trouble = cmp.Or(s.Trouble, h.scrubber.trouble(g))
 		s.Verified = g.scrub.verified
@@ -241,6 +241,7 @@ func (h *Host) Status() []Status {
 func (h *Host) tick() {
 	for _, g := range h.groups {
 		g.tick()
+		g.readiness.observe(h.Runtime.Now(), g.log.Proven(), g.trouble() == "")
 	}
 	h.scrubber.beginPassIfDue()
 	h.wake()

@@ -130,12 +130,23 @@ func (g *group) tickMove() {
 		}
 	default:
 		if slices.Contains(g.Move.Nodes, h.Self) {
-			for _, node := range g.Replicas {
-				g.sendStanding(node, &wire.Standing{Stage: g.stage()})
-			}
+			g.reportStage()
 		}
 		if r != nil && r.serving {
 			r.watchMove()
+		}
+	}
+}
+
+// reportStage tells the group's replicas, and the heirs on this node, how near the node is to the hand-over.
+func (g *group) reportStage() {
+	stage := g.stage()
+	for _, node := range g.Replicas {
+		g.sendStanding(node, &wire.Standing{Stage: stage})
+	}
+	if stage >= wire.Standing_CURRENT {
+		for _, heir := range g.heirs(g.Move.ID) {
+			heir.readiness.observeParent(g.host.Runtime.Now())
 		}
 	}
 }

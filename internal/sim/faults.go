@@ -301,12 +301,15 @@ func (w *world) fellows(n *node) []*node {
 	})
 }
 
+// joiningNote marks the entry of the fault log that lasts until a new node is first ready.
+const joiningNote = "joining"
+
 // watchRecovery notes when a disk is sound again. Damage to a file can lie unnoticed
 // for any time, so a node that has had some never counts as sound.
 func (n *node) watchRecovery() {
 	w := n.world
 	// No deadline holds for a node before it has first been ready.
-	joined := sync.OnceFunc(w.logFault(record.Delay, "joining", []*node{n}, nil))
+	joined := sync.OnceFunc(w.logFault(record.Delay, joiningNote, []*node{n}, nil))
 	for ; ; w.sleep(200 * time.Millisecond) {
 		if p := n.process; n.unsound && !n.ailing && n.ready() && p == n.process {
 			n.unsound = n.rotten

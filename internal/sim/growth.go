@@ -22,6 +22,7 @@ var reshapings = []fault{
 	{1, (*world).grow},
 	{1, (*world).shrink},
 	{3, (*world).outlastGrace},
+	{3, (*world).joinBesideDeadNode},
 	{1, (*world).ambushHandOver},
 	{1, (*world).ambushHandOver},
 }
@@ -31,6 +32,21 @@ func drawMovingPlan(seed uint64) plan {
 	p, r := drawPlan(seed), rand.New(rand.NewPCG(seed, 2))
 	p.reshapes, p.replaceAfter = true, oneOf(r, 3*time.Second, 8*time.Second)
 	p.deck = append(p.deck, slices.Repeat(reshapings, 1+len(p.deck)/len(reshapings)/oneOf(r, 1, 2, 4))...)
+	return p
+}
+
+// drawRepairPlan has one fault at a time, so that the readinessWatch has much to judge. A dead node's
+// grace outlasts the run, as it does a real repair.
+func drawRepairPlan(seed uint64) plan {
+	p := drawPlan(seed)
+	r := rand.New(rand.NewPCG(seed, 4))
+	p.size = oneOf(r, 3, 3, 3, 4, 6)
+	p.joinList = 3
+	p.roughStart = false
+	p.reshapes = true
+	p.replaceAfter = oneOf(r, 0, 5*time.Minute, 5*time.Minute)
+	p.faultGap = 30 * time.Second
+	p.deck = []fault{{3, (*world).joinBesideDeadNode}, {3, (*world).joinBesideDeadNode}, {1, (*world).grow}, {1, (*world).shrink}}
 	return p
 }
 
@@ -126,6 +142,21 @@ func (w *world) outlastGrace() {
 	w.reshape(record.Replace, []*node{n}, func() {
 		n.kill()
 		w.keepDown(record.Kill, "", n, w.replaceAfter+3*time.Second+w.spell())
+	})
+}
+
+// joinBesideDeadNode is the commonest repair: a machine dies, and the operator starts another.
+// The dead one returns in the end, since a run closes with all its nodes.
+func (w *world) joinBesideDeadNode() {
+	n := w.anyNode()
+	w.reshape(record.Replace, []*node{n}, func() {
+		n.kill()
+		delay := w.between(0, 3*time.Second)
+		w.spawn(func() {
+			w.sleep(delay)
+			w.join(min(1, maxNodes-len(w.nodes)))
+		})
+		w.keepDown(record.Kill, "", n, delay+15*time.Second+w.spell())
 	})
 }
 

@@ -128,9 +128,8 @@ func TestADrainThatAMoveUnderWayWouldThwartIsRefused(t *testing.T) {
 	eachSeed(t, "1-to-2", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 1), func(w *world) {
 			late := w.join(1)[0]
-			w.must(w.eventually(time.Minute, func() bool { return w.catalog().MemberAt(late.address) != nil }), "%s has not joined", late)
+			w.awaitMove()
 			restart := w.stop(record.Kill, late)
-			w.must(w.eventually(time.Minute, func() bool { return len(w.catalog().Moves) > 0 }), "no move begins")
 			w.must(!w.drain(late, false), "%s may be drained while replicas move onto it", late)
 			restart()
 		})

@@ -56,6 +56,11 @@ func TestSeedsWithMoves(t *testing.T) {
 	runSeeds(t, drawMovingPlan, max(1, *seedCount/3))
 }
 
+func TestSeedsWithRepairs(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, drawRepairPlan, max(1, *seedCount/20))
+}
+
 func TestSeedsWithRelays(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, drawRelayingPlan, max(1, *seedCount/8))

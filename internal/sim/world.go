@@ -75,6 +75,7 @@ func simulate(t *testing.T, p plan, logs io.Writer, script func(*world)) *world 
 		}
 		if p.reshapes {
 			w.spawn(w.keepBackups)
+			w.spawn((&readinessWatch{world: w}).run)
 		}
 		director := crew{scheduler: &w.scheduler}
 		director.spawn(func() { script(w) })
