@@ -7,7 +7,8 @@
 // A write gets one request id, the caller's or a random one, and is repeated
 // under it, on other nodes if need be, until it is answered or its context
 // ends. So it takes effect at most once; see [OutcomeOf] for whether it did.
-// Give your own id where your program may itself restart and send it again.
+// Give your own id where your program may itself restart and send it again, and
+// then say so with [InDoubt].
 //
 // A Variables field takes nil, anything that encoding/json turns into an
 // object, or a [json.RawMessage] or []byte, which is sent as it is.
@@ -43,6 +44,7 @@ type Client struct {
 
 	idPrefix string
 	idCount  atomic.Uint64
+	doubts   doubts
 
 	open  context.Context
 	close context.CancelCauseFunc
@@ -67,7 +69,8 @@ func WithLinger(d time.Duration) Option { return func(o *options) { o.linger = d
 // it goes to another (default 10 s). A job activation's own wait is added.
 func WithAttemptTimeout(d time.Duration) Option { return func(o *options) { o.attemptTimeout = d } }
 
-// WithoutRetries makes each call a single attempt and reports its exact outcome.
+// WithoutRetries makes each call a single attempt and reports its exact outcome,
+// unless an earlier call with its request id is [InDoubt].
 // That includes the results that a worker sends.
 func WithoutRetries() Option { return func(o *options) { o.once = true } }
 
@@ -118,28 +121,36 @@ func (c *Client) write(ctx context.Context, id string, req *api.Request) (*api.R
 	return c.call(ctx, req, 0)
 }
 
+// encodeRequest tells the node whether a start may be stored already.
+func encodeRequest(req *api.Request, inDoubt bool) ([]byte, error) {
+	req.ProbablyNew = req.GetStart() != nil && !inDoubt
+	return req.MarshalVT()
+}
+
 // call repeats req until it has a final answer. wait is how long a healthy node
 // may hold it on purpose.
 func (c *Client) call(ctx context.Context, req *api.Request, wait time.Duration) (*api.Response, error) {
-	body, err := req.MarshalVT()
+	inDoubt := c.doubts.cover(ctx, req.RequestId)
+	body, err := encodeRequest(req, inDoubt)
 	if err != nil {
 		return nil, invalid(err)
 	}
 	if len(body) > exchange.MaxItem {
 		return nil, newError(req, api.Failure(api.Code_TOO_LARGE, "the request is %d bytes: send less", len(body)), false, nil)
 	}
-	var (
-		resp    = neverSent
-		at      = int(c.turn.Add(1) % uint64(len(c.nodes)))
-		inDoubt bool
-	)
+	resp := neverSent
+	at := int(c.turn.Add(1) % uint64(len(c.nodes)))
 	for backOff := firstBackOff; c.interrupted(ctx) == nil; backOff = min(2*backOff, lastBackOff) {
 		at = c.pick(at)
 		resp = c.nodes[at].attempt(ctx, body, c.attemptTimeout+wait)
 		if resp.Code == api.Code_OK {
 			return resp, nil
 		}
-		inDoubt = inDoubt || resp.Code == api.Code_UNKNOWN
+		if resp.Code == api.Code_UNKNOWN && !inDoubt && req.RequestId != "" {
+			inDoubt = true
+			c.doubts.add(req.RequestId)
+			body, _ = encodeRequest(req, inDoubt) // It has been encoded before.
+		}
 		if !Code(resp.Code).transient() {
 			return nil, newError(req, resp, inDoubt, nil)
 		}

@@ -126,6 +126,48 @@ func TestOutcomeCoversAllAttempts(t *testing.T) {
 	}
 }
 
+func TestDoubtOutlastsACall(t *testing.T) {
+	const (
+		unknown   = api.Code_UNKNOWN
+		exhausted = api.Code_RESOURCE_EXHAUSTED
+	)
+	synctest.Test(t, func(t *testing.T) {
+		engine := &gatewaytest.Script{Failures: []api.Code{unknown, exhausted, exhausted, exhausted}}
+		c := oneNode(t, engine, client.WithoutRetries())
+		_, err := c.Start(t.Context(), shipment)
+		requireFailure(t, err, client.CodeUnknown, client.Unknown)
+
+		repeat := shipment
+		repeat.RequestID = engine.Seen()[0].RequestId
+		_, err = c.Start(t.Context(), repeat)
+		requireFailure(t, err, client.CodeUnknown, client.Unknown)
+
+		other := client.StartRequest{ProcessID: "shipment", RequestID: "other"}
+		_, err = c.Start(t.Context(), other)
+		requireFailure(t, err, client.CodeResourceExhausted, client.Refused)
+		_, err = c.Start(client.InDoubt(t.Context()), other)
+		requireFailure(t, err, client.CodeUnknown, client.Unknown)
+
+		_, err = c.Start(t.Context(), repeat)
+		require.NoError(t, err)
+		var probablyNew []bool
+		for _, req := range engine.Seen() {
+			probablyNew = append(probablyNew, req.ProbablyNew)
+		}
+		require.Equal(t, []bool{true, false, true, false, false}, probablyNew)
+	})
+}
+
+func TestARetryInDoubtIsNotCalledNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := &gatewaytest.Script{Failures: []api.Code{api.Code_RESOURCE_EXHAUSTED, api.Code_UNKNOWN}}
+		_, err := oneNode(t, engine).Start(t.Context(), shipment)
+		require.NoError(t, err)
+		require.True(t, engine.Seen()[1].ProbablyNew)
+		require.False(t, engine.Seen()[2].ProbablyNew)
+	})
+}
+
 func TestWithoutRetriesReportsOneAttempt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := &gatewaytest.Script{Failures: []api.Code{api.Code_UNKNOWN, api.Code_UNKNOWN, api.Code_ALREADY_EXISTS}}

@@ -56,8 +56,8 @@ const (
 // Error is the type of every error that a call returns.
 type Error struct {
 	Code Code
-	// Outcome covers all the call's attempts. It can be Unknown beside a code such
-	// as CodeNotFound, because an earlier attempt may still be on its way.
+	// Outcome covers all the call's attempts, and earlier calls that are [InDoubt]. It can be
+	// Unknown beside a code such as CodeNotFound, because an earlier attempt may still be on its way.
 	Outcome Outcome
 	Detail  string
 	// Key is set with CodeAlreadyExists.

@@ -15,7 +15,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 )
 
-// requireRequests compares requests with their text form, tags apart.
+// requireRequests compares requests with their text form, tags apart. All are first attempts.
 func requireRequests(t *testing.T, got []*api.Request, want ...string) {
 	t.Helper()
 	require.Len(t, got, len(want))
@@ -23,6 +23,7 @@ func requireRequests(t *testing.T, got []*api.Request, want ...string) {
 		req := new(api.Request)
 		require.NoError(t, prototext.Unmarshal([]byte(text), req))
 		req.Tag = got[i].Tag
+		req.ProbablyNew = req.GetStart() != nil
 		require.True(t, proto.Equal(req, got[i]), "want %v\n got %v", req, got[i])
 	}
 }

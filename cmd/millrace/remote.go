@@ -30,9 +30,11 @@ type remote struct {
 	timeout   time.Duration
 	asJSON    bool
 	requestID string
-	out       io.Writer
-	login     login.Login
-	web       *http.Client
+	// mayBeRepeat says that the user gave the request id, so an earlier run may have used it.
+	mayBeRepeat bool
+	out         io.Writer
+	login       login.Login
+	web         *http.Client
 }
 
 // remoteCommand gives cmd the flags that all client commands share, and runs it with them.
@@ -60,7 +62,8 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 // remoteWriteCommand is remoteCommand for a command that sends one write.
 func remoteWriteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, args []string) error) *cobra.Command {
 	r := remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		if r.requestID == "" {
+		r.mayBeRepeat = r.requestID != ""
+		if !r.mayBeRepeat {
 			r.requestID = rand.Text()
 		}
 		return run(ctx, r, args)
@@ -119,11 +122,22 @@ func (r *remote) do(ctx context.Context, call remoteCall, reply any) error {
 	case failure == nil:
 		return ctx.Err()
 	case inDoubt && r.requestID != "":
-		return fmt.Errorf("%w\nIt may still take effect. To find out safely, run the command again with --request-id %s", failure, r.requestID)
+		return r.unknownOutcome("an attempt may still take effect", failure)
+	case r.mayBeRepeat && refusedForNow(failure):
+		return r.unknownOutcome("this run stored nothing, but an earlier run with this request id may have", failure)
 	case neverConnected(failure):
 		return fmt.Errorf("%w\nIs a node running there? Start one with `millrace up`, or give --address", failure)
 	}
 	return failure
+}
+
+func (r *remote) unknownOutcome(why string, last error) error {
+	return fmt.Errorf("UNKNOWN: %s. The last attempt got %w\nTo find out safely, run the command again with --request-id %s", why, last, r.requestID)
+}
+
+func refusedForNow(err error) bool {
+	problem, ok := errors.AsType[*rest.Problem](err)
+	return ok && problem.Status == http.StatusServiceUnavailable
 }
 
 // judgeAttempt says whether a failed attempt is worth repeating, and whether it may take effect.

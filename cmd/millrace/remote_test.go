@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -74,4 +75,16 @@ func TestClientCommandsOwnUpToDoubt(t *testing.T) {
 	require.ErrorContains(t, err, "--request-id "+engine.Seen()[0].RequestId)
 	_, err = runRemote(t, server.URL, "start shipment")
 	require.EqualError(t, err, "NOT_FOUND: scripted")
+}
+
+func TestAWriteInDoubtEndsAsUnknownNotAsRefused(t *testing.T) {
+	overload := slices.Repeat([]api.Code{api.Code_RESOURCE_EXHAUSTED}, 100)
+	_, server := serveScript(t, append([]api.Code{api.Code_UNKNOWN}, overload...)...)
+	_, err := runRemote(t, server.URL, "start shipment --timeout 300ms")
+	require.Regexp(t, "^UNKNOWN: ", err)
+
+	// That message has the user run the command again with its request id.
+	_, err = runRemote(t, server.URL, "start shipment --timeout 300ms --request-id again")
+	require.Regexp(t, "^UNKNOWN: ", err)
+	require.ErrorContains(t, err, "--request-id again")
 }

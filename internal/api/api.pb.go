@@ -28,7 +28,7 @@ const (
 )
 
 // Code says which of the three outcomes a request had. All but OK and UNKNOWN
-// are refusals: nothing was stored and nothing will be.
+// are refusals: this attempt stored nothing and never will, though an earlier one may have.
 type Code int32
 
 const (
@@ -415,6 +415,9 @@ type Request struct {
 	Tag uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	// Makes a write safe to repeat. For Publish it is the message id.
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// On a start: the caller knows of no earlier attempt that may have been stored. An overloaded
+	// node then seldom looks for one before it refuses. It never changes what is stored.
+	ProbablyNew bool `protobuf:"varint,90,opt,name=probably_new,json=probablyNew,proto3" json:"probably_new,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Start
@@ -500,6 +503,13 @@ func (x *Request) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *Request) GetProbablyNew() bool {
+	if x != nil {
+		return x.ProbablyNew
+	}
+	return false
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -6570,11 +6580,12 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"u\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\x12/\n" +
-	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\x9e\x11\n" +
+	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xc1\x11\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\x12*\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12!\n" +
+	"\fprobably_new\x18Z \x01(\bR\vprobablyNew\x12*\n" +
 	"\x05start\x18\x03 \x01(\v2\x12.millrace.v1.StartH\x00R\x05start\x120\n" +
 	"\apublish\x18\x04 \x01(\v2\x14.millrace.v1.PublishH\x00R\apublish\x12=\n" +
 	"\fcomplete_job\x18\x05 \x01(\v2\x18.millrace.v1.CompleteJobH\x00R\vcompleteJob\x12@\n" +

@@ -64,7 +64,7 @@ func (g *Guard) Identify(ctx context.Context, authorization string) api.Caller {
 	}
 	switch {
 	case errors.Is(err, errProviderSilent):
-		return api.Caller{Doubt: api.Failure(api.Code_UNAVAILABLE, "%v", err)}
+		return api.Caller{Doubt: api.RefuseForNow(api.Code_UNAVAILABLE, "%v", err)}
 	case err != nil:
 		return api.Caller{Doubt: api.Failure(api.Code_UNAUTHENTICATED, "%v", err)}
 	}

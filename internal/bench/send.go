@@ -32,6 +32,13 @@ type door interface {
 	Close() error
 }
 
+// A doubtingDoor tells its node that a start may be stored already. The earlier attempt went through another client.
+type doubtingDoor struct{ door }
+
+func (d doubtingDoor) Start(ctx context.Context, r client.StartRequest) (client.Started, error) {
+	return d.door.Start(client.InDoubt(ctx), r)
+}
+
 // A request is one measured call about one item.
 type request struct {
 	kind    kind
@@ -50,18 +57,27 @@ func transient(err error) bool {
 }
 
 // send takes a request to a random node, and on to the next ones as needed. It
-// returns the last attempt's answer.
+// returns the last attempt's answer, but no refusal once an attempt is in doubt.
 func (r *run) send(m *meter, req request) (int64, error) {
 	at := rand.N(len(r.doors))
 	key, err := req.attempt(r.doors[at])
 	m.firstAttempt(req.kind, req.planned, err)
-	insist := req.insist || client.OutcomeOf(err) == client.Unknown
+	inDoubt := client.OutcomeOf(err) == client.Unknown
+	insist := req.insist || inDoubt
 	for pause := firstPause; insist && transient(err) && r.backOff(&pause); {
 		if time.Since(req.planned) > patience {
 			r.abort(fmt.Errorf("%s for %s was put off for %s: %w", req.kind, r.trackingNumber(req.about), patience, err))
 		}
 		at = (at + 1) % len(r.doors)
-		key, err = req.attempt(r.doors[at])
+		next := r.doors[at]
+		if inDoubt {
+			next = doubtingDoor{next}
+		}
+		key, err = req.attempt(next)
+		inDoubt = inDoubt || client.OutcomeOf(err) == client.Unknown
+	}
+	if inDoubt && transient(err) {
+		return 0, &client.Error{Code: client.CodeUnknown, Outcome: client.Unknown, Detail: "an earlier attempt is in doubt, and the last got " + err.Error()}
 	}
 	switch {
 	case err == nil:

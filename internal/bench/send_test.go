@@ -63,6 +63,21 @@ func TestStartOutcomes(t *testing.T) {
 	}
 }
 
+func TestAStartInDoubtNeverEndsAsRefused(t *testing.T) {
+	r := scriptedRun(t, 504, 503, 503)
+	late := r.startRequest(item{travelling, 1}, time.Now().Add(-2*patience), false)
+	attempt := late.attempt
+	late.attempt = func(d door) (int64, error) {
+		_, err := attempt(d)
+		if r.ctx.Err() != nil { // The run has given up, and the last attempt is refused.
+			err = &client.Error{Code: client.CodeResourceExhausted, Outcome: client.Refused}
+		}
+		return 0, err
+	}
+	_, err := r.send(newMeter(), late)
+	require.Equal(t, client.Unknown, client.OutcomeOf(err))
+}
+
 func TestDuplicateMustGetTheFirstAnswer(t *testing.T) {
 	r, m := scriptedRun(t, 422, 503), newMeter()
 	for i, c := range []struct {

@@ -68,11 +68,14 @@ func (r *run) offer(m *meter, s schedule, k kind, c *cohort, send func(i int, pl
 			m.time(sendingDelay, time.Since(planned))
 			m.add(countOffered, 1)
 			key, err := send(i, planned)
-			if err == nil {
+			switch client.OutcomeOf(err) {
+			case client.Acknowledged:
 				m.add(countAccepted, 1)
-			} else {
+			case client.Refused:
 				key = refused
 				m.add(countRefused, 1)
+			default: // The run has ended with this one in doubt.
+				key = refused
 			}
 			c.keys[i] = key
 			<-room

@@ -16,7 +16,7 @@ func (e *Engine) readCatalog(answer func(*catalog.Map) *api.Response, done func(
 		done(response)
 	}
 	if e.load.Add(1) > maxLoadForStarts {
-		finish(tooManyRequests())
+		finish(tooManyRequests(false))
 		return
 	}
 	e.loop.Post(func() {

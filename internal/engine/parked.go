@@ -25,7 +25,7 @@ type parked struct {
 func (e *Engine) park(req *api.Request, deadline time.Duration, done func(*api.Response)) {
 	p := &parked{engine: e, req: req, deadline: deadline, weight: weigh(req.SizeVT()), done: done}
 	if e.load.Add(p.weight) > maxLoadForStarts {
-		p.refuse(tooManyRequests())
+		p.refuse(tooManyRequests(true))
 		return
 	}
 	e.loop.After(deadline-e.Runtime.Now(), p.giveUp)
@@ -81,10 +81,9 @@ func (p *parked) giveUp() {
 	switch e := p.engine; {
 	case p.req == nil:
 	case e.settled.Load():
-		p.refuse(api.Failure(api.Code_UNAVAILABLE,
-			"this node does not have %s and cannot reach the catalog; nothing was stored, try again", describeProcess(wanted(p.req))))
+		p.refuse(api.RefuseForNow(api.Code_UNAVAILABLE, "this node does not have %s and cannot reach the catalog", describeProcess(wanted(p.req))))
 	default:
-		p.refuse(api.Failure(api.Code_UNAVAILABLE, "this node has just started and has not heard what is deployed; nothing was stored, try again"))
+		p.refuse(api.RefuseForNow(api.Code_UNAVAILABLE, "this node has just started and has not heard what is deployed"))
 		// Requests end in about the order they came.
 		ended := slices.IndexFunc(e.unsettled, func(other *parked) bool { return other.req != nil })
 		if ended < 0 {

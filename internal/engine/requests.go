@@ -31,6 +31,7 @@ type requests struct {
 	// installing has the calls that wait for a shard to log a model.
 	installing map[installation][]*call
 	shedder    shedder
+	lookUps    lookUpBudgets
 	detours
 }
 
@@ -53,7 +54,7 @@ type call struct {
 // Submit implements api.Backend. What it can, it does on the caller's goroutine.
 func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
 	if !e.member.Load() {
-		done(api.Failure(api.Code_UNAVAILABLE, "this node has not joined a cluster yet: try another, or check its --join and --expect"))
+		done(refuseForNow(req.Role() != api.RoleRead, api.Code_UNAVAILABLE, "this node has not joined a cluster yet (try another, or check its --join and --expect)"))
 		return
 	}
 	m, deadline := e.copy.Map(), e.Runtime.Now()+router.Patience
@@ -127,6 +128,7 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 			return
 		}
 		kind, cmd.Slot = wire.Call_START, keys.SlotOf(m.Salt, cmp.Or(op.Start.BusinessId, req.RequestId))
+		done = e.unlessRepeat(m, req, cmd, done)
 	case *api.Request_Migrate:
 		if !bind(cmd, m, wanted(req), fresh) {
 			e.park(req, deadline, done)
@@ -150,7 +152,7 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 	owner := m.Owner(cmd.Slot).Id
 	if kind == wire.Call_START {
 		if reason := e.shedder.refusal(owner, e.Runtime.Now()); reason != "" {
-			done(overloaded(groupName(m, owner), reason))
+			done(overloaded(true, groupName(m, owner), reason))
 			return
 		}
 	}
@@ -188,7 +190,7 @@ func (e *Engine) begin(c *call, to router.Address, kind wire.Call_Kind, body []b
 	c.engine, c.weight = e, weigh(len(body))
 	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Done: c.replied}
 	if load := e.load.Add(c.weight); load > maxLoad || kind == wire.Call_START && load > maxLoadForStarts {
-		c.finish(tooManyRequests())
+		c.finish(tooManyRequests(c.isWrite()))
 		return
 	}
 	e.loop.Post(c.attempt)
@@ -196,9 +198,19 @@ func (e *Engine) begin(c *call, to router.Address, kind wire.Call_Kind, body []b
 
 func weigh(bytes int) int64 { return 1 + int64(bytes)/1024 }
 
-func tooManyRequests() *api.Response {
-	return api.Failure(api.Code_RESOURCE_EXHAUSTED, "this node has too many requests under way; nothing was stored, try again later")
+// refuseForNow builds a refusal that the client may try again.
+func refuseForNow(isWrite bool, code api.Code, format string, args ...any) *api.Response {
+	if isWrite {
+		return api.RefuseForNow(code, format, args...)
+	}
+	return api.Failure(code, format+"; try again later", args...)
 }
+
+func tooManyRequests(isWrite bool) *api.Response {
+	return refuseForNow(isWrite, api.Code_RESOURCE_EXHAUSTED, "this node has too many requests under way")
+}
+
+func (c *call) isWrite() bool { return c.Kind == wire.Call_WRITE || c.Kind == wire.Call_START }
 
 func (c *call) attempt() { c.engine.router.Send(&c.Request) }
 
@@ -224,11 +236,11 @@ func (c *call) replied(reply *wire.Reply) {
 		if c.Kind == wire.Call_START {
 			c.engine.shedder.refused(c.Group(), reply.Reason, c.engine.Runtime.Now())
 		}
-		response = overloaded(c.groupName(), reply.Reason)
+		response = overloaded(c.isWrite(), c.groupName(), reply.Reason)
 	case response == nil && c.Kind == wire.Call_READ:
 		response = api.Failure(api.Code_UNAVAILABLE, "%s had no answer in time: it has no leader, or has not reached the version asked for; try again", c.groupName())
 	case response == nil:
-		response = api.Failure(api.Code_UNAVAILABLE, "%s has no leader that this node can reach; nothing was stored, try again later", c.groupName())
+		response = api.RefuseForNow(api.Code_UNAVAILABLE, "%s has no leader that this node can reach", c.groupName())
 	}
 	if c.InDoubt && c.Kind != wire.Call_READ {
 		response = api.Failure(api.Code_UNKNOWN, "%s did not confirm this in time, and it may still take effect: repeat it with the same request id", c.groupName())
@@ -242,8 +254,8 @@ func (c *call) worthWaiting() bool {
 	return c.InDoubt && c.Kind == wire.Call_START || c.Kind == wire.Call_WRITE && c.engine.Runtime.Now()+retryBusyAfter < c.Deadline
 }
 
-func overloaded(group, reason string) *api.Response {
-	return api.Failure(api.Code_RESOURCE_EXHAUSTED, "%s refuses this because %s; nothing was stored, try again later", group, reason)
+func overloaded(isWrite bool, group, reason string) *api.Response {
+	return refuseForNow(isWrite, api.Code_RESOURCE_EXHAUSTED, "%s refuses this because %s", group, reason)
 }
 
 func noSuchShard(id uint64) *api.Response {

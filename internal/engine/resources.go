@@ -48,7 +48,7 @@ func (e *Engine) consult(l lookUp, weight int64, done func(*api.Response)) {
 		done(response)
 	}
 	if e.load.Add(weight) > maxLoadForStarts {
-		finish(tooManyRequests())
+		finish(tooManyRequests(false))
 		return
 	}
 	e.loop.Post(func() {

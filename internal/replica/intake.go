@@ -74,8 +74,14 @@ func (r *run) serve(call *wire.Call, reply Reply) {
 	case wire.Call_LEASE:
 		r.applier.query([]query{{call, reply}})
 	case wire.Call_READ:
-		r.reads = append(r.reads, query{call, reply})
-		r.host.wake()
+		r.enqueueRead(call, reply)
+	case wire.Call_FIRST_ANSWER:
+		// A refusal waits for this, and must be prompt.
+		if r.delay() > burstDelay {
+			reply(&wire.Reply{Status: wire.Reply_OVERLOADED})
+		} else {
+			r.enqueueRead(call, reply)
+		}
 	default:
 		if reason := r.refusal(call); reason != "" {
 			reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: reason})
@@ -83,6 +89,11 @@ func (r *run) serve(call *wire.Call, reply Reply) {
 			r.enqueue(call.Body, reply)
 		}
 	}
+}
+
+func (r *run) enqueueRead(call *wire.Call, reply Reply) {
+	r.reads = append(r.reads, query{call, reply})
+	r.host.wake()
 }
 
 func (r *run) enqueue(command []byte, reply Reply) {

@@ -15,8 +15,8 @@ type Machine interface {
 	// Apply runs the commands of one committed entry. replies is empty, unless
 	// this replica proposed the entry: then it has one for each command.
 	Apply(at Stamp, commands [][]byte, replies []Reply)
-	// Query answers a READ or a LEASE. It is only called between Lead and Follow,
-	// and for a READ only once all that was acknowledged before it has been applied.
+	// Query answers a READ, a FIRST_ANSWER or a LEASE. It is only called between Lead and Follow,
+	// and for the first two only once all that was acknowledged before it has been applied.
 	Query(call *wire.Call, reply Reply)
 	// Lead says that this replica leads and has applied all that earlier leaders did.
 	Lead()

@@ -23,20 +23,9 @@ func startKey(slot uint32, kind byte, processID, id string) rowKey {
 
 func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
 	m, requestID := s.model(cmd.Definitions[0]), cmd.Request.RequestId
-	key := startKey(cmd.Slot, startByRequestID, m.ID, requestID)
-	if op.BusinessId != "" {
-		key = startKey(cmd.Slot, startByBusinessID, m.ID, op.BusinessId)
-	}
-
-	latest := load[record.Answer](s.rows, key)
-	if latest != nil {
-		first := latest
-		if latest.RequestId != requestID {
-			first = load[record.Answer](s.rows, startKey(cmd.Slot, startEarlier, m.ID, op.BusinessId).text(requestID))
-		}
-		if first != nil {
-			return s.repeatStart(cmd, first)
-		}
+	key, latest, first := s.findStart(cmd.Slot, m.ID, op.BusinessId, requestID)
+	if first != nil {
+		return s.repeatStart(cmd, first)
 	}
 	if cmd.Deleted {
 		return deleted(cmd)
@@ -62,6 +51,36 @@ func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
 	}
 	s.rows.Put(key, s.encode(&record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key}))
 	return Result{Key: inst.Key, Definition: m.definition, Hold: s.hold(s.create(inst, step))}
+}
+
+// findStart returns the key of a start's row in the start table, the start that is in that row
+// now, and the one that was made under the request id. Either start may be nil.
+func (s *Shard) findStart(slot uint32, processID, businessID, requestID string) (key rowKey, latest, first *record.Answer) {
+	key = startKey(slot, startByRequestID, processID, requestID)
+	if businessID != "" {
+		key = startKey(slot, startByBusinessID, processID, businessID)
+	}
+	latest = load[record.Answer](s.rows, key)
+	if latest == nil || latest.RequestId == requestID {
+		return key, latest, latest
+	}
+	return key, latest, load[record.Answer](s.rows, startKey(slot, startEarlier, processID, businessID).text(requestID))
+}
+
+// FirstAnswer returns what a repeat of a start would be told, or NOT_FOUND if no start with its request
+// id is stored. It writes nothing, and is for use between commits. The command must name its process by id.
+func (s *Shard) FirstAnswer(cmd *record.Command) Result {
+	defer s.instances.release()
+	op := cmd.Request.GetStart()
+	_, _, first := s.findStart(cmd.Slot, op.ProcessId, op.BusinessId, cmd.Request.RequestId)
+	if first == nil {
+		return Result{Code: api.Code_NOT_FOUND}
+	}
+	result := s.repeatStart(cmd, first)
+	if result.Hold != 0 && s.Holds(result.Hold) {
+		return refuse(api.Code_UNKNOWN, "this start is stored, but its signal waits are not open yet: repeat it with the same request id")
+	}
+	return result
 }
 
 func deleted(cmd *record.Command) Result {

@@ -145,6 +145,8 @@ func (s *Steward) Query(call *wire.Call, reply replica.Reply) {
 	switch {
 	case call.Kind == wire.Call_LEASE && lease.UnmarshalVT(call.Body) == nil:
 		reply(s.lead.jobs.lease(&lease))
+	case call.Kind == wire.Call_FIRST_ANSWER:
+		reply(s.firstAnswer(call.Body))
 	case req.UnmarshalVT(call.Body) != nil:
 		reply(&wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")})
 	case req.GetGetInstance().GetAwait() != nil:
@@ -158,6 +160,14 @@ func (s *Steward) Query(call *wire.Call, reply replica.Reply) {
 	default:
 		reply(&wire.Reply{Response: s.shard.Read(&req, s.seat.Now())})
 	}
+}
+
+func (s *Steward) firstAnswer(body []byte) *wire.Reply {
+	var cmd record.Command
+	if cmd.UnmarshalVT(body) != nil || cmd.Request.GetStart() == nil {
+		return &wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")}
+	}
+	return replyTo(s.shard.FirstAnswer(&cmd))
 }
 
 // Lead implements replica.Machine.

@@ -1,0 +1,111 @@
+package engine
+
+import (
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/router"
+	"github.com/millrace-io/millrace/internal/wire"
+)
+
+// Under overload a start is refused before it is logged, and so before its shard has looked at its
+// request id. But it may repeat a start that is stored, and then its caller is owed the first answer.
+//
+// So before a node passes such a refusal on, it asks the shard's leader for the first answer. That
+// is a read of one or two rows, and logs nothing. It still takes a trip through two busy nodes, so
+// each node has a budget of look-ups. When that is spent, or the leader does not answer promptly,
+// the refusal goes out as it is, and says that an earlier attempt was not looked for.
+//
+// A flood comes mostly from clients that know their starts to be new, and say so. Those have a small
+// budget of their own, so that they cannot use up that of the clients which may be in doubt.
+const (
+	// These are the budgets, in look-ups a second. One second's worth can be spent at once.
+	lookUpsPerSecond, lookUpsOfNewPerSecond = 1000, 50
+	// lookUpTimeout is the longest that a look-up delays a refusal.
+	lookUpTimeout = 500 * time.Millisecond
+)
+
+// lookUpBudgets are safe on any goroutine.
+type lookUpBudgets struct{ possibleRepeats, probablyNew rateLimit }
+
+func (b *lookUpBudgets) allow(probablyNew bool, now time.Duration) bool {
+	if probablyNew {
+		return b.probablyNew.allow(lookUpsOfNewPerSecond, now)
+	}
+	return b.possibleRepeats.allow(lookUpsPerSecond, now)
+}
+
+// A rateLimit is a token bucket that holds one second's worth. It is full at first.
+type rateLimit struct {
+	mu sync.Mutex
+	// fullAt is when the bucket will be full again.
+	fullAt time.Duration
+}
+
+func (l *rateLimit) allow(perSecond int, now time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fullAt := max(l.fullAt, now) + time.Second/time.Duration(perSecond)
+	if fullAt > now+time.Second {
+		return false
+	}
+	l.fullAt = fullAt
+	return true
+}
+
+// A possibleRepeat is a start with its client's own request id, on its way to be admitted.
+type possibleRepeat struct {
+	engine *Engine
+	done   func(*api.Response)
+
+	probablyNew                      bool
+	slot                             uint32
+	fingerprint                      uint64
+	requestID, processID, businessID string
+}
+
+// unlessRepeat wraps the callback of a start, so that a refusal for overload gives way to the first answer.
+func (e *Engine) unlessRepeat(m *catalog.Map, req *api.Request, cmd *record.Command, done func(*api.Response)) func(*api.Response) {
+	if strings.HasPrefix(req.RequestId, e.idPrefix) {
+		return done // This node has just made the id up.
+	}
+	start := &possibleRepeat{
+		engine: e, done: done, probablyNew: req.ProbablyNew, slot: cmd.Slot, fingerprint: cmd.Fingerprint,
+		requestID: req.RequestId, processID: m.Definition(cmd.Definitions[0]).Definition.ProcessId, businessID: req.GetStart().BusinessId,
+	}
+	return start.answered
+}
+
+// answered runs on any goroutine.
+func (p *possibleRepeat) answered(response *api.Response) {
+	e := p.engine
+	if response.Code != api.Code_RESOURCE_EXHAUSTED || !e.lookUps.allow(p.probablyNew, e.Runtime.Now()) {
+		p.done(response)
+		return
+	}
+	start := &api.Request_Start{Start: &api.Start{ProcessId: p.processID, BusinessId: p.businessID}}
+	lookUp := &router.Request{
+		To:       router.Slot(p.slot),
+		Kind:     wire.Call_FIRST_ANSWER,
+		Body:     marshal(&record.Command{Slot: p.slot, Fingerprint: p.fingerprint, Request: &api.Request{RequestId: p.requestID, Op: start}}),
+		Deadline: e.Runtime.Now() + lookUpTimeout,
+		Done:     func(reply *wire.Reply) { p.done(afterLookUp(response, reply.GetResponse())) },
+	}
+	e.loop.Post(func() { e.router.Send(lookUp) })
+}
+
+// afterLookUp returns what the client is told. found is nil if the leader did not answer.
+func afterLookUp(refusal, found *api.Response) *api.Response {
+	switch {
+	case found == nil:
+		return refusal
+	case found.Code == api.Code_NOT_FOUND:
+		return api.NoEarlierAttempt(refusal)
+	default:
+		return found
+	}
+}
