@@ -155,7 +155,7 @@ func (g *Greeter) Receive(frame []byte) {
 		}
 		return
 	}
-	if g.outrun(from.PeerAddress, news) {
+	if !g.mayTake(from.PeerAddress, news) {
 		return
 	}
 	switch seen := (sighting{from, g.Runtime.Now()}); {
@@ -197,6 +197,8 @@ func (g *Greeter) welcome(newcomer *record.Member, has uint64) {
 	}
 	news := g.Copy.news(has)
 	news.Cluster = g.Copy.Map().Cluster
+	news.LoneRun = newcomer.LoneRun
+	news.LoneRunListed = g.Copy.Map().everListed(newcomer.LoneRun)
 	g.send(newcomer.PeerAddress, wire.Greeting_WELCOME, "", news)
 }
 

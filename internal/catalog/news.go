@@ -92,7 +92,7 @@ func (n *Newsroom) gossip() {
 }
 
 func (n *Newsroom) receive(from uint64, news *wire.News) {
-	if n.Greeter.outrun(n.Copy.Map().Member(from).GetPeerAddress(), news) {
+	if !n.Greeter.mayTake(n.Copy.Map().Member(from).GetPeerAddress(), news) {
 		return
 	}
 	n.has[from] = news.Version
@@ -182,18 +182,20 @@ func (n *Newsroom) Announce(version uint64, members []uint64, done func(unreache
 	})
 }
 
-// Canvass asks the members that may have a later version than this node, and returns them.
-// behind says that one is known to have, or that the copy may be from before any joined.
-func (n *Newsroom) Canvass() (unsure []uint64, behind bool) {
+// Canvass is how a group's only replica checks its disk, which may be from before the group moved
+// to more nodes. It asks the members that may have a later version than this node, and returns them.
+// The replica must wait while there are any, and while the copy may be from before any joined.
+func (n *Newsroom) Canvass() (unsure []uint64, mustWait bool) {
 	m := n.Copy.Map()
 	for _, member := range m.Members {
 		version, heard := n.has[member.Id]
-		if ahead := version > m.Version(); member.Id != n.Self && (ahead || !heard && !member.Gone) {
-			unsure, behind = append(unsure, member.Id), behind || ahead
+		if member.Id != n.Self && (version > m.Version() || !heard && !member.Gone) {
+			unsure = append(unsure, member.Id)
 			n.tell(member.Id, mesh.Soon, true)
 		}
 	}
-	return unsure, behind || n.Greeter.latestCatalog > m.Catalog.Id || len(m.Members) == 1 && n.Greeter.Listening()
+	mayHaveMembers := len(m.Members) == 1 && n.Greeter.Listening()
+	return unsure, len(unsure) > 0 || n.Greeter.latestCatalog > m.Catalog.Id || mayHaveMembers
 }
 
 // Refresh makes the copy as new as the catalog is now, and says whether it could.

@@ -104,6 +104,7 @@ type Engine struct {
 	greeter *catalog.Greeter
 	cache   *store.Cache
 	origin  *origin
+	loneRun loneRunFile
 	// aside takes work that would hold up the control loop.
 	aside loop.Loop
 
@@ -145,6 +146,9 @@ func Start(config Config) (*Engine, error) {
 		return nil, err
 	}
 	if e.copy, err = catalog.OpenCopy(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger, e.catalogMarks()...); err != nil {
+		return nil, err
+	}
+	if err := e.recallLoneRun(); err != nil {
 		return nil, err
 	}
 	former := e.recallFellows()
@@ -255,7 +259,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
 		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Pacer: e.Pacer, Strict: e.Strict},
-		Canvass:     func() ([]uint64, bool) { return e.newsroom.Canvass() },
+		Canvass:     e.canvass,
 		Established: e.finishMove, Abandoned: e.abandonMove, CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
 		PatchEvery: e.Sizes.PatchEvery, ScrubEvery: e.Sizes.ScrubEvery,
 	})

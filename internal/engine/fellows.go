@@ -8,6 +8,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/folder"
 )
 
 // A node that founded its cluster alone has nobody on its --join list to ask when it is
@@ -82,6 +84,7 @@ func checkNotOutrun(fs vfs.FS, dir string) error {
 	return nil
 }
 
+// replaceFile is atomic and durable.
 func replaceFile(fs vfs.FS, path, text string) error {
 	if err := fs.MkdirAll(fs.PathDir(path), 0o755); err != nil {
 		return err
@@ -91,8 +94,11 @@ func replaceFile(fs vfs.FS, path, text string) error {
 		return err
 	}
 	_, err = io.WriteString(file, text)
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return fs.Rename(path+".new", path)
+	if err := fs.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return folder.Sync(fs, fs.PathDir(path))
 }

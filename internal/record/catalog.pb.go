@@ -247,6 +247,9 @@ type Member struct {
 	Cores       uint32 `protobuf:"varint,7,opt,name=cores,proto3" json:"cores,omitempty"`
 	// The latest behaviour that it can and may run.
 	Behaviour uint32 `protobuf:"varint,80,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
+	// The latest time that its disk was taken for sound with no other replica to confirm it, or
+	// zero. This is a random id, not a clock reading; see catalog/outrun.go.
+	LoneRun uint64 `protobuf:"fixed64,90,opt,name=lone_run,json=loneRun,proto3" json:"lone_run,omitempty"`
 	// The rest is the catalog's to say. Nodes of one cell replicate each other's shards.
 	Cell uint32 `protobuf:"varint,8,opt,name=cell,proto3" json:"cell,omitempty"`
 	// It is to hold nothing, because an operator said so or because it has long been silent.
@@ -338,6 +341,13 @@ func (x *Member) GetCores() uint32 {
 func (x *Member) GetBehaviour() uint32 {
 	if x != nil {
 		return x.Behaviour
+	}
+	return 0
+}
+
+func (x *Member) GetLoneRun() uint64 {
+	if x != nil {
+		return x.LoneRun
 	}
 	return 0
 }
@@ -975,7 +985,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"\xa7\x02\n" +
+	"generation\"\xc2\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -984,7 +994,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\amachine\x18\x05 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05cores\x18\a \x01(\rR\x05cores\x12\x1c\n" +
-	"\tbehaviour\x18P \x01(\rR\tbehaviour\x12\x12\n" +
+	"\tbehaviour\x18P \x01(\rR\tbehaviour\x12\x19\n" +
+	"\blone_run\x18Z \x01(\x06R\aloneRun\x12\x12\n" +
 	"\x04cell\x18\b \x01(\rR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\n" +

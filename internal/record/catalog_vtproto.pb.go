@@ -287,6 +287,14 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LoneRun != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LoneRun))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd1
+	}
 	if m.Behaviour != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Behaviour))
 		i--
@@ -1109,6 +1117,9 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.Behaviour != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Behaviour))
+	}
+	if m.LoneRun != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2254,6 +2265,16 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoneRun", wireType)
+			}
+			m.LoneRun = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoneRun = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

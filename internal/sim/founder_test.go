@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/catalog"
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
@@ -47,34 +48,47 @@ func TestAFounderDoesNotReviveTheGroupsThatItHeldAlone(t *testing.T) {
 	}
 }
 
+// returnOutOfReach grows a lone founder's cluster to three nodes, and reboots the founder with an
+// older disk while it is cut off. It returns instances that only the true cluster has.
+func (w *world) returnOutOfReach(older *inode) (starts []*record.Call, heal func()) {
+	w.wellConnected = true // It is not, but the operator names no member.
+	founder := w.nodes[0]
+	w.join(3 - len(w.nodes))
+	w.sleep(time.Second)
+	w.settle(settleLimit)
+	starts = w.startWaiters()
+	heal = w.sever([]*node{founder}, w.others(founder))
+	w.comeBack(record.Reboot, founder, older)
+	return starts, heal
+}
+
 // Nothing can tell the founder better while it is cut off. What it has answered meanwhile is
 // void, and that must not pass in silence.
 func TestAFounderThatWentOnAloneStopsWhenItsClusterReachesIt(t *testing.T) {
 	t.Parallel()
-	for _, disk := range []string{"wiped", "knowing-0", "knowing-1"} {
+	for _, disk := range []string{"wiped", "older", "older-and-rebooted-again"} {
 		eachSeed(t, disk, func(t *testing.T, seed uint64) {
 			var healed bool
 			w := simulate(t, movingPlan(seed, 1), logs(), func(w *world) {
 				w.open()
 				w.awaitReady()
-				w.wellConnected = true // It is not, but the operator names no member.
 				founder := w.nodes[0]
-				if disk == "knowing-1" {
-					w.join(1)
-					w.must(w.eventually(10*time.Second, func() bool { return len(w.catalog().Members) > 1 }), "nobody joins")
-				}
 				older := founder.backUp()
 				if disk == "wiped" {
 					older = nil
 				}
-				w.join(3 - len(w.nodes))
-				w.sleep(time.Second)
-				w.settle(settleLimit)
-				heal := w.sever([]*node{founder}, w.others(founder))
-				w.comeBack(record.Reboot, founder, older)
+				_, heal := w.returnOutOfReach(older)
 				w.must(w.eventually(10*time.Second, founder.ready), "the founder does not go on alone")
+				if disk == "older-and-rebooted-again" {
+					w.must(w.call(founder, w.waiter()).OK(), "the founder acknowledges nothing")
+					restart := w.stop(record.Reboot, founder)
+					heal()
+					w.sleep(time.Second)
+					restart()
+				} else {
+					heal()
+				}
 				healed = true
-				heal()
 				w.sleep(10 * time.Second)
 			})
 			require.True(t, healed, w.failures)
@@ -85,4 +99,47 @@ func TestAFounderThatWentOnAloneStopsWhenItsClusterReachesIt(t *testing.T) {
 			require.ErrorContains(t, err, "went on alone", "a restart must not hide it")
 		})
 	}
+}
+
+// This disk names other members, so the founder can ask them, and must wait until it has.
+func TestAFounderWhoseDiskKnowsOfOthersWaitsForThem(t *testing.T) {
+	t.Parallel()
+	for name, copyWhen := range map[string]func(*catalog.Map) bool{
+		"one-has-joined":    func(m *catalog.Map) bool { return len(m.Members) > 1 },
+		"catalog-is-moving": func(m *catalog.Map) bool { return m.MoveOf(m.Catalog.Id) != nil },
+	} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			p := movingPlan(seed, 1)
+			p.linkLatency = 30 * time.Millisecond
+			mustHold(t, p, func(w *world) {
+				founder := w.nodes[0]
+				w.join(1)
+				w.must(w.eventually(20*time.Second, func() bool { return copyWhen(founder.process.engine.Catalog()) }), "the moment for the copy never comes")
+				starts, heal := w.returnOutOfReach(founder.backUp())
+				w.must(!w.eventually(8*time.Second, founder.ready), "the founder goes on alone")
+				start := w.call(founder, w.waiter())
+				w.must(!start.OK(), "the founder has acknowledged a start alone")
+				heal()
+				w.awaitReady()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
+// The founder ran alone after a reboot, but before the copy was made, so its cluster has all of that.
+func TestAFounderRejoinsWithAnOlderDiskThatItHasNotUsedSince(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "rebooted-before-the-copy", func(t *testing.T, seed uint64) {
+		mustHold(t, movingPlan(seed, 1), func(w *world) {
+			founder := w.nodes[0]
+			w.stop(record.Reboot, founder)()
+			w.awaitReady()
+			early := w.startWaiters()
+			starts, heal := w.returnOutOfReach(founder.backUp())
+			heal()
+			w.awaitReady()
+			w.mustKeep(append(early, starts...))
+		})
+	})
 }

@@ -994,7 +994,11 @@ type News struct {
 	Nonce uint64 `protobuf:"fixed64,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Echo  uint64 `protobuf:"fixed64,7,opt,name=echo,proto3" json:"echo,omitempty"`
 	// The group that holds the catalog, by the sender's copy.
-	Catalog       uint64 `protobuf:"varint,8,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	Catalog uint64 `protobuf:"varint,8,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	// Only in the answer to a hello: the lone run of the node that said it, and whether the
+	// sender's catalog has ever listed that run.
+	LoneRun       uint64 `protobuf:"fixed64,90,opt,name=lone_run,json=loneRun,proto3" json:"lone_run,omitempty"`
+	LoneRunListed bool   `protobuf:"varint,91,opt,name=lone_run_listed,json=loneRunListed,proto3" json:"lone_run_listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,6 +1087,20 @@ func (x *News) GetCatalog() uint64 {
 		return x.Catalog
 	}
 	return 0
+}
+
+func (x *News) GetLoneRun() uint64 {
+	if x != nil {
+		return x.LoneRun
+	}
+	return 0
+}
+
+func (x *News) GetLoneRunListed() bool {
+	if x != nil {
+		return x.LoneRunListed
+	}
+	return false
 }
 
 // Greeting passes between addresses, before a node knows its cluster.
@@ -1549,7 +1567,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aSTALLED\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +
 	"\aCURRENT\x10\x02\x12\t\n" +
-	"\x05READY\x10\x03\"\xe9\x01\n" +
+	"\x05READY\x10\x03\"\xac\x02\n" +
 	"\x04News\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1559,7 +1577,9 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05nonce\x18\x06 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\a \x01(\x06R\x04echo\x12\x18\n" +
-	"\acatalog\x18\b \x01(\x04R\acatalog\"\xde\x01\n" +
+	"\acatalog\x18\b \x01(\x04R\acatalog\x12\x19\n" +
+	"\blone_run\x18Z \x01(\x06R\aloneRun\x12&\n" +
+	"\x0flone_run_listed\x18[ \x01(\bR\rloneRunListed\"\xde\x01\n" +
 	"\bGreeting\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.millrace.wire.v1.Greeting.KindR\x04kind\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.millrace.record.v1.MemberR\x04from\x12\x16\n" +

@@ -674,6 +674,26 @@ func (m *News) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LoneRunListed {
+		i--
+		if m.LoneRunListed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.LoneRun != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LoneRun))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd1
+	}
 	if m.Catalog != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Catalog))
 		i--
@@ -1351,6 +1371,12 @@ func (m *News) SizeVT() (n int) {
 	}
 	if m.Catalog != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Catalog))
+	}
+	if m.LoneRun != 0 {
+		n += 10
+	}
+	if m.LoneRunListed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3223,6 +3249,36 @@ func (m *News) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoneRun", wireType)
+			}
+			m.LoneRun = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoneRun = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoneRunListed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LoneRunListed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

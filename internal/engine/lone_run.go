@@ -1,0 +1,71 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/errors/oserror"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A loneRunFile keeps the id of the latest run in which the node served as the catalog's only
+// replica. catalog/outrun.go explains its purpose.
+//
+// The id is the hash of the file, so a damaged file names a run that no cluster has listed.
+type loneRunFile struct {
+	fs   vfs.FS
+	path string
+	// current says that the file needs no new id in this run.
+	current bool
+}
+
+// read returns zero if there has been no such run.
+func (f *loneRunFile) read() (uint64, error) {
+	file, err := f.fs.Open(f.path)
+	if oserror.IsNotExist(err) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	text, err := io.ReadAll(file)
+	return loneRunID(string(text)), errors.Join(err, file.Close())
+}
+
+// renew stores a new id durably, and returns it.
+func (f *loneRunFile) renew(random uint64) (uint64, error) {
+	text := fmt.Sprintf("%016x\n", random)
+	if err := replaceFile(f.fs, f.path, text); err != nil {
+		return 0, fmt.Errorf("cannot record that this node serves alone: %w", err)
+	}
+	f.current = true
+	return loneRunID(text), nil
+}
+
+func loneRunID(text string) uint64 { return xxhash.Sum64String(text) | 1 }
+
+// recallLoneRun puts the latest lone run into the node's description of itself.
+func (e *Engine) recallLoneRun() (err error) {
+	// A blank node either joins a cluster or founds one whose id is new.
+	blank := e.copy.Map().Version() == 0
+	e.loneRun = loneRunFile{fs: e.FS, path: e.FS.PathJoin(e.Dir, "lone-run"), current: blank}
+	e.Self.LoneRun, err = e.loneRun.read()
+	return err
+}
+
+// canvass is Newsroom.Canvass, and begins a lone run before it lets the first replica serve.
+func (e *Engine) canvass() (unsure []uint64, mustWait bool) {
+	unsure, mustWait = e.newsroom.Canvass()
+	if mustWait || e.loneRun.current || !e.greeter.HoldsCatalogAlone() {
+		return unsure, mustWait
+	}
+	run, err := e.loneRun.renew(e.rand.Uint64())
+	if err != nil {
+		e.Fatal(err)
+		return nil, true
+	}
+	e.Self.LoneRun = run
+	return nil, false
+}
