@@ -62,7 +62,7 @@ func decode(value []byte, into interface{ UnmarshalVT([]byte) error }) {
 }
 
 // Apply implements replica.Machine.
-func (m *Machine) Apply(_ replica.Stamp, commands [][]byte, replies []replica.Reply) {
+func (m *Machine) Apply(at replica.Stamp, commands [][]byte, replies []replica.Reply) {
 	for i, command := range commands {
 		var cmd record.CatalogCommand
 		var response *api.Response
@@ -80,7 +80,7 @@ func (m *Machine) Apply(_ replica.Stamp, commands [][]byte, replies []replica.Re
 		case cmd.Outcome != nil:
 			response = m.endMove(cmd.Outcome)
 		default:
-			response = m.changeResources(&cmd)
+			response = m.changeResources(&cmd, at.Latest)
 		}
 		if len(replies) > 0 {
 			reply := &wire.Reply{Response: response}
@@ -117,7 +117,7 @@ func (m *Machine) commit(change *record.Change) {
 }
 
 // changeResources deploys, deletes or begins a backup, once for each request id.
-func (m *Machine) changeResources(cmd *record.CatalogCommand) *api.Response {
+func (m *Machine) changeResources(cmd *record.CatalogCommand, now int64) *api.Response {
 	answerKey := append([]byte{tableAnswer}, cmd.RequestId...)
 	answer := new(record.DeployAnswer)
 	if row := m.rows.Get(answerKey); row != nil {
@@ -129,8 +129,8 @@ func (m *Machine) changeResources(cmd *record.CatalogCommand) *api.Response {
 			m.commit(&record.Change{Backup: true})
 			answer.Deployment = &api.Deployment{Key: m.current.Version()}
 		} else if cmd.Delete == 0 {
-			answer.Deployment = m.addVersions(cmd.Deploy)
-		} else if answer.Deployment = m.delete(cmd.Delete); answer.Deployment == nil {
+			answer.Deployment = m.addVersions(cmd.Deploy, now)
+		} else if answer.Deployment = m.delete(cmd.Delete, now); answer.Deployment == nil {
 			return api.Failure(api.Code_NOT_FOUND, "there is no process definition, DMN file or form with key %d: it was never deployed, or is already deleted", cmd.Delete)
 		}
 		answer.Fingerprint = cmd.Fingerprint
@@ -145,18 +145,18 @@ func (m *Machine) changeResources(cmd *record.CatalogCommand) *api.Response {
 }
 
 // delete returns nil if there is no such resource.
-func (m *Machine) delete(key uint64) *api.Deployment {
+func (m *Machine) delete(key uint64, now int64) *api.Deployment {
 	r := m.current.Resource(key)
 	if isFile := r != nil && r.Decision == nil; !isFile && m.current.Definition(key) == nil || m.current.Deleted(key) {
 		return nil
 	}
-	m.commit(&record.Change{Deleted: key})
+	m.commit(&record.Change{Deleted: key, LoggedAt: now})
 	return &api.Deployment{Key: m.current.Version()}
 }
 
 // addVersions gives everything in a deployment a new version, unless none of it
 // differs from its latest. So what is deployed together can be bound together.
-func (m *Machine) addVersions(sources []*record.Source) *api.Deployment {
+func (m *Machine) addVersions(sources []*record.Source, now int64) *api.Deployment {
 	deployment, changed := new(api.Deployment), slices.ContainsFunc(sources, m.current.differsFrom)
 	lastKey := uint64(len(m.current.definitions))
 	for _, source := range sources {
@@ -172,7 +172,7 @@ func (m *Machine) addVersions(sources []*record.Source) *api.Deployment {
 		}
 	}
 	if m.current.addResources(deployment, sources, changed); changed {
-		m.commit(&record.Change{Sources: sources})
+		m.commit(&record.Change{Sources: sources, LoggedAt: now})
 	}
 	deployment.Key = m.current.Version()
 	return deployment

@@ -33,5 +33,5 @@ func TestALegacyHasOnlyResources(t *testing.T) {
 		return true
 	})
 	onlyInTheFirst := []protoreflect.Name{"cluster", "shards", "catalog", "restored"}
-	require.ElementsMatch(t, append(onlyInTheFirst, "sources", "deleted"), kept)
+	require.ElementsMatch(t, append(onlyInTheFirst, "sources", "deleted", "logged_at"), kept)
 }

@@ -91,10 +91,14 @@ func (c Cycle) String() string {
 	return "R" + strconv.Itoa(c.repetitions) + c.text
 }
 
-// First returns when a cycle that is set at now is first due, if ever.
-func (c Cycle) First(now int64) (due int64, ok bool) {
-	if c.start != nil {
-		return c.after(now-1, now)
+// First returns when a cycle that is set at now is first due, if ever. One with fixed times,
+// which is cron or an interval with a start, owes those from since on. The others count from now.
+func (c Cycle) First(since, now int64) (due int64, ok bool) {
+	switch {
+	case c.start != nil:
+		return c.after(since-1, now)
+	case c.cron != nil:
+		return c.after(since, now)
 	}
 	return c.after(now, now)
 }

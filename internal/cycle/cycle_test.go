@@ -14,7 +14,7 @@ var origin = time.Date(2030, 1, 31, 12, 0, 0, 0, time.UTC).UnixMilli()
 
 // firings returns the first few times of a cycle.
 func firings(t *testing.T, c Cycle) (times []int64) {
-	due, ok := c.First(origin)
+	due, ok := c.First(origin, origin)
 	for ok && len(times) < 4 {
 		times = append(times, due)
 		stored, err := Parse(c.String())

@@ -29,17 +29,18 @@ func (r *Runner) startAt(inst *Instance, definitionKey uint64, c Cause, start *b
 	return r.finish()
 }
 
-// FirstStart returns when a timer start event that comes into force now is first due,
-// if ever, and what remains of it if it is a cycle.
-func (r *Runner) FirstStart(start *bpmn.Element, now int64) (due int64, rest string, ok bool) {
+// FirstStart returns when a timer start event that is set now is first due, if ever, and what
+// remains of it if it is a cycle. A cycle with fixed times owes those from since on.
+func (r *Runner) FirstStart(start *bpmn.Element, since, now int64) (due int64, rest string, ok bool) {
 	r.earlierWork, r.work, r.now = r.Work(), 0, now
 	r.scope.reset(nil)
-	await := r.awaitTime
-	if start.Trigger.Kind == bpmn.Cycle {
-		await = r.awaitCycle
-	}
 	var e event
-	f := await(&e, start.Trigger)
+	var f *failure
+	if start.Trigger.Kind == bpmn.Cycle {
+		f = r.awaitCycle(&e, start.Trigger, since)
+	} else {
+		f = r.awaitTime(&e, start.Trigger)
+	}
 	return e.dueAt, e.name, f == nil && e.dueAt != 0
 }
 

@@ -36,8 +36,8 @@ func (r *Runner) awaitTime(e *event, trigger *bpmn.Trigger) *failure {
 	return nil
 }
 
-// awaitCycle leaves e without a due time if the cycle has none.
-func (r *Runner) awaitCycle(e *event, trigger *bpmn.Trigger) *failure {
+// awaitCycle leaves e without a due time if the cycle has none. See Cycle.First for since.
+func (r *Runner) awaitCycle(e *event, trigger *bpmn.Trigger, since int64) *failure {
 	value, f := r.evaluateText(trigger.Time)
 	if f != nil {
 		return f
@@ -47,7 +47,7 @@ func (r *Runner) awaitCycle(e *event, trigger *bpmn.Trigger) *failure {
 		return wrongType("timer's cycle", trigger.Time.Expression, value, "a cycle such as R5/PT10M or 0 0 9 * * MON-FRI")
 	}
 	r.work += cycleWork
-	if due, ok := c.First(r.now); ok {
+	if due, ok := c.First(since, r.now); ok {
 		e.kind, e.name, e.dueAt = timerScheduled, c.String(), due
 	}
 	return nil

@@ -40,6 +40,8 @@ type Change struct {
 	Abandoned []uint64 `protobuf:"varint,72,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The key of a resource that is deleted.
 	Deleted uint64 `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// When a deployment or a deletion was logged, in milliseconds since the Unix epoch.
+	LoggedAt int64 `protobuf:"varint,90,opt,name=logged_at,json=loggedAt,proto3" json:"logged_at,omitempty"`
 	// A backup begins, whose id is this change's version.
 	Backup bool `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Every node knows this behaviour, so the groups may switch to it.
@@ -139,6 +141,13 @@ func (x *Change) GetAbandoned() []uint64 {
 func (x *Change) GetDeleted() uint64 {
 	if x != nil {
 		return x.Deleted
+	}
+	return 0
+}
+
+func (x *Change) GetLoggedAt() int64 {
+	if x != nil {
+		return x.LoggedAt
 	}
 	return 0
 }
@@ -965,7 +974,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xf5\x03\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\x92\x04\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -975,7 +984,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x05moves\x18F \x03(\v2\x18.millrace.record.v1.MoveR\x05moves\x12\x1a\n" +
 	"\bfinished\x18G \x03(\x04R\bfinished\x12\x1c\n" +
 	"\tabandoned\x18H \x03(\x04R\tabandoned\x12\x18\n" +
-	"\adeleted\x18\x1e \x01(\x04R\adeleted\x12\x16\n" +
+	"\adeleted\x18\x1e \x01(\x04R\adeleted\x12\x1b\n" +
+	"\tlogged_at\x18Z \x01(\x03R\bloggedAt\x12\x16\n" +
 	"\x06backup\x18P \x01(\bR\x06backup\x12\x1c\n" +
 	"\tbehaviour\x18Q \x01(\rR\tbehaviour\x12;\n" +
 	"\brestored\x18R \x01(\v2\x1f.millrace.record.v1.RestorationR\brestored\"s\n" +

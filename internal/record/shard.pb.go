@@ -1490,8 +1490,12 @@ type Schedule struct {
 	// Only in a command.
 	Model *Model `protobuf:"bytes,4,opt,name=model,proto3" json:"model,omitempty"`
 	// In order of due time.
-	Timers        []*StartTimer `protobuf:"bytes,5,rep,name=timers,proto3" json:"timers,omitempty"`
-	SetAt         int64         `protobuf:"varint,6,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
+	Timers []*StartTimer `protobuf:"bytes,5,rep,name=timers,proto3" json:"timers,omitempty"`
+	SetAt  int64         `protobuf:"varint,6,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
+	// When the catalog made this definition the latest.
+	LatestSince int64 `protobuf:"varint,7,opt,name=latest_since,json=latestSince,proto3" json:"latest_since,omitempty"`
+	// The latest due time that has started the process, under this definition or an earlier one.
+	LastFired     int64 `protobuf:"varint,8,opt,name=last_fired,json=lastFired,proto3" json:"last_fired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1564,6 +1568,20 @@ func (x *Schedule) GetTimers() []*StartTimer {
 func (x *Schedule) GetSetAt() int64 {
 	if x != nil {
 		return x.SetAt
+	}
+	return 0
+}
+
+func (x *Schedule) GetLatestSince() int64 {
+	if x != nil {
+		return x.LatestSince
+	}
+	return 0
+}
+
+func (x *Schedule) GetLastFired() int64 {
+	if x != nil {
+		return x.LastFired
 	}
 	return 0
 }
@@ -3916,7 +3934,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04code\x18\x06 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\a \x01(\tR\amessage\x12\x1c\n" +
 	"\tvariables\x18\b \x01(\fR\tvariables\x12\x12\n" +
-	"\x04echo\x18\t \x01(\bR\x04echo\"\xf2\x01\n" +
+	"\x04echo\x18\t \x01(\bR\x04echo\"\xb4\x02\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x1e\n" +
@@ -3926,7 +3944,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x12/\n" +
 	"\x05model\x18\x04 \x01(\v2\x19.millrace.record.v1.ModelR\x05model\x126\n" +
 	"\x06timers\x18\x05 \x03(\v2\x1e.millrace.record.v1.StartTimerR\x06timers\x12\x15\n" +
-	"\x06set_at\x18\x06 \x01(\x03R\x05setAt\"S\n" +
+	"\x06set_at\x18\x06 \x01(\x03R\x05setAt\x12!\n" +
+	"\flatest_since\x18\a \x01(\x03R\vlatestSince\x12\x1d\n" +
+	"\n" +
+	"last_fired\x18\b \x01(\x03R\tlastFired\"S\n" +
 	"\n" +
 	"StartTimer\x12\x18\n" +
 	"\aelement\x18\x01 \x01(\rR\aelement\x12\x15\n" +

@@ -1352,6 +1352,16 @@ func (m *Schedule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastFired != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastFired))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.LatestSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestSince))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.SetAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetAt))
 		i--
@@ -3841,6 +3851,12 @@ func (m *Schedule) SizeVT() (n int) {
 	}
 	if m.SetAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SetAt))
+	}
+	if m.LatestSince != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestSince))
+	}
+	if m.LastFired != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastFired))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8087,6 +8103,44 @@ func (m *Schedule) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SetAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestSince", wireType)
+			}
+			m.LatestSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestSince |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastFired", wireType)
+			}
+			m.LastFired = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastFired |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

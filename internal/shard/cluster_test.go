@@ -179,7 +179,7 @@ func (c *cluster) deploy(processID, sketch string) {
 	c.noteRelays(processes[0])
 	model := &record.Model{Xml: xml, Definition: &api.Definition{Key: key, ProcessId: processID}}
 	if c.everywhere(&record.Command{Model: model}); len(processes[0].TimerStarts) > 0 {
-		c.schedule(&record.Schedule{ProcessId: processID, CatalogVersion: key, Definition: key, Model: model})
+		c.schedule(&record.Schedule{ProcessId: processID, CatalogVersion: key, Definition: key, Model: model, LatestSince: c.now})
 	}
 	for _, name := range processes[0].MessageStarts {
 		c.addStartEvent(false, name, key)

@@ -4,22 +4,23 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/api"
 )
 
-// eventsOfType returns the events of one type in all journals, instance by instance.
-func (c *cluster) eventsOfType(eventType string) (found []*api.Event) {
+// firedTimes returns the due times of all timers that have fired, counted from the test's beginning.
+func (c *cluster) firedTimes() (dueTimes []int64) {
 	for _, r := range c.shards {
 		for _, key := range r.listAll() {
 			for _, e := range c.journal(key, 1) {
-				if e.Type == eventType {
-					found = append(found, e)
+				if e.Type == "TIMER_FIRED" {
+					dueTimes = append(dueTimes, e.DueAt-epoch)
 				}
 			}
 		}
 	}
-	return found
+	return dueTimes
 }
 
 const reminders = `
@@ -37,12 +38,7 @@ func TestEveryTurnOfACycleFiresAfterAnOutage(t *testing.T) {
 			}
 			c.now += 3*minute + 30*second
 			c.settle()
-
-			var dueTimes []int64
-			for _, e := range c.eventsOfType("TIMER_FIRED") {
-				dueTimes = append(dueTimes, e.DueAt-epoch)
-			}
-			require.ElementsMatch(t, []int64{minute, 2 * minute, 3 * minute}, dueTimes)
+			require.ElementsMatch(t, []int64{minute, 2 * minute, 3 * minute}, c.firedTimes())
 		})
 	}
 }
@@ -59,4 +55,24 @@ func TestACycleThatCatchesUpDoesNotHoldUpOtherTimers(t *testing.T) {
 	c.commit(c.home(sleeper), work(1, 0, 0))
 	c.commit(c.home(sleeper), work(1, 0, 0))
 	require.Equal(t, api.State_COMPLETED, c.describe(sleeper).Summary.State)
+}
+
+func TestAVersionThatComesLateRepeatsNoTurnOfTheOneBefore(t *testing.T) {
+	c := newDayLongCluster(t)
+	const everyMinute = "start: startEvent; cycle 0 * * * * *\nstart -> end"
+	c.deploy("p", everyMinute)
+	c.now += 2*minute + second
+	c.settle()
+
+	// The second version was deployed a second after the first, and the shard hears of it only now.
+	c.now += 2 * minute
+	c.deployments++
+	late := proto.CloneOf(c.schedules[0])
+	late.Definition = c.deployments
+	late.Model.Definition.Key = c.deployments
+	late.CatalogVersion = c.deployments
+	late.LatestSince = epoch + second
+	c.schedule(late)
+	c.settle()
+	require.ElementsMatch(t, []int64{minute, 2 * minute, 3 * minute, 4 * minute}, c.firedTimes())
 }

@@ -43,20 +43,30 @@ func (s *Shard) reschedule(order *record.Schedule) {
 	if !s.Slots.Contains(keys.SlotOf(s.Salt, order.ProcessId)) || !s.Outdates(order) {
 		return
 	}
-	if timer := s.scheduleTimer(load[record.Schedule](s.rows, s.scheduleKey(order.ProcessId))); timer != nil {
+	replaced := load[record.Schedule](s.rows, s.scheduleKey(order.ProcessId))
+	if timer := s.scheduleTimer(replaced); timer != nil {
 		s.rows.Delete(timer)
 	}
+	order.LastFired = replaced.GetLastFired()
 	if order.Model != nil {
 		s.install(order.Model)
 		m := s.model(order.Definition)
+		since := s.firstTurnFrom(order)
 		for _, start := range m.TimerStarts {
-			if due, cycle, ok := s.runner.FirstStart(start, s.meta.Now); ok {
+			if due, cycle, ok := s.runner.FirstStart(start, since, s.meta.Now); ok {
 				order.Timers = append(order.Timers, &record.StartTimer{Element: uint32(start.Index), DueAt: due, Cycle: cycle})
 			}
 		}
 	}
 	order.Model = nil
 	s.saveSchedule(order, s.meta.Passed)
+}
+
+// firstTurnFrom returns the time from which a new schedule owes the turns of a calendar. The shard
+// may hear of a deployment long after it was acknowledged, and must not leave out the turns between.
+// But the version before may have gone on firing meanwhile, and those turns must not fire twice.
+func (s *Shard) firstTurnFrom(order *record.Schedule) int64 {
+	return max(min(order.LatestSince, s.meta.Now), order.LastFired+1)
 }
 
 func (s *Shard) saveSchedule(schedule *record.Schedule, notBefore int64) {
@@ -78,6 +88,7 @@ func (s *Shard) fireSchedule(timer rowKey, definition uint64) {
 	i := s.newInstance(s.anySlot(), m)
 	s.createUnasked(i, s.runner.StartByTimer(i.Instance, definition, process.Cause{Time: s.meta.Now}, m.Elements[due.Element], due.DueAt))
 
+	schedule.LastFired = max(schedule.LastFired, due.DueAt)
 	var again bool
 	due.DueAt, due.Cycle, again = process.NextStart(due.Cycle, due.DueAt)
 	if !again {

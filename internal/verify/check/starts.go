@@ -16,6 +16,8 @@ type cycle struct {
 	firings []*step
 	// next is the cycle that was sent to replace this one, if any.
 	next *cycle
+	// first says that it replaces none, so that it owes every turn after its acknowledgement.
+	first bool
 }
 
 func (c *cycle) String() string {
@@ -35,6 +37,8 @@ func (h *history) cycles() (all []*cycle) {
 		slices.SortFunc(c.firings, func(a, b *step) int { return cmp.Compare(a.DueAt, b.DueAt) })
 		if before := latest[r.Process]; before != nil {
 			before.next = c
+		} else {
+			c.first = true
 		}
 		all, latest[r.Process] = append(all, c), c
 	}
@@ -70,20 +74,34 @@ func timerStartsAreNeverEarly(h *history, t *tally) {
 }
 
 // timerStartsArePunctual also keeps a late turn from hiding behind a later due time:
-// only the turns that passed before the last one fired may be left out.
+// only the turns that passed before the deployment was in force may be left out.
 func timerStartsArePunctual(h *history, t *tally) {
 	for _, c := range h.cycles() {
 		set := max(h.inForceBy(c), c.Due)
+		if c.first {
+			set = min(set, max(c.acked, c.Due))
+		}
 		for _, s := range c.firings {
 			if set != record.Never {
 				t.expect(s.DueAt <= set.Add(c.Delay+h.slack), set, "%s is due at %s, so %s left out a turn after %s", s, s.DueAt, c, set)
 			}
-			if h.live.keyUp(s.in.Key, s.DueAt, s.DueAt.Add(deadline)) {
-				t.expect(h.committed(s) <= s.DueAt.Add(deadline), s.DueAt, "%s was due at %s, with a live majority among %s", s, s.DueAt, replicasOf{h.live, s.in.Key})
+			by := h.turnOwedBy(c, s)
+			if by != record.Never && h.live.keyUp(s.in.Key, s.DueAt, by) {
+				t.expect(h.committed(s) <= by, s.DueAt, "%s was due at %s, with a live majority among %s", s, s.DueAt, replicasOf{h.live, s.in.Key})
 			}
 			set = s.Time
 		}
 	}
+}
+
+// turnOwedBy returns when a turn must have fired if its shard is live, or Never. The turns that were
+// due before the first one fired may have passed before the shard could know of the deployment.
+func (h *history) turnOwedBy(c *cycle, s *step) record.Time {
+	by := s.DueAt.Add(deadline)
+	if s.DueAt <= c.firings[0].Time {
+		return max(by, h.inForceBy(c))
+	}
+	return by
 }
 
 func newVersionsReplaceTimers(h *history, t *tally) {
