@@ -82,6 +82,7 @@ generate:
 
 soak: build
 	bin/millrace verify --nodes 5 --duration 1h
+	go test ./internal/recovery -timeout 0 -deep
 	go test ./internal/sim -timeout 0 -seeds 5000 -nodes 1000
 	go test ./internal/sim -timeout 0 -run Backup -backup-seeds 2000
 	$(MAKE) test-openapi OPENAPI_FLAGS="-timeout 0 -schemathesis-seconds 900"

@@ -157,11 +157,19 @@ func TestRecoverExplainsTheLossBeforeItAcceptsIt(t *testing.T) {
 	require.Contains(t, c.door(0).refuses("recover", "--shard", "0"), "deployments")
 	require.True(t, waits(c.door(0), 1))
 
-	for shard := range all {
-		for i := range left {
-			require.Contains(t, c.door(i).run("recover", "--shard", fmt.Sprint(shard), "--accept-data-loss"), fmt.Sprintf("nodes [%d]", goneID))
-		}
+	require.Contains(t, c.door(0).refuses("recover"), "nothing was done")
+	require.True(t, waits(c.door(0), 1))
+
+	// One shard is recovered replica by replica, and all the others by one command.
+	for i := range left {
+		require.Contains(t, c.door(i).run("recover", "--shard", "1", "--accept-data-loss"), fmt.Sprintf("nodes [%d]", goneID))
 	}
+	evidence := c.door(0).run("recover", "--accept-data-loss")
+	for shard := range all {
+		require.Equal(t, shard != 1, strings.Contains(evidence, fmt.Sprintf("Shard %d waits.", shard)), evidence)
+	}
+	require.Contains(t, evidence, gone.Peer+") is down")
+	require.Contains(t, evidence, "Its log ends at entry")
 	c.door(1).finish(key, o)
 	require.NoError(t, os.RemoveAll(gone.DataDir))
 	c.revive(gone)

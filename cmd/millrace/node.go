@@ -40,6 +40,7 @@ The same line founds the cluster, joins it, and restarts a node, even a wiped on
 	f.StringVar(&c.Zone, "zone", "", "the node's zone, to keep a shard's majority out of any one")
 	f.DurationVar(&c.DedupWindow, "dedup-window", 24*time.Hour, "how long request ids are remembered")
 	f.DurationVar(&c.Retention, "retention", 7*24*time.Hour, "how long ended instances are kept")
+	f.DurationVar(&c.FenceAfter, "fence-after", time.Minute, "how long a replica may be silent before the other two of its shard fence it off, so that either can reboot without it; 0 is for ever")
 	f.DurationVar(&c.ReplaceAfter, "replace-after", 5*time.Minute, "how long a node may be silent before its replicas are made again on others; 0 is for ever")
 	f.StringVar(&c.BackupDir, "backup-dir", "", "where this node writes its parts of backups; best one folder that all nodes share")
 	f.StringVar(&c.Restore, "restore", "", "the folder of a backup, from which a new cluster is to begin")

@@ -18,19 +18,23 @@ func init() { root.AddCommand(recoverCommand()) }
 
 func recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "recover --shard N [--accept-data-loss]",
-		Short: "Let a replica go on without the nodes that it waits for",
+		Use:   "recover [--shard N] [--accept-data-loss]",
+		Short: "Let waiting shards go on without the nodes or disks that they wait for",
 		Long: `After a reboot, or with a new or damaged disk, a replica waits until it has heard from
 all the others of its shard: it cannot tell by itself whether it has forgotten a write.
-If one of them is gone for good, this ends the wait, on the node at --address.
+If one of them is gone for good, this ends the wait. It lists every waiting shard of the
+cluster with the evidence that its replicas have. With --shard it deals with one replica
+only, on the node at --address.
 
 Without --accept-data-loss it only says what may be lost.`,
 		Args: cobra.NoArgs,
 	}
 	shard := cmd.Flags().Uint64("shard", 0, "the shard's id, or the catalog's group, which is 0 until it has moved")
 	accept := cmd.Flags().Bool("accept-data-loss", false, "go on, although acknowledged writes may be lost")
-	_ = cmd.MarkFlagRequired("shard")
 	remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		if !cmd.Flags().Changed("shard") {
+			return recoverAll(ctx, r, *accept)
+		}
 		if len(r.addresses) > 1 {
 			return errors.New("--address names several nodes: give the one whose replica waits")
 		}
@@ -48,7 +52,7 @@ func explainLoss(ctx context.Context, r *remote, shard uint64) error {
 	if err := r.get(ctx, &replica, "/api/v1/shards/%d/replica", shard); err != nil {
 		return err
 	}
-	if len(replica.WaitsFor) == 0 {
+	if !replica.Waiting {
 		return fmt.Errorf("this node's replica of shard %d waits for nobody, so there is nothing to recover: `millrace status` shows which nodes wait", shard)
 	}
 	var cluster rest.Cluster

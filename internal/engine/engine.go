@@ -61,7 +61,9 @@ type Config struct {
 	DedupWindow, Retention time.Duration
 	// ReplaceAfter is how long a node may be silent before its replicas are made again elsewhere. Zero is for ever.
 	ReplaceAfter time.Duration
-	Sizes        Sizes
+	// FenceAfter is how long a replica may be silent before the other two fence it off. Zero is for ever.
+	FenceAfter time.Duration
+	Sizes      Sizes
 	// Strict turns on the stores' costly checks, for tests.
 	Strict bool
 }
@@ -262,6 +264,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Canvass:     e.canvass,
 		Established: e.finishMove, Abandoned: e.abandonMove, CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
 		PatchEvery: e.Sizes.PatchEvery, ScrubEvery: e.Sizes.ScrubEvery,
+		FenceAfter: e.FenceAfter,
 	})
 	if err != nil {
 		return err

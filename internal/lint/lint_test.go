@@ -22,7 +22,7 @@ const module = "github.com/millrace-io/millrace/"
 // layers lists the packages from the bottom up, without "internal/". A package
 // may import those on earlier lines only.
 var layers = [][]string{
-	{"console", "folder", "nap", "reload", "auth/authtest"},
+	{"console", "folder", "nap", "reload", "recovery", "auth/authtest"},
 	{"api", "certs", "keys", "variables", "feel", "loop", "link", "raftlog", "store", "examples/models", "bpmn/bpmntest", "dmn/dmntest"},
 	{"cycle", "tracing"},
 	{"record", "auth", "gateway/serve", "bpmn", "dmn", "index", "search", "mesh", "loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
@@ -42,7 +42,7 @@ var layers = [][]string{
 
 var (
 	// Every replica must get the same result from these, so they have no way out.
-	pure        = []string{"variables", "feel", "cycle", "bpmn", "dmn", "process", "shard", "index", "search", "view"}
+	pure        = []string{"variables", "feel", "cycle", "bpmn", "dmn", "process", "shard", "index", "search", "view", "recovery"}
 	impureRoots = []string{"os", "net", "syscall", "math/rand", "crypto/rand", "sync"}
 	// FEEL reuses machines and loads zones lazily, neither of which can change a result.
 	harmless = map[string][]string{"feel": {"sync.Pool", "sync.OnceValue", "sync.OnceValues"}}

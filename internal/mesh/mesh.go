@@ -69,11 +69,12 @@ type Mesh struct {
 	flushUrgent func()
 	nextWarning time.Duration
 	backup      uint64
+	startedAt   time.Duration
 }
 
 // New returns a mesh that ticks on config.Loop.
 func New(config Config) *Mesh {
-	m := &Mesh{Config: config, peers: map[uint64]*peer{}}
+	m := &Mesh{Config: config, peers: map[uint64]*peer{}, startedAt: config.Runtime.Now()}
 	m.flushUrgent = func() {
 		for _, p := range m.urgent {
 			p.isUrgent = false

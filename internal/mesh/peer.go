@@ -86,6 +86,21 @@ func (m *Mesh) Suspect(node uint64) bool {
 	return p.suspect(p.wantedAt)
 }
 
+// Silence returns how long nothing has been heard from a node, or how long the mesh has run if that is shorter.
+func (m *Mesh) Silence(node uint64) time.Duration {
+	since := m.startedAt
+	if p := m.peers[node]; p != nil {
+		since = max(since, p.heardAt)
+	}
+	return m.Runtime.Now() - since
+}
+
+// EverHeard reports whether any frame has come from a node.
+func (m *Mesh) EverHeard(node uint64) bool {
+	p := m.peers[node]
+	return p != nil && p.heardAt != 0
+}
+
 // LostSince reports whether it came to light after some time that a node had restarted,
 // or that a frame to or from it was missing. Either can be over too soon for suspicion.
 func (m *Mesh) LostSince(node uint64, t time.Duration) bool {

@@ -71,8 +71,8 @@ func (s scrape) counter(name, help string, value float64) {
 
 func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.gauge("replica_leading", "Whether this replica leads its group.", oneIf(r.Leading))
-	s.gauge("replica_waiting", "Whether this replica must hear from other nodes before it trusts its disk.", oneIf(len(r.Awaited) > 0))
 	s.gauge("replica_verified", "Whether all of this replica's files have been scrubbed since the node started.", oneIf(r.Verified))
+	s.gauge("replica_waiting", "Whether this replica must hear from other nodes before it trusts its disk.", oneIf(r.Wait.Reason != ""))
 	s.gauge("replica_term", "The Raft term.", float64(r.Term))
 	s.gauge("replica_applied_index", "The last entry applied.", float64(r.Applied))
 	s.counter("replica_patched_entries_total", "Entries for which a follower took its leader's rows instead of running them.", float64(r.Patched))

@@ -33,7 +33,7 @@ type Config struct {
 	Join                           []string
 	Expect                         int
 	DedupWindow, Retention         time.Duration
-	ReplaceAfter                   time.Duration
+	ReplaceAfter, FenceAfter       time.Duration
 	TrustDisks                     bool
 	BackupDir, Restore             string
 	// MaxBehaviour keeps the cluster from switching to a later one.
@@ -160,7 +160,7 @@ func (c *Config) engine(system *loop.System, network *link.Network, self *record
 		Pacer: loop.NewPacer(system), FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
 		BackupFS: vfs.Default, BackupDir: c.BackupDir, Restore: c.Restore,
 		Self: self, Join: c.Join, Expect: c.Expect,
-		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, Sizes: engine.DefaultSizes,
+		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, FenceAfter: c.FenceAfter, Sizes: engine.DefaultSizes,
 	}
 	config.Sizes.LogSpare, config.Sizes.LogSegment = c.LogSpare, min(config.Sizes.LogSegment, c.LogSpare/4)
 	_, _ = rand.Read(config.Seed[:]) // It never fails.

@@ -65,7 +65,8 @@ func (s self) Replica(ctx context.Context, shard uint64) (rest.Replica, error) {
 	for _, r := range h.Replicas {
 		if r.Group == shard {
 			return rest.Replica{
-				Leading: r.Leading, Term: r.Term, Applied: r.Applied, Trouble: r.Trouble, WaitsFor: append([]uint64{}, r.Awaited...),
+				Leading: r.Leading, Term: r.Term, Applied: r.Applied, Trouble: r.Trouble, WaitsFor: append([]uint64{}, r.Wait.Nodes...),
+				Waiting: r.Wait.Reason != "", Lost: r.Wait.Lost, LastIndex: r.Wait.Last.Index, NeededIndex: r.Wait.Needed.Index,
 			}, nil
 		}
 	}

@@ -15,7 +15,8 @@ type Group struct {
 	log *Log
 	id  uint64
 
-	hard hardState
+	hard     hardState
+	recovery uint64
 	// base is the entry before the first; slots[i] is entry base.index+1+i.
 	base  entryID
 	slots []slot
@@ -41,8 +42,9 @@ type slot struct {
 
 // staged is what a group will be after its next batch.
 type staged struct {
-	hard   hardState
-	proven bool
+	hard     hardState
+	recovery uint64
+	proven   bool
 
 	hardChanged bool
 	reset       *entryID
@@ -177,7 +179,30 @@ func (g *Group) Reset(index, term uint64) {
 func (g *Group) Blank() {
 	g.Reset(0, 0)
 	g.SetHardState(0, 0, 0)
+	g.SetRecovery(0)
 	g.SetProven(false)
+}
+
+// Recovery returns what SetRecovery last staged, durable or not, or zero in a blank log.
+func (g *Group) Recovery() uint64 { return g.staged.recovery }
+
+// SetRecovery stages a word of the caller's, which is stored together with the hard state.
+func (g *Group) SetRecovery(word uint64) {
+	if word != g.staged.recovery {
+		g.staged.recovery = word
+		g.staged.hardChanged = true
+		g.log.pending = true
+	}
+}
+
+// Replacing reports whether a change that is not yet durable removes entries that readers still see.
+func (g *Group) Replacing() bool {
+	if g.staged.reset != nil || len(g.staged.entries) > 0 && g.staged.entries[0].GetIndex() <= g.last() {
+		return true
+	}
+	return g.log.outstanding != nil && slices.ContainsFunc(g.log.outstanding.changes, func(c *change) bool {
+		return c.group == g.id && (c.reset || c.after.index < g.last())
+	})
 }
 
 // SetProven stages what Proven will report.
@@ -240,9 +265,9 @@ func (g *Group) changed() bool {
 // follows directly on what the group holds.
 func (g *Group) takeChange() *change {
 	s := g.staged
-	g.staged = staged{hard: s.hard, proven: s.proven}
+	g.staged = staged{hard: s.hard, recovery: s.recovery, proven: s.proven}
 
-	c := &change{group: g.id, hard: s.hard, after: g.idAt(g.last()), entries: s.entries}
+	c := &change{group: g.id, hard: s.hard, recovery: s.recovery, after: g.idAt(g.last()), entries: s.entries}
 	floor := g.base.index
 	if s.reset != nil {
 		c.reset, c.after, floor = true, *s.reset, s.reset.index
@@ -272,5 +297,6 @@ func (g *Group) apply(c *change) {
 	g.slots = append(g.slots[:len(g.slots)-replaced], c.slots...)
 	g.cached = append(slices.Delete(g.cached, max(0, len(g.cached)-replaced), len(g.cached)), c.entries...)
 	g.hard = c.hard
+	g.recovery = c.recovery
 	g.hard.commit = min(c.hard.commit, g.last())
 }

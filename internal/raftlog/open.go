@@ -45,7 +45,7 @@ func open(o Options) (*Log, error) {
 		return nil, errors.Join(err, l.Close())
 	}
 	for _, g := range l.groups {
-		g.staged = staged{hard: g.hard, proven: g.proven}
+		g.staged = staged{hard: g.hard, recovery: g.recovery, proven: g.proven}
 	}
 	return l, nil
 }
@@ -71,8 +71,10 @@ func startOver(o Options, damage error) (*Log, error) {
 func (l *Log) checkMark(previous uint64) error {
 	chain, proven := l.mark.read()
 	l.intact = chain != 0 && (chain == l.chain || chain == previous)
-	if !l.intact {
-		proven, l.belied = nil, chain != 0
+	l.belied = chain != 0 && !l.intact
+	if l.belied {
+		// The mark stays until the first batch, in which the caller records what it has shown.
+		return nil
 	}
 	for _, id := range proven {
 		l.Group(id).proven = true

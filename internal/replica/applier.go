@@ -40,8 +40,8 @@ type applier struct {
 	handed  time.Duration
 	giveWay func()
 	patching
-	// These say which flags were set when the replica was opened.
-	wasLost, wasInstalling, wasHollow bool
+	// wasInstalling says that flagInstalling was set when the replica was opened.
+	wasInstalling bool
 
 	checkpointing  bool
 	checkpointDue  time.Duration
@@ -159,11 +159,11 @@ func (a *applier) openMachine() {
 		a.host.Fatal(fmt.Errorf("group %d: %w", a.group.ID, err))
 		return
 	}
-	a.wasLost, a.wasInstalling, a.applied = a.flagged(flagLost), a.flagged(flagInstalling), a.store.Durable()
+	a.wasInstalling = a.flagged(flagInstalling)
+	a.applied = a.store.Durable()
 	a.checkpointDue = a.host.Runtime.Now() + a.checkpointSpan
 	loop.Every(a, upkeepEvery, a.upkeep)
 	a.loadDecision()
-	a.wasHollow = a.flagged(flagHollow)
 	covered := a.findCovered()
 	at, decided := a.applied, a.decision
 	a.tell(func(g *group) {

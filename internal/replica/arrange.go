@@ -36,6 +36,7 @@ func (h *Host) Arrange(wanted Arrangement) {
 	h.wanted = wanted
 	h.checkpointBytes.Store(int64(wanted.CheckpointBytes))
 	h.rearrange()
+	h.logWasReplaced = false
 }
 
 func (h *Host) rearrange() {
@@ -44,6 +45,7 @@ func (h *Host) rearrange() {
 			g.update(config)
 		} else if !slices.ContainsFunc(h.leaving, func(g *group) bool { return g.ID == config.ID }) {
 			g = h.newGroup(config)
+			g.recovery = g.newRecovery()
 			h.byID[g.ID], h.groups = g, append(h.groups, g)
 			g.open(nil)
 		}

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/recovery"
 )
 
 // Only a leader's Raft is ticked. A follower decides here when to stand, because
@@ -88,7 +88,7 @@ func (r *run) stand() {
 	r.attempts++
 	r.standAt = r.silence + 1 + min(r.attempts, 8) + r.host.Rand.IntN(3)
 	// The unfit give the others a few rounds' start.
-	if !r.proof.bound && !r.unborn() && (r.fit() || r.attempts > 3) {
+	if r.recovery.MayStand() && !r.unborn() && (r.fit() || r.attempts > 3) {
 		_ = r.raft.Campaign()
 	}
 }
@@ -147,6 +147,9 @@ func (r *run) handOver() {
 // should see it.
 func (r *run) admitRaft(m *raftpb.Message, sender traits) bool {
 	from := m.GetFrom()
+	if r.recovery.Fences(from) {
+		return false
+	}
 	r.traits[from] = sender
 
 	switch m.GetType() {
@@ -175,10 +178,10 @@ func (r *run) admitRaft(m *raftpb.Message, sender traits) bool {
 		if m.GetType() == raftpb.MsgVote {
 			r.standAt = max(r.standAt, r.silence+ballotTicks)
 		}
-		return comparePositions(store.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}, r.proof.floor) >= 0
+		return r.recovery.MayVoteFor(recovery.Position{Index: m.GetIndex(), Term: m.GetLogTerm()})
 	case raftpb.MsgTimeoutNow:
 		r.standAt = max(r.standAt, r.silence+ballotTicks)
-		return !r.proof.bound && !r.unborn()
+		return r.recovery.MayStand() && !r.unborn()
 	}
 	return true
 }

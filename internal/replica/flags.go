@@ -12,15 +12,9 @@ import (
 type flag string
 
 const (
-	// flagLost is set while the replica recovers from a known loss. Halfway through, it
-	// would look like a sound one that is behind.
-	flagLost flag = ".recovering"
 	// flagInstalling is set while a snapshot has put the store ahead of the log, which
 	// would look like a log that has lost its end.
 	flagInstalling flag = ".installing"
-	// flagHollow is set while the log has skipped ahead of the store, which would look
-	// like a store that has lost its end.
-	flagHollow flag = ".hollow"
 )
 
 func (a *applier) flagged(f flag) bool {

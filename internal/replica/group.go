@@ -8,13 +8,14 @@ import (
 	"github.com/millrace-io/millrace/internal/loop"
 	"github.com/millrace-io/millrace/internal/raftlog"
 	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/recovery"
 	"github.com/millrace-io/millrace/internal/store"
 )
 
 // A group is this node's replica of one Raft group. It goes through the same
 // stages at start-up, after a snapshot, and after its store turns out damaged:
 //
-//	open the store → square the log with it → prove the disk → run
+//	open the store → square the log with it → verify the disk → run
 type group struct {
 	GroupConfig
 	host      *Host
@@ -35,10 +36,14 @@ type group struct {
 	replicated uint64
 	vitals     vitals
 
-	proof     proof
-	run       *run
-	transfers transfers
 	readiness readiness
+	recovery  recovery.Machine
+	// soleTicks counts the ticks for which a group's only replica has looked for a later catalog.
+	soleTicks int
+	// restartLogAt, if set, is where the log goes on from once the store has been reopened.
+	restartLogAt *store.Position
+	run          *run
+	transfers    transfers
 
 	// decision is the latest that the store holds.
 	decision decision
@@ -63,7 +68,7 @@ func (g *group) open(between func() error) {
 	}
 	g.transfers.abandon(g)
 	previous := g.applier
-	g.applier, g.run, g.squared, g.proof, g.vitals = newApplier(g), nil, false, proof{}, vitals{}
+	g.applier, g.run, g.squared, g.vitals = newApplier(g), nil, false, vitals{}
 	g.decision, g.hollowness = decision{}, hollowness{coveredTo: g.coveredTo}
 	g.noted = nil
 	next := g.applier
@@ -73,18 +78,8 @@ func (g *group) open(between func() error) {
 	})
 }
 
-// reopen is open for a change that forgets no promise. Proving anew would cost the group an
-// election, and need all the others again.
-func (g *group) reopen(between func() error) {
-	proof := g.proof
-	g.open(between)
-	if g.proof.lost = proof.lost; proof.bound {
-		g.proof = proof
-	}
-}
-
 // recover reopens a store that has failed. A damaged one is thrown away first, and
-// the log or the other replicas fill it again.
+// the log or the other replicas fill it again. The log is sound, so the replica keeps its vote.
 func (g *group) recover(cause error) {
 	if !errors.Is(cause, store.ErrCorrupt) {
 		g.logger.Error("this replica's store has failed; opening it again", "error", cause)
@@ -106,38 +101,37 @@ func (g *group) then(f func()) {
 }
 
 // square makes the log carry on from where the store stands.
+//
+// A store that ends before the log begins, because it was damaged or because the log has
+// skipped ahead, costs the replica no promise. It goes on hollow until a snapshot has come.
 func (g *group) square() {
 	if g.apprentice() {
 		g.beginTail()
 		return
-	} else if g.applier.wasHollow {
-		g.squareHollow()
+	}
+	if to := g.restartLogAt; to != nil {
+		g.restartLogAt = nil
+		g.resetLog(*to)
 		return
 	}
-	first, _ := g.log.FirstIndex()
 	at := g.durable
+	g.hollow = at.Index < g.logBase()
 	term, err := g.log.Term(at.Index)
-	logLags := at.Index > 0 && (err != nil || term != at.Term)
-	installing := g.applier.wasInstalling && g.log.HardState().GetTerm() > 0
-	switch {
-	case at.Index+1 < first || logLags && !g.log.Proven() && !installing:
-		// The store has lost entries that the log no longer has, or the log may have
-		// lost its own. The replica must not pass for sound even if it crashes halfway
-		// through starting afresh.
-		g.log.SetProven(false)
-		g.proof.lost = true
-		g.applier.note(flagLost, true, func() { g.then(func() { g.resetLog(at) }) })
-	case logLags:
-		g.resetLog(at)
-	default:
-		g.log.Keep(at.Index) // A store that was thrown away needs again what it had released.
-		g.releaseLog()
-		if g.applier.wasInstalling {
-			g.applier.note(flagInstalling, false, func() {})
+	if logLags := !g.hollow && at.Index > 0 && (err != nil || term != at.Term); logLags {
+		if !g.applier.wasInstalling && !g.log.Proven() {
+			// Only a snapshot puts a store ahead of its log, so the log has lost its end.
+			g.loseLog()
 		}
-		g.squared = true
-		g.prove()
+		g.resetLog(at)
+		return
 	}
+	g.log.Keep(at.Index) // A store that was thrown away needs again what it had released.
+	g.releaseLog()
+	if g.applier.wasInstalling {
+		g.applier.note(flagInstalling, false, func() {})
+	}
+	g.squared = true
+	g.advanceRecovery()
 }
 
 func (g *group) resetLog(at store.Position) {
@@ -173,7 +167,7 @@ func (g *group) tick() {
 	if g.apprentice() && g.squared {
 		g.tickTail()
 	}
-	g.tickProof()
+	g.tickRecovery()
 	g.tickSeed()
 	g.tickMove()
 }
@@ -189,17 +183,13 @@ func (g *group) others() []uint64 {
 }
 
 func (g *group) trouble() string {
-	switch {
+	switch wait := g.wait(); {
 	case !g.squared:
 		return "opening its store"
-	case len(g.proof.awaited) > 0 && g.proof.lost && len(g.proof.alsoLost) > 0:
-		return fmt.Sprintf("has lost its data, and so have nodes %v, so writes that were acknowledged may be gone; it waits for their disks or for millrace recover", g.proof.alsoLost)
-	case len(g.proof.awaited) > 0:
-		return fmt.Sprintf("cannot prove that its disk holds all that it acknowledged, and waits to hear from nodes %v", g.proof.awaited)
+	case wait.Reason != "":
+		return wait.Reason
 	case g.run == nil:
 		return "starting"
-	case g.stranded():
-		return fmt.Sprintf("has only the end of the log, and waits for the rest from nodes %v or for millrace recover", g.others())
 	case g.hollow:
 		return "has the log, and is fetching the rest"
 	case g.Origin.Restored && g.unborn():

@@ -30,14 +30,6 @@ type Origin struct {
 
 func (o Origin) inherits() bool { return o.Move != 0 || o.Restored }
 
-// newAt is how far the logs can go in a group to which nothing was ever promised.
-func (o Origin) newAt() uint64 {
-	if o.Restored {
-		return seeded.Index
-	}
-	return 0
-}
-
 const (
 	// The first heir to be born calls an election. The others keep its messages for this
 	// long, since they are about to be born themselves and would only be offered a snapshot.
@@ -70,7 +62,7 @@ func (g *group) dormant() bool {
 		return true
 	}
 	// An heir that has not heard from the others cannot tell whether it is in charge already.
-	return g.unborn() && g.Origin.Pending && (g.log.Proven() || g.readiness.founding) && !g.forking && g.waited == 0 && g.proof.floor.Index == 0 &&
+	return g.unborn() && g.Origin.Pending && (g.log.Proven() || g.readiness.founding) && !g.forking && g.waited == 0 && g.recovery.Floor().Index == 0 &&
 		!slices.ContainsFunc(g.host.groups, func(parent *group) bool { return parent.decision.sealed && parent.decision.move == g.Origin.Move })
 }
 

@@ -24,9 +24,11 @@ import (
 // is filled, it neither lets the other skip, nor skips itself.
 //
 // A replica whose disk is in doubt may skip once it has heard from all the others, and stays
-// held to their floor; see proof. If it has lost writes, those have one copy fewer until its
+// held to their floor; see package recovery. If it has lost writes, those have one copy fewer until its
 // snapshot has come, whether it skips or not. Should the last copy go too, its longer log
 // keeps the third replica from leading without them, and it is stranded.
+//
+// A replica is hollow in the same way after its store has been found damaged and thrown away.
 
 // stallTicks is how long nothing is committed before a leader lets a replica skip.
 const stallTicks = 3
@@ -38,8 +40,6 @@ var skipPermit = []byte("skip")
 
 type hollowness struct {
 	hollow bool
-	// skipTo is where the log is about to go on from.
-	skipTo store.Position
 	// covered is the node that this replica covers for, until that has stored coveredTo.
 	// coverNoted says that the flag is on the disk, and coverChanging that it is being changed.
 	covered, coveredTo        uint64
@@ -113,28 +113,10 @@ func (r *run) skip(offer *raftpb.Message) bool {
 		return false
 	}
 	g.logger.Warn("needed for a majority; going on with the log before the snapshot has come", "index", at.GetIndex())
-	a := g.applier
-	g.reopen(func() error { return a.setFlag(flagHollow, true) })
-	g.skipTo, g.transfers.installed = store.Position{Index: at.GetIndex(), Term: at.GetTerm()}, true
+	g.open(nil)
+	g.restartLogAt = &store.Position{Index: at.GetIndex(), Term: at.GetTerm()}
+	g.transfers.installed = true
 	return true
-}
-
-// squareHollow does the work of square for a replica that has skipped, or is about to.
-func (g *group) squareHollow() {
-	if to := g.skipTo; to.Index != 0 {
-		g.skipTo = store.Position{}
-		g.resetLog(to)
-		return
-	}
-	if g.hollow = g.durable.Index < g.logBase(); g.hollow {
-		g.squared = true
-		g.prove()
-	} else {
-		g.applier.note(flagHollow, false, func() {
-			g.applier.wasHollow = false
-			g.square()
-		})
-	}
 }
 
 func (g *group) tickHollow() {
@@ -142,9 +124,9 @@ func (g *group) tickHollow() {
 	if g.coverNoted && !g.coverChanging {
 		h.Mesh.Send(g.covered, mesh.Probe, mesh.Later, &wire.Probe{Group: g.ID})
 	}
-	if now := h.Runtime.Now(); g.hollow && t.fetched == nil && now >= t.refetchAt {
+	if now := h.Runtime.Now(); g.hollow && len(g.Replicas) > 1 && t.fetched == nil && now >= t.refetchAt {
 		source := g.run.leader
-		if others := g.others(); source == 0 || source == h.Self {
+		if others := g.others(); source == 0 || source == h.Self || g.run.traits[source]&fitToLead == 0 {
 			source = others[h.Rand.IntN(len(others))]
 		}
 		t.refetchAt = now + askAgainAfter

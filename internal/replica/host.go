@@ -52,6 +52,9 @@ type Config struct {
 	ScrubEvery time.Duration
 	// TrustDisks declares that a disk is never replaced by an older copy of itself.
 	TrustDisks bool
+	// FenceAfter is how long a replica may be silent before the other two fence it off, so that either
+	// can recover from a reboot without it. Zero is for ever.
+	FenceAfter time.Duration
 	// Established says that this node leads a move's first heir, and Abandoned that it leads a
 	// group that has given up a move. They are called each tick until an Arrangement has the news.
 	Established, Abandoned func(move uint64)
@@ -98,6 +101,8 @@ type Host struct {
 	crowdedUntil, burstUntil atomic.Int64
 	// resigned says that the node is about to stop.
 	resigned bool
+	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
+	logWasReplaced bool
 
 	turnPosted bool
 	turnFunc   func()
@@ -122,6 +127,10 @@ func NewHost(config Config) (*Host, error) {
 	}
 	h.turnFunc = h.turn
 	h.scrubber = newScrubber(h)
+	h.logWasReplaced = h.Log.Belied() || h.Log.Damaged()
+	if h.Log.Belied() {
+		h.markRolledBack()
+	}
 	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
 	h.Mesh.HandleBytes(mesh.Patch, h.receivePatch)
 	mesh.Handle(h.Mesh, mesh.Probe, func(from uint64, p *wire.Probe) {
@@ -200,8 +209,8 @@ type Status struct {
 	Leading     bool
 	// Trouble says why the replica is not caught up and voting, or is empty; see readiness.
 	Trouble string
-	// Awaited are the nodes that it must hear from before it trusts its disk.
-	Awaited []uint64
+	// Wait is set if it cannot go on until other nodes answer or an operator steps in.
+	Wait Wait
 	// Delay is how long its oldest unapplied entry has waited.
 	Delay time.Duration
 	// Lateness is what a leader's machine last reported.
@@ -226,9 +235,7 @@ func (h *Host) Status() []Status {
 		s.Patched = g.applier.patched.Load()
 		s.Trouble = cmp.Or(s.Trouble, h.scrubber.trouble(g))
 		s.Verified = g.scrub.verified
-		if s.Awaited = slices.Clone(g.proof.awaited); g.stranded() {
-			s.Awaited = g.others()
-		}
+		s.Wait = g.wait()
 		if r := g.run; r != nil {
 			s.Term, s.Leading, s.Delay, s.Applied = r.term, r.serving, r.delay(), r.applied
 		}

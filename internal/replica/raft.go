@@ -184,6 +184,9 @@ func hasteOf(m *raftpb.Message, withEntries bool) mesh.Haste {
 // send wraps a message with its group, the sender's commit index, which Raft does
 // not show a follower that lags, how much every replica has, and the sender's traits.
 func (r *run) send(m *raftpb.Message, haste mesh.Haste) {
+	if r.recovery.Fences(m.GetTo()) {
+		return
+	}
 	if m.GetType() == raftpb.MsgSnap {
 		r.transfers.offered(m.GetTo(), r.host.Runtime.Now())
 	}

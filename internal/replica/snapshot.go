@@ -301,7 +301,7 @@ func (g *group) staged(f *fetching, c *wire.Chunk, err error) {
 // parent. The replica then opens as it was, and comes by its rows again.
 func (g *group) install(rows *store.Import) {
 	a := g.applier
-	g.reopen(func() error {
+	g.open(func() error {
 		err := a.setFlag(flagInstalling, true)
 		if err == nil {
 			err = rows.Install()

@@ -130,7 +130,7 @@ func TestAnOperatorCanAcceptTheLoss(t *testing.T) {
 func (w *world) acceptLoss(n *node) {
 	health, _ := n.health()
 	for _, r := range health.Replicas {
-		if len(r.Awaited) > 0 {
+		if r.Wait.Reason != "" {
 			n.process.engine.AcceptLoss(r.Group, func(silent []uint64, err error) {
 				if err != nil || !slices.Equal(silent, []uint64{1}) {
 					w.failf("accepting the loss of group %d on %s names %v: %v", r.Group, n, silent, err)

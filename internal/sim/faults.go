@@ -11,7 +11,7 @@ import (
 
 // A fault is a task that does some harm, undoes it, and logs it. Faults overlap
 // freely, except where the contract's promises end: at two wrong clocks, and at
-// two bad disks under one shard.
+// two bad disks under one shard that no operator mends.
 type fault struct {
 	leastNodes int
 	strike     func(*world)
@@ -33,6 +33,7 @@ var faults = []fault{
 	{3, func(w *world) { w.spoilDisk(record.Wipe) }},
 	{3, func(w *world) { w.spoilDisk(record.Rollback) }},
 	{3, func(w *world) { w.spoilDisk(record.Corrupt) }},
+	{3, (*world).spoilTwoDisks},
 }
 
 // spell draws the length of a fault: a blink, about an election, or past all patience.
@@ -97,7 +98,9 @@ func (w *world) keepDown(kind record.Kind, note string, n *node, d time.Duration
 
 func (n *node) losePower() {
 	n.disk.losePower("", n.world.rand.Uint64())
-	n.disk.replace(markDir, nil)
+	if !n.keepsMark {
+		n.disk.replace(markDir, nil)
+	}
 }
 
 // blackout cuts the power of all the machines in one instant.

@@ -48,6 +48,8 @@ type node struct {
 	// ailing says that a fault of the disk is in force, and unsound that the disk may
 	// lack something that it once held. rotten says that a file has been damaged.
 	ailing, unsound, rotten bool
+	// keepsMark spares the log's mark when the power is lost, so that the node can notice an older disk.
+	keepsMark bool
 }
 
 // spending counts the frames that a node has sent and received, and the functions that its loops have run.
@@ -85,7 +87,7 @@ func (n *node) boot() {
 		Self:     &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores, Behaviour: record.Behaviour},
 		BackupFS: w.archive, BackupDir: backupDir, Restore: w.restore,
 		Join: n.joinList(), Expect: n.expect,
-		DedupWindow: dedupWindow, Retention: retention, ReplaceAfter: w.replaceAfter, Sizes: w.sizes, Strict: true,
+		DedupWindow: dedupWindow, Retention: retention, ReplaceAfter: w.replaceAfter, FenceAfter: w.fenceAfter, Sizes: w.sizes, Strict: true,
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
 	var err error

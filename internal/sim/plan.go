@@ -27,6 +27,7 @@ type plan struct {
 	// reshapes says that shards will split and move.
 	reshapes     bool
 	replaceAfter time.Duration
+	fenceAfter   time.Duration
 
 	// archive is the disk for backups, and restore the one there that the cluster begins from.
 	archive vfs.FS
@@ -62,7 +63,7 @@ func patchPace(seed uint64) time.Duration {
 // plainPlan is for scripts, which bring their own faults.
 func plainPlan(seed uint64, size int) plan {
 	return plan{
-		seed: seed, size: size, joinList: min(size, 3), cores: 1, archive: vfs.NewMem(),
+		seed: seed, size: size, joinList: min(size, 3), cores: 1, fenceAfter: time.Minute, archive: vfs.NewMem(),
 		sizes: engine.Sizes{
 			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,
 			LogSegment: 16 << 10, LogSpare: 64 << 10, RelayFrom: engine.DefaultSizes.RelayFrom, PatchEvery: patchPace(seed),

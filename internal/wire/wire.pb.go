@@ -158,6 +158,59 @@ func (Reply_Status) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{1, 0}
 }
 
+// These are the values of recovery.Purpose.
+type Probe_Purpose int32
+
+const (
+	Probe_OBSERVE       Probe_Purpose = 0
+	Probe_RECOVER       Probe_Purpose = 1
+	Probe_REQUEST_FENCE Probe_Purpose = 2
+	Probe_RELEASE_FENCE Probe_Purpose = 3
+)
+
+// Enum value maps for Probe_Purpose.
+var (
+	Probe_Purpose_name = map[int32]string{
+		0: "OBSERVE",
+		1: "RECOVER",
+		2: "REQUEST_FENCE",
+		3: "RELEASE_FENCE",
+	}
+	Probe_Purpose_value = map[string]int32{
+		"OBSERVE":       0,
+		"RECOVER":       1,
+		"REQUEST_FENCE": 2,
+		"RELEASE_FENCE": 3,
+	}
+)
+
+func (x Probe_Purpose) Enum() *Probe_Purpose {
+	p := new(Probe_Purpose)
+	*p = x
+	return p
+}
+
+func (x Probe_Purpose) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Probe_Purpose) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_wire_v1_wire_proto_enumTypes[2].Descriptor()
+}
+
+func (Probe_Purpose) Type() protoreflect.EnumType {
+	return &file_millrace_wire_v1_wire_proto_enumTypes[2]
+}
+
+func (x Probe_Purpose) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Probe_Purpose.Descriptor instead.
+func (Probe_Purpose) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type Standing_Stage int32
 
 const (
@@ -196,11 +249,11 @@ func (x Standing_Stage) String() string {
 }
 
 func (Standing_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_wire_v1_wire_proto_enumTypes[2].Descriptor()
+	return file_millrace_wire_v1_wire_proto_enumTypes[3].Descriptor()
 }
 
 func (Standing_Stage) Type() protoreflect.EnumType {
-	return &file_millrace_wire_v1_wire_proto_enumTypes[2]
+	return &file_millrace_wire_v1_wire_proto_enumTypes[3]
 }
 
 func (x Standing_Stage) Number() protoreflect.EnumNumber {
@@ -248,11 +301,11 @@ func (x Greeting_Kind) String() string {
 }
 
 func (Greeting_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_wire_v1_wire_proto_enumTypes[3].Descriptor()
+	return file_millrace_wire_v1_wire_proto_enumTypes[4].Descriptor()
 }
 
 func (Greeting_Kind) Type() protoreflect.EnumType {
-	return &file_millrace_wire_v1_wire_proto_enumTypes[3]
+	return &file_millrace_wire_v1_wire_proto_enumTypes[4]
 }
 
 func (x Greeting_Kind) Number() protoreflect.EnumNumber {
@@ -569,12 +622,20 @@ type Probe struct {
 	Term      uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	LastTerm  uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// The replica that answers knows that it has forgotten something.
-	Lost bool `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
+	// What the replica that answers knows of its own disk: a recovery.Disk.
+	Disk uint32 `protobuf:"varint,7,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The index of its store's last checkpoint.
-	Stored        uint64 `protobuf:"varint,8,opt,name=stored,proto3" json:"stored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stored  uint64        `protobuf:"varint,8,opt,name=stored,proto3" json:"stored,omitempty"`
+	Purpose Probe_Purpose `protobuf:"varint,9,opt,name=purpose,proto3,enum=millrace.wire.v1.Probe_Purpose" json:"purpose,omitempty"`
+	// recovery.Report explains the rest.
+	CommittedTerm  uint64 `protobuf:"varint,10,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
+	CommittedIndex uint64 `protobuf:"varint,11,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	Verified       bool   `protobuf:"varint,12,opt,name=verified,proto3" json:"verified,omitempty"`
+	Fences         bool   `protobuf:"varint,13,opt,name=fences,proto3" json:"fences,omitempty"`
+	HoldsFence     bool   `protobuf:"varint,14,opt,name=holds_fence,json=holdsFence,proto3" json:"holds_fence,omitempty"`
+	Vouches        bool   `protobuf:"varint,15,opt,name=vouches,proto3" json:"vouches,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -649,11 +710,11 @@ func (x *Probe) GetLastIndex() uint64 {
 	return 0
 }
 
-func (x *Probe) GetLost() bool {
+func (x *Probe) GetDisk() uint32 {
 	if x != nil {
-		return x.Lost
+		return x.Disk
 	}
-	return false
+	return 0
 }
 
 func (x *Probe) GetStored() uint64 {
@@ -661,6 +722,55 @@ func (x *Probe) GetStored() uint64 {
 		return x.Stored
 	}
 	return 0
+}
+
+func (x *Probe) GetPurpose() Probe_Purpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return Probe_OBSERVE
+}
+
+func (x *Probe) GetCommittedTerm() uint64 {
+	if x != nil {
+		return x.CommittedTerm
+	}
+	return 0
+}
+
+func (x *Probe) GetCommittedIndex() uint64 {
+	if x != nil {
+		return x.CommittedIndex
+	}
+	return 0
+}
+
+func (x *Probe) GetVerified() bool {
+	if x != nil {
+		return x.Verified
+	}
+	return false
+}
+
+func (x *Probe) GetFences() bool {
+	if x != nil {
+		return x.Fences
+	}
+	return false
+}
+
+func (x *Probe) GetHoldsFence() bool {
+	if x != nil {
+		return x.HoldsFence
+	}
+	return false
+}
+
+func (x *Probe) GetVouches() bool {
+	if x != nil {
+		return x.Vouches
+	}
+	return false
 }
 
 // Chunk asks for one piece of a snapshot, or carries it.
@@ -1527,7 +1637,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05MOVED\x10F\"X\n" +
 	"\x05Lease\x125\n" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x18\n" +
-	"\arelease\x18\x02 \x03(\x04R\arelease\"\xc7\x01\n" +
+	"\arelease\x18\x02 \x03(\x04R\arelease\"\x8c\x04\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -1536,8 +1646,22 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x12\n" +
-	"\x04lost\x18\a \x01(\bR\x04lost\x12\x16\n" +
-	"\x06stored\x18\b \x01(\x04R\x06stored\"\xbb\x01\n" +
+	"\x04disk\x18\a \x01(\rR\x04disk\x12\x16\n" +
+	"\x06stored\x18\b \x01(\x04R\x06stored\x129\n" +
+	"\apurpose\x18\t \x01(\x0e2\x1f.millrace.wire.v1.Probe.PurposeR\apurpose\x12%\n" +
+	"\x0ecommitted_term\x18\n" +
+	" \x01(\x04R\rcommittedTerm\x12'\n" +
+	"\x0fcommitted_index\x18\v \x01(\x04R\x0ecommittedIndex\x12\x1a\n" +
+	"\bverified\x18\f \x01(\bR\bverified\x12\x16\n" +
+	"\x06fences\x18\r \x01(\bR\x06fences\x12\x1f\n" +
+	"\vholds_fence\x18\x0e \x01(\bR\n" +
+	"holdsFence\x12\x18\n" +
+	"\avouches\x18\x0f \x01(\bR\avouches\"I\n" +
+	"\aPurpose\x12\v\n" +
+	"\aOBSERVE\x10\x00\x12\v\n" +
+	"\aRECOVER\x10\x01\x12\x11\n" +
+	"\rREQUEST_FENCE\x10\x02\x12\x11\n" +
+	"\rRELEASE_FENCE\x10\x03\"\xbb\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\x06R\btransfer\x12\x16\n" +
@@ -1623,57 +1747,59 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 	return file_millrace_wire_v1_wire_proto_rawDescData
 }
 
-var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),           // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),        // 1: millrace.wire.v1.Reply.Status
-	(Standing_Stage)(0),      // 2: millrace.wire.v1.Standing.Stage
-	(Greeting_Kind)(0),       // 3: millrace.wire.v1.Greeting.Kind
-	(*Call)(nil),             // 4: millrace.wire.v1.Call
-	(*Reply)(nil),            // 5: millrace.wire.v1.Reply
-	(*Lease)(nil),            // 6: millrace.wire.v1.Lease
-	(*Probe)(nil),            // 7: millrace.wire.v1.Probe
-	(*Chunk)(nil),            // 8: millrace.wire.v1.Chunk
-	(*Tail)(nil),             // 9: millrace.wire.v1.Tail
-	(*Entry)(nil),            // 10: millrace.wire.v1.Entry
-	(*Standing)(nil),         // 11: millrace.wire.v1.Standing
-	(*News)(nil),             // 12: millrace.wire.v1.News
-	(*Greeting)(nil),         // 13: millrace.wire.v1.Greeting
-	(*Demand)(nil),           // 14: millrace.wire.v1.Demand
-	(*Workers)(nil),          // 15: millrace.wire.v1.Workers
-	(*Supply)(nil),           // 16: millrace.wire.v1.Supply
-	(*Report)(nil),           // 17: millrace.wire.v1.Report
-	(*Leadership)(nil),       // 18: millrace.wire.v1.Leadership
-	(*api.Response)(nil),     // 19: millrace.v1.Response
-	(*record.Note)(nil),      // 20: millrace.record.v1.Note
-	(*record.Receipt)(nil),   // 21: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil), // 22: millrace.v1.ActivateJobs
-	(*record.Change)(nil),    // 23: millrace.record.v1.Change
-	(*record.Member)(nil),    // 24: millrace.record.v1.Member
-	(*api.Activity)(nil),     // 25: millrace.v1.Activity
+	(Probe_Purpose)(0),       // 2: millrace.wire.v1.Probe.Purpose
+	(Standing_Stage)(0),      // 3: millrace.wire.v1.Standing.Stage
+	(Greeting_Kind)(0),       // 4: millrace.wire.v1.Greeting.Kind
+	(*Call)(nil),             // 5: millrace.wire.v1.Call
+	(*Reply)(nil),            // 6: millrace.wire.v1.Reply
+	(*Lease)(nil),            // 7: millrace.wire.v1.Lease
+	(*Probe)(nil),            // 8: millrace.wire.v1.Probe
+	(*Chunk)(nil),            // 9: millrace.wire.v1.Chunk
+	(*Tail)(nil),             // 10: millrace.wire.v1.Tail
+	(*Entry)(nil),            // 11: millrace.wire.v1.Entry
+	(*Standing)(nil),         // 12: millrace.wire.v1.Standing
+	(*News)(nil),             // 13: millrace.wire.v1.News
+	(*Greeting)(nil),         // 14: millrace.wire.v1.Greeting
+	(*Demand)(nil),           // 15: millrace.wire.v1.Demand
+	(*Workers)(nil),          // 16: millrace.wire.v1.Workers
+	(*Supply)(nil),           // 17: millrace.wire.v1.Supply
+	(*Report)(nil),           // 18: millrace.wire.v1.Report
+	(*Leadership)(nil),       // 19: millrace.wire.v1.Leadership
+	(*api.Response)(nil),     // 20: millrace.v1.Response
+	(*record.Note)(nil),      // 21: millrace.record.v1.Note
+	(*record.Receipt)(nil),   // 22: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil), // 23: millrace.v1.ActivateJobs
+	(*record.Change)(nil),    // 24: millrace.record.v1.Change
+	(*record.Member)(nil),    // 25: millrace.record.v1.Member
+	(*api.Activity)(nil),     // 26: millrace.v1.Activity
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	19, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	20, // 3: millrace.wire.v1.Reply.note:type_name -> millrace.record.v1.Note
-	21, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
-	22, // 5: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	10, // 6: millrace.wire.v1.Tail.entries:type_name -> millrace.wire.v1.Entry
-	2,  // 7: millrace.wire.v1.Standing.stage:type_name -> millrace.wire.v1.Standing.Stage
-	23, // 8: millrace.wire.v1.News.changes:type_name -> millrace.record.v1.Change
-	3,  // 9: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	24, // 10: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	12, // 11: millrace.wire.v1.Greeting.news:type_name -> millrace.wire.v1.News
-	15, // 12: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	18, // 13: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	25, // 14: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	21, // 3: millrace.wire.v1.Reply.note:type_name -> millrace.record.v1.Note
+	22, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	23, // 5: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	2,  // 6: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
+	11, // 7: millrace.wire.v1.Tail.entries:type_name -> millrace.wire.v1.Entry
+	3,  // 8: millrace.wire.v1.Standing.stage:type_name -> millrace.wire.v1.Standing.Stage
+	24, // 9: millrace.wire.v1.News.changes:type_name -> millrace.record.v1.Change
+	4,  // 10: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	25, // 11: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	13, // 12: millrace.wire.v1.Greeting.news:type_name -> millrace.wire.v1.News
+	16, // 13: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	19, // 14: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	26, // 15: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -1686,7 +1812,7 @@ func file_millrace_wire_v1_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,

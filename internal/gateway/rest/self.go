@@ -23,11 +23,15 @@ type Self interface {
 
 // A Replica is one node's copy of a shard.
 type Replica struct {
-	Leading  bool     `json:"leading"`
-	Term     uint64   `json:"term"`
-	Applied  uint64   `json:"applied" doc:"The index of the last log entry applied."`
-	Trouble  string   `json:"trouble,omitempty" doc:"Why it is not caught up and voting."`
-	WaitsFor []uint64 `json:"waitsFor" doc:"The nodes that it must hear from before it trusts its disk."`
+	Leading     bool     `json:"leading"`
+	Term        uint64   `json:"term"`
+	Applied     uint64   `json:"applied" doc:"The index of the last log entry applied."`
+	Trouble     string   `json:"trouble,omitempty" doc:"Why it is not caught up and voting."`
+	WaitsFor    []uint64 `json:"waitsFor" doc:"The nodes that it must hear from before it trusts its disk."`
+	Waiting     bool     `json:"waiting" doc:"It cannot go on until other nodes answer or an operator accepts a loss. The next three are set only then."`
+	Lost        bool     `json:"lost,omitempty" doc:"It knows that its disk has lost writes."`
+	LastIndex   uint64   `json:"lastIndex,omitempty" doc:"The index at which its log ends."`
+	NeededIndex uint64   `json:"neededIndex,omitempty" doc:"The index up to which it knows that a log of the shard has reached."`
 }
 
 // A Digest sums up the state of a replica.

@@ -1,0 +1,179 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+// recheckAfter separates two looks at the cluster. A replica that waits at only one of them
+// was merely exchanging messages with its peers.
+const recheckAfter = time.Second
+
+// A waitingShard is a shard, or the catalog, of which some replica waits.
+type waitingShard struct {
+	ID       uint64            `json:"id"`
+	Replicas []replicaEvidence `json:"replicas"`
+	// Recoverable says that a majority of the replicas is up. Without one, accepting a loss would not help.
+	Recoverable bool `json:"recoverable"`
+}
+
+// replicaEvidence is what one node says of its replica. Replica is nil if the node did not answer.
+type replicaEvidence struct {
+	Node    uint64        `json:"node"`
+	Replica *rest.Replica `json:"replica"`
+	address string
+}
+
+func (e replicaEvidence) waits() bool { return e.Replica != nil && e.Replica.Waiting }
+
+// recoverAll explains what every waiting shard stands to lose, and accepts that if told to.
+func recoverAll(ctx context.Context, r *remote, accept bool) error {
+	var cluster rest.Cluster
+	if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
+		return err
+	}
+	shards := findWaiting(ctx, r, cluster, allGroups(cluster))
+	if len(shards) == 0 {
+		return errors.New("no replica on a reachable node waits for others, so there is nothing to recover")
+	}
+	if err := r.report(shards, func(w io.Writer) { describeWaiting(w, cluster, shards) }); err != nil {
+		return err
+	}
+	if !accept {
+		return errors.New(`nothing was done.
+
+If the missing nodes can be started with their data, do that: it loses nothing. To go on without them
+and accept the losses above, run this again with --accept-data-loss. Any node that is shown as down must
+then be wiped before it is started again`)
+	}
+	shards = slices.DeleteFunc(shards, func(s waitingShard) bool { return !s.Recoverable })
+	if len(shards) == 0 {
+		return errors.New("none of the waiting shards has a majority of its replicas up: start more of their nodes first")
+	}
+	if err := acceptAllLosses(ctx, r, cluster, shards); err != nil {
+		return err
+	}
+	if !r.asJSON {
+		fmt.Fprintf(r.out, "%d shards no longer wait. Empty the data folder of each node that is shown as down before you start it again.\n", len(shards))
+	}
+	return nil
+}
+
+// allGroups returns the shards, those that a move is founding, and the catalog.
+func allGroups(cluster rest.Cluster) []rest.Shard {
+	groups := append(slices.Clone(cluster.Shards), rest.Shard{ID: cluster.CatalogGroup, Replicas: cluster.CatalogReplicas})
+	for _, move := range cluster.Moves {
+		groups = append(groups, move.To...)
+	}
+	return groups
+}
+
+func findWaiting(ctx context.Context, r *remote, cluster rest.Cluster, groups []rest.Shard) []waitingShard {
+	nodes := map[uint64]rest.Node{}
+	for _, n := range cluster.Nodes {
+		nodes[n.ID] = n
+	}
+	var waiting []waitingShard
+	for _, group := range groups {
+		if !slices.ContainsFunc(group.Replicas, func(id uint64) bool { return nodes[id].State == "RECOVERING" }) {
+			continue
+		}
+		shard := waitingShard{ID: group.ID}
+		answered := 0
+		for _, id := range group.Replicas {
+			evidence := askReplica(ctx, r, nodes[id], group.ID)
+			if evidence.Replica != nil {
+				answered++
+			}
+			shard.Replicas = append(shard.Replicas, evidence)
+		}
+		shard.Recoverable = 2*answered > len(group.Replicas)
+		if slices.ContainsFunc(shard.Replicas, replicaEvidence.waits) {
+			waiting = append(waiting, shard)
+		}
+	}
+	return waiting
+}
+
+func askReplica(ctx context.Context, r *remote, node rest.Node, shard uint64) replicaEvidence {
+	evidence := replicaEvidence{Node: node.ID, address: node.Address}
+	if node.State == "UNREACHABLE" {
+		return evidence
+	}
+	replica := new(rest.Replica)
+	call := remoteCall{method: http.MethodGet, path: fmt.Sprintf("/api/v1/shards/%d/replica", shard)}
+	if r.attempt(ctx, node.Address, call, replica) == nil {
+		evidence.Replica = replica
+	}
+	return evidence
+}
+
+func describeWaiting(w io.Writer, cluster rest.Cluster, shards []waitingShard) {
+	for _, shard := range shards {
+		fmt.Fprintf(w, "Shard %d waits.\n", shard.ID)
+		for _, e := range shard.Replicas {
+			fmt.Fprintf(w, "  The replica on %s %s.\n", describeNodes(cluster, []uint64{e.Node}), describeEvidence(e.Replica))
+		}
+		if !shard.Recoverable {
+			fmt.Fprint(w, "  Too few of its replicas are up for a majority, so it is left alone.\n\n")
+			continue
+		}
+		fmt.Fprintf(w, "  At stake are %s\n\n", strings.ReplaceAll(describeStake(cluster, shard.ID), "\n", "\n  "))
+	}
+}
+
+func describeEvidence(replica *rest.Replica) string {
+	switch {
+	case replica == nil:
+		return "is down"
+	case !replica.Waiting:
+		return fmt.Sprintf("trusts its disk, and has applied the log up to entry %d", replica.Applied)
+	case replica.NeededIndex > replica.LastIndex:
+		return fmt.Sprintf("%s. Its log ends at entry %d, and it has heard of one that reached %d", replica.Trouble, replica.LastIndex, replica.NeededIndex)
+	default:
+		return fmt.Sprintf("%s. Its log ends at entry %d, and it has heard of none that is longer", replica.Trouble, replica.LastIndex)
+	}
+}
+
+// acceptAllLosses goes on until none of the given shards waits, since a replica that has
+// given up the end of its log must be told once more when it has heard from its peers.
+func acceptAllLosses(ctx context.Context, r *remote, cluster rest.Cluster, shards []waitingShard) error {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	groups := slices.DeleteFunc(allGroups(cluster), func(group rest.Shard) bool {
+		return !slices.ContainsFunc(shards, func(s waitingShard) bool { return s.ID == group.ID })
+	})
+	for len(shards) > 0 {
+		select {
+		case <-time.After(recheckAfter):
+		case <-ctx.Done():
+			return fmt.Errorf("%d shards still wait after %s: run this again to see why", len(shards), r.timeout)
+		}
+		before := shards
+		shards = findWaiting(ctx, r, cluster, groups)
+		for _, shard := range shards {
+			if shard.Recoverable && slices.ContainsFunc(before, func(s waitingShard) bool { return s.ID == shard.ID }) {
+				acceptShardLoss(ctx, r, shard)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func acceptShardLoss(ctx context.Context, r *remote, shard waitingShard) {
+	call := remoteCall{method: http.MethodPost, path: fmt.Sprintf("/api/v1/shards/%d/accept-data-loss", shard.ID)}
+	for _, e := range shard.Replicas {
+		if e.waits() {
+			// A failure shows at the next look, as a replica that still waits.
+			_ = r.attempt(ctx, e.address, call, new(rest.AcceptedLoss))
+		}
+	}
+}

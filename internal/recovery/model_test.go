@@ -1,0 +1,406 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+)
+
+// This is a model of a group of three replicas, in which the Machines are real and Raft is reduced
+// to elections and to copying whole logs. A world is a plain value, so that it can be a map's key.
+
+const (
+	replicas = 3
+	maxLog   = 3
+	noNode   = -1
+)
+
+// A raftLog holds the term of each entry.
+type raftLog struct {
+	terms  [maxLog]uint8
+	length uint8
+}
+
+func (l raftLog) position(length uint8) Position {
+	if length == 0 {
+		return Position{}
+	}
+	return Position{Index: uint64(length), Term: uint64(l.terms[length-1])}
+}
+
+func (l raftLog) last() Position { return l.position(l.length) }
+
+func (l raftLog) contains(prefix raftLog) bool {
+	return l.length >= prefix.length && slices.Equal(l.terms[:prefix.length], prefix.terms[:prefix.length])
+}
+
+// A modelDisk is all that a replica stores. Every step is durable at once.
+type modelDisk struct {
+	durable Durable
+	term    uint8
+	// voted says that the vote of the term is spent.
+	voted  bool
+	log    raftLog
+	commit uint8
+}
+
+type modelNode struct {
+	disk    modelDisk
+	machine Machine
+	leading bool
+	// bad says that the disk has lost something and the replica has not been verified since.
+	// unnoticed says that the replica was not told.
+	bad, unnoticed bool
+}
+
+// A delayedReport has been sent and has not yet arrived.
+type delayedReport struct {
+	from, to int8
+	report   Report
+}
+
+// A budget bounds a search by counting the steps of each kind that are left.
+type budget struct {
+	elections, restarts, badDisks, copies, delays, fences int8
+}
+
+type world struct {
+	nodes [replicas]modelNode
+	// acknowledged is the longest log that has been committed.
+	acknowledged raftLog
+	// leaders has the node that won each term, plus one.
+	leaders [16]uint8
+	// oldCopy is a backup of the disk of node copyOf.
+	oldCopy modelDisk
+	copyOf  int8
+	delayed delayedReport
+	left    budget
+	// twoBad says that two disks have been bad at once, so that the group may wait for an operator.
+	twoBad bool
+}
+
+func nodeID(i int) uint64 { return uint64(i + 1) }
+
+func newWorld(left budget) world {
+	w := world{copyOf: noNode, left: left}
+	w.delayed.from = noNode
+	for i := range w.nodes {
+		w.start(i, false)
+	}
+	return w
+}
+
+func (w *world) start(i int, trusted bool) {
+	n := &w.nodes[i]
+	var peers []uint64
+	for j := range replicas {
+		if j != i {
+			peers = append(peers, nodeID(j))
+		}
+	}
+	n.leading = false
+	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: trusted})
+	// This stands for the new nonce, which no answer to an earlier run matches.
+	if int(w.delayed.to) == i {
+		w.delayed = delayedReport{from: noNode}
+	}
+	w.advance(i)
+}
+
+func (n *modelNode) describeLog() Log {
+	return Log{Term: uint64(n.disk.term), Last: n.disk.log.last(), Committed: n.disk.log.position(n.disk.commit)}
+}
+
+func (w *world) advance(i int) {
+	n := &w.nodes[i]
+	n.machine.Advance(n.describeLog())
+	n.save()
+}
+
+func (n *modelNode) save() {
+	n.disk.durable = n.machine.Durable()
+	if term := n.machine.TakeTerm(); term != 0 {
+		n.disk.term = uint8(term)
+		n.disk.voted = true
+	}
+	if n.machine.Phase() == Verified {
+		n.bad = false
+		n.unnoticed = false
+	}
+}
+
+func always(contact Contact) Contacts { return func(uint64) Contact { return contact } }
+
+// ask has node i send one probe. The answer arrives at once, or is delayed.
+func (w *world) ask(i int, probe Probe, contact Contact, delay bool) {
+	j := int(probe.To - 1)
+	peer := &w.nodes[j]
+	report := peer.machine.OnProbe(nodeID(i), probe.Purpose, probe.Nonce, peer.describeLog(), always(contact))
+	peer.save()
+	if delay {
+		w.delayed = delayedReport{int8(j), int8(i), report}
+	} else {
+		w.deliver(j, i, report)
+	}
+}
+
+func (w *world) deliver(from, to int, report Report) {
+	n := &w.nodes[to]
+	n.machine.OnReport(nodeID(from), report, n.describeLog())
+	n.save()
+}
+
+func (w *world) linked(i, j int) bool {
+	a, b := &w.nodes[i].machine, &w.nodes[j].machine
+	return a.MayRun() && b.MayRun() && !a.Fences(nodeID(j)) && !b.Fences(nodeID(i))
+}
+
+// elect has a candidate win a term with one other vote, and append an entry. It reports whether that was possible.
+func (w *world) elect(i, j int) (bool, error) {
+	candidate, voter := &w.nodes[i], &w.nodes[j]
+	term := candidate.disk.term + 1
+	last := candidate.disk.log.last()
+	if term < voter.disk.term || term == voter.disk.term && voter.disk.voted {
+		term = voter.disk.term + 1 // The candidate hears of the term, and stands again.
+	}
+	if !w.linked(i, j) || !candidate.machine.MayStand() || !voter.machine.MayVoteFor(last) || last.Before(voter.disk.log.last()) {
+		return false, nil
+	}
+	if !candidate.disk.log.contains(w.acknowledged) {
+		return true, fmt.Errorf("node %d leads without the acknowledged log %v", i, w.acknowledged)
+	}
+	if int(term) < len(w.leaders) {
+		if earlier := w.leaders[term]; earlier != 0 {
+			return true, fmt.Errorf("nodes %d and %d both lead term %d", earlier-1, i, term)
+		}
+		w.leaders[term] = uint8(i + 1)
+	}
+	for _, n := range []*modelNode{candidate, voter} {
+		n.disk.term = term
+		n.disk.voted = true
+		n.leading = n == candidate
+	}
+	if log := &candidate.disk.log; log.length < maxLog {
+		log.terms[log.length] = term
+		log.length++
+	}
+	return true, nil
+}
+
+// replicate copies a leader's log to a follower, which commits it if it ends in the leader's term.
+func (w *world) replicate(i, j int) (bool, error) {
+	leader, follower := &w.nodes[i], &w.nodes[j]
+	if !leader.leading || !w.linked(i, j) || follower.disk.term > leader.disk.term {
+		return false, nil
+	}
+	log := leader.disk.log
+	if follower.disk.term < leader.disk.term {
+		follower.disk.term = leader.disk.term
+		follower.disk.voted = false
+	}
+	follower.leading = false
+	follower.disk.log = log
+	follower.disk.commit = leader.disk.commit
+	if log.last().Term == uint64(leader.disk.term) {
+		leader.disk.commit = log.length
+		if !log.contains(w.acknowledged) {
+			return true, fmt.Errorf("node %d commits %v over the acknowledged log %v", i, log, w.acknowledged)
+		}
+		w.acknowledged = log
+	}
+	w.advance(j)
+	return true, nil
+}
+
+// spoil gives a node another disk. It reports false if nothing is promised for the result:
+// for three bad disks, or for two of which one goes unnoticed.
+func (w *world) spoil(i int, disk modelDisk, noticed bool) bool {
+	n := &w.nodes[i]
+	for j, other := range w.nodes {
+		if j != i && other.bad {
+			if !noticed || other.unnoticed || w.nodes[replicas-i-j].bad {
+				return false
+			}
+			w.twoBad = true
+		}
+	}
+	n.disk = disk
+	n.bad = true
+	n.unnoticed = !noticed
+	if noticed {
+		n.disk.durable = disk.durable.RolledBack()
+	}
+	w.start(i, false)
+	return true
+}
+
+// A step changes a world, and reports whether it could be taken.
+type step struct {
+	name string
+	take func(*world) (bool, error)
+}
+
+// spend takes one from a part of the budget, if there is any left.
+func spend(left *int8) bool {
+	*left--
+	return *left >= 0
+}
+
+func allSteps() []step {
+	steps := []step{{"the delayed answer arrives", func(w *world) (bool, error) {
+		sent := w.delayed
+		if sent.from == noNode {
+			return false, nil
+		}
+		w.delayed = delayedReport{from: noNode}
+		w.deliver(int(sent.from), int(sent.to), sent.report)
+		return true, nil
+	}}}
+	for i := range replicas {
+		steps = append(steps, faultSteps(i)...)
+		for j := range replicas {
+			if j != i {
+				steps = append(steps, pairSteps(i, j)...)
+			}
+		}
+	}
+	return steps
+}
+
+func faultSteps(i int) []step {
+	fault := func(name string, strike func(*world) bool) step {
+		return step{fmt.Sprintf("%d %s", i, name), func(w *world) (bool, error) { return strike(w), nil }}
+	}
+	restart := func(keepsMark bool) func(*world) bool {
+		return func(w *world) bool {
+			w.start(i, keepsMark && w.nodes[i].machine.Phase() == Verified)
+			return spend(&w.left.restarts)
+		}
+	}
+	rollBack := func(noticed bool) func(*world) bool {
+		return func(w *world) bool {
+			return int(w.copyOf) == i && spend(&w.left.badDisks) && w.spoil(i, w.oldCopy, noticed)
+		}
+	}
+	return []step{
+		fault("restarts", restart(true)),
+		fault("reboots", restart(false)),
+		fault("is wiped", func(w *world) bool { return spend(&w.left.badDisks) && w.spoil(i, modelDisk{}, true) }),
+		fault("restarts from the copy", rollBack(true)),
+		fault("reboots from the copy", rollBack(false)),
+		fault("is copied", func(w *world) bool {
+			w.oldCopy = w.nodes[i].disk
+			w.copyOf = int8(i)
+			// The nodes are alike, so it is enough to copy the first.
+			return i == 0 && w.left.badDisks > 0 && spend(&w.left.copies)
+		}),
+	}
+}
+
+func pairSteps(i, j int) []step {
+	name := func(what string) string { return fmt.Sprintf("%d %s %d", i, what, j) }
+	steps := []step{
+		{name("is elected by"), func(w *world) (bool, error) {
+			if !spend(&w.left.elections) {
+				return false, nil
+			}
+			return w.elect(i, j)
+		}},
+		{name("replicates to"), func(w *world) (bool, error) { return w.replicate(i, j) }},
+	}
+	for _, delay := range []bool{false, true} {
+		probe := func(what string, purpose Purpose, contact Contact) step {
+			return step{name(fmt.Sprintf("%s (delayed: %t)", what, delay)), func(w *world) (bool, error) {
+				if delay && (w.delayed.from != noNode || !spend(&w.left.delays)) || purpose == RequestFence && !spend(&w.left.fences) {
+					return false, nil
+				}
+				return w.probe(i, j, purpose, contact, delay), nil
+			}}
+		}
+		steps = append(steps, probe("probes", Recover, Quiet), probe("asks for a fence from", RequestFence, Absent), probe("asks for release from", ReleaseFence, InTouch))
+	}
+	return steps
+}
+
+// probe sends what node i wants to send to node j for some purpose, if anything.
+func (w *world) probe(i, j int, purpose Purpose, contact Contact, delay bool) bool {
+	m := &w.nodes[i].machine
+	for _, probe := range append(m.Probes(false), m.FenceProbes(always(contact))...) {
+		if probe.To == nodeID(j) && probe.Purpose == purpose {
+			w.ask(i, probe, contact, delay)
+			return true
+		}
+	}
+	return false
+}
+
+// renumber keeps the number of worlds finite. A challenge matters only for whether the delayed answer matches it.
+func (w *world) renumber() {
+	sent := &w.delayed
+	if sent.from != noNode {
+		m := &w.nodes[sent.to].machine
+		current := map[Purpose]uint64{RequestFence: m.peer(nodeID(int(sent.from))).promise.challenge, ReleaseFence: m.releases}
+		sent.report.Nonce = min(1, current[sent.report.Purpose]-sent.report.Nonce) << 32
+	}
+	for i := range w.nodes {
+		m := &w.nodes[i].machine
+		m.releases = 0
+		for p := range m.peers {
+			m.peers[p].promise.challenge = 0
+		}
+	}
+}
+
+// heal lets the given nodes talk without faults, and reports whether they all end up verified under one leader.
+func (w world) heal(up ...int) (bool, error) {
+	contact := InTouch
+	if len(up) < replicas {
+		contact = Quiet
+	}
+	for range 6 {
+		for _, i := range up {
+			for _, j := range up {
+				if i != j {
+					w.probe(i, j, Recover, contact, false)
+					w.probe(i, j, ReleaseFence, contact, false)
+				}
+			}
+		}
+		if done, err := w.leadAll(up); done || err != nil {
+			return done, err
+		}
+	}
+	return false, nil
+}
+
+func (w *world) leadAll(up []int) (bool, error) {
+	for _, i := range up {
+		for _, j := range up {
+			if i == j {
+				continue
+			}
+			won, err := w.elect(i, j)
+			if err != nil {
+				return false, err
+			}
+			if won {
+				return w.replicateToAll(i, up)
+			}
+		}
+	}
+	return false, nil
+}
+
+func (w *world) replicateToAll(leader int, up []int) (bool, error) {
+	all := true
+	for _, j := range up {
+		if j == leader {
+			continue
+		}
+		copied, err := w.replicate(leader, j)
+		if err != nil {
+			return false, err
+		}
+		all = all && copied && w.nodes[j].machine.Phase() == Verified
+	}
+	return all, nil
+}

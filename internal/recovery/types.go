@@ -1,0 +1,148 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// A Position names an entry of a Raft log.
+type Position struct{ Index, Term uint64 }
+
+// Before reports whether a log that ends at p is less up to date than one that ends at
+// other, by the rule that Raft uses for votes.
+func (p Position) Before(other Position) bool {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index)) < 0
+}
+
+func later(a, b Position) Position {
+	if a.Before(b) {
+		return b
+	}
+	return a
+}
+
+// A Log describes what a replica's Raft log holds on disk.
+type Log struct {
+	Term uint64
+	Last Position
+	// Committed is the latest entry that the replica knows to be committed.
+	Committed Position
+}
+
+// Disk is what a replica has recorded about the history of its own disk.
+//
+// An empty disk belongs either to a new group or to a replica that was wiped. To tell these
+// apart, a new group goes from Blank through Founding to Founded in lockstep. A replica takes
+// each step only when all its peers have taken the one before, and votes only when all are
+// Founded. So a Blank replica that meets a Founded one must have been wiped.
+type Disk uint8
+
+const (
+	// Blank is the state of a disk that has no record of the group.
+	Blank Disk = iota
+	// Founding says that no peer was Founded when this disk was Blank.
+	Founding
+	// Founded says that the replica is a member, and knows of no loss.
+	Founded
+	// Lost says that the replica may have acknowledged entries that it no longer has.
+	Lost
+)
+
+func (d Disk) String() string {
+	return [...]string{"blank", "founding", "founded", "lost"}[d]
+}
+
+// Durable is the part of a Machine that is stored in the Raft log, beside the term and the vote.
+type Durable struct {
+	Disk Disk
+	// Fenced is the peer with which this replica has promised not to form a quorum, or zero.
+	Fenced uint64
+}
+
+// Encode packs the state into one word. The zero word is the state of a blank disk.
+func (d Durable) Encode() uint64 { return d.Fenced<<8 | uint64(d.Disk) }
+
+// Decode reverses Encode.
+func Decode(word uint64) Durable {
+	d := Durable{Disk: Disk(word & 0xFF), Fenced: word >> 8}
+	if d.Disk > Lost {
+		panic(fmt.Sprintf("recovery: the stored state %#x names no known state of a disk", word))
+	}
+	return d
+}
+
+// RolledBack returns the state for a disk that is known to be an older copy of itself.
+func (d Durable) RolledBack() Durable {
+	if d.Disk < Founded {
+		// The peers can tell whether the group has been founded since the copy was made.
+		return Durable{}
+	}
+	return Durable{Disk: Lost, Fenced: d.Fenced}
+}
+
+// A Phase says what a replica may do in its group.
+type Phase uint8
+
+const (
+	// Polling is the phase of a replica that lacks answers from its peers. It takes no part in Raft.
+	Polling Phase = iota
+	// Blocked is the phase of a replica whose peers have answered, but cannot make up for its loss
+	// because they have lost their disks too. It takes no part in Raft.
+	Blocked
+	// CatchingUp is the phase of a replica that knows how long a log must be to hold all that
+	// it ever acknowledged, and whose own is shorter. It follows a leader and votes for
+	// logs of that length, but does not stand for election.
+	CatchingUp
+	// Verified is the phase of a replica that has forgotten nothing. It is an ordinary member.
+	Verified
+)
+
+func (p Phase) String() string {
+	return [...]string{"polling", "blocked", "catching up", "verified"}[p]
+}
+
+// A Purpose says why a probe is sent.
+type Purpose uint8
+
+const (
+	// Observe asks only for the peer's report, and changes nothing.
+	Observe Purpose = iota
+	// Recover asks what the sender may have acknowledged before it started.
+	Recover
+	// RequestFence asks the peer to fence off the third replica.
+	RequestFence
+	// ReleaseFence asks the peer to stop relying on the sender's fence.
+	ReleaseFence
+)
+
+// A Probe is a question for a peer. The answer repeats its purpose and its nonce.
+type Probe struct {
+	To      uint64
+	Purpose Purpose
+	Nonce   uint64
+}
+
+// A Report is the answer to a probe.
+type Report struct {
+	Purpose Purpose
+	Nonce   uint64
+
+	Log      Log
+	Disk     Disk
+	Verified bool
+	// Fences says that the sender promises not to form a quorum with the third replica.
+	Fences bool
+	// HoldsFence says that the sender relies on such a promise from the receiver.
+	HoldsFence bool
+	// Vouches says that the sender's log also covers all that the receiver acknowledged before
+	// that promise. The receiver then needs no answer from the third replica.
+	Vouches bool
+}
+
+// WithLog returns the report with a later state of the sender's log.
+func (r Report) WithLog(log Log) Report {
+	r.Log.Term = max(r.Log.Term, log.Term)
+	r.Log.Last = log.Last
+	r.Log.Committed = later(r.Log.Committed, log.Committed)
+	return r
+}

@@ -1,0 +1,72 @@
+# Disk recovery as one state machine, and recovery beside a dead replica
+
+Date: 2027-01-01
+Status: current. It supersedes the implementation in [lost-disks](lost-disks.md), and keeps its idea.
+
+## The problem
+
+Two wiped disks lost acknowledged writes while every node said that it was ready. C is stale and B is wiped. A, which has the only copy,
+answers B's probe, and is then wiped too. In the simulation, 14 to 24 of 24 acknowledged starts then answered 404.
+
+Two earlier fixes had collided. One let a later answer lower a replica's vote floor, so that it would not wait for an uncommitted tail that
+had vanished with its disk. The other made two replicas that have lost their disks wait, but it was checked only once, when the last first
+answer came. A's second answer lowered the floor, and nothing counted the lost disks again. Nobody saw it because the state was spread over
+twelve fields, three flag files and four source files, and could be tested only in a whole cluster.
+
+## The decision
+
+`recovery.Machine` is a plain value with four phases (Polling, Blocked, CatchingUp and Verified) and no clock, file or network. Every answer is judged
+together with all earlier ones. Its durable state is one word in the Raft log, beside the term and the vote. Two flag files are gone, and with them
+the question of which was written first.
+
+Writing the rules down in one place showed four more holes, none of which a test had met:
+
+| hole | now |
+|---|---|
+| Two wiped replicas took a group for new if the third had an empty log. That is the state of a successor group whose third replica died at the hand-over. | Founding goes in lockstep through three durable states, so a blank replica that meets a founded one knows that it was wiped. |
+| A restart forgot that the mark had exposed an older copy, because opening the log rewrote the mark. | The mark stays until the log has recorded the loss. |
+| A floor could be lowered past entries that a peer had known to be committed. | Answers carry the commit position, which only an operator can override. |
+| The only replica of a one-node cluster went on silently after a known loss. | It waits, and says why. |
+
+A damaged store no longer costs a replica its log. The replica has promised nothing about its store, so it keeps its vote and goes on with the log
+alone until a snapshot has come. That is the state that a replica far behind already had, and it is now derived (the store ends before the log
+begins) instead of recorded in a file.
+
+## How it is checked
+
+`go test ./internal/recovery` visits every order of probes, delayed answers, elections, replication, restarts, reboots, wipes and old copies of three real
+machines, within a budget of steps. In every state it checks that no leader lacks an acknowledged entry, that no term has two leaders, and that the
+group heals unaided unless two disks were bad at once. Three broken rules are planted, the original defect among them, and the search must find each.
+`-deep` has larger budgets. The model leaves out what is not yet synced, and snapshots. The simulation covers those, and its seeds now draw two bad disks.
+
+The first run of that new fault failed in 1 of 480 seeds, through a mistake of the fault: it put an old disk back under `--trust-disks`, which declares that nobody does so.
+
+## What cannot be done
+
+P8 says that two bad disks make a shard wait. That holds whenever both nodes can notice: an empty disk, a damaged one, or an older copy after a restart of the
+process. It cannot hold for a copy that is restored *during a reboot*, beside a second bad disk. Let A and B acknowledge a write that C has not received. Wipe A, and reboot B
+from a copy made just before the write. Every disk and every message is now exactly as if the write had never been sent, A had been wiped and B had merely rebooted. P8 demands
+that this second cluster goes on without an operator, so the first does too. Only a record outside the three machines could tell them apart.
+
+## A reboot beside a dead replica
+
+A rebooted replica B needs C's answer only because B and C may have formed a quorum without A. These options were weighed on paper, and the last was built and model-checked.
+
+1. **Trust A if it has run all along.** Unsafe: A may have been cut off while B and C worked, and B may be a copy from before that.
+2. **Record in the log that C is out.** The log is on the disk that is in doubt, and says nothing of when C came back in.
+3. **Record it in the catalog.** This has the smallest price in a large cluster. But in a cluster of three the catalog is on the same machines, and a shard would
+   depend on the catalog to elect a leader, against P9.
+4. **Replace C sooner.** That helps only where there is a spare node, and copies a shard for every short outage.
+5. **A fence.** After C has been silent for `--fence-after`, B promises A not to exchange Raft messages with C, until A lets it. A's answer is then enough for B.
+   A promises the same to B. It needs no third party, and it also lets B return wiped.
+
+**The price.** A replica that returns after a long absence counts only once both others have been up for one round trip. If A dies first, B and C wait for A, although both
+are sound. This falls short of P8's "live 10 s after its process restarts", for absences of over a minute only. No design among three machines avoids it. If B could
+readmit C alone, A could not tell a B that has only rebooted from one that has worked with C and has then been restored from a copy.
+
+We chose the fence because a machine that is silent for a minute has usually been rebooted, and then needs both others anyway. So the price is paid only after a long partition or a long stop of the
+process, and only if a second machine is down at the very moment of the return. `--fence-after 0` gives the other side of the trade.
+
+**What still waits.** After a blackout from which one machine never returns, both survivors have rebooted and neither can vouch for the other. A promise is
+held in memory only, because an older copy of a disk could bring back one that has been released. `millrace recover` now lists all waiting shards with each replica's evidence, and ends
+their waits with one command.
