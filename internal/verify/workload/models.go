@@ -39,6 +39,7 @@ const (
 	copyRiser = "copy-riser"
 	trumpeter = "trumpeter"
 	marcher   = "marcher"
+	newcomer  = "newcomer"
 )
 
 // The signals that start instances: clients send the first, and instances throw the second.
@@ -145,6 +146,10 @@ var bodies = map[string]string{
 	marcher:   startOn(onFanfare) + end + path("start", "end"),
 }
 
+// newcomerBody is a process that is started by a message or a signal with a name of its own.
+var newcomerBody = startOn(`<messageEventDefinition messageRef="own-message"/>`) +
+	`<startEvent id="signalled"><signalEventDefinition signalRef="own-signal"/></startEvent>` + end + path("start", "end") + path("signalled", "end")
+
 // revisedBody waits before it shows its revision, which gives a later
 // deployment the chance to take the instance over. One that has turns starts by a cycle instead.
 func revisedBody(r record.Request) string {
@@ -162,7 +167,13 @@ func revisedBody(r record.Request) string {
 // model returns the BPMN file that a deployment request stands for.
 func model(prefix string, request record.Request) string {
 	body, fixed := bodies[strings.TrimPrefix(request.Process, prefix)]
-	if !fixed {
+	roots := ""
+	switch {
+	case fixed:
+	case request.Name != "":
+		body = newcomerBody
+		roots = fmt.Sprintf(`<message id="own-message" name=%q/><signal id="own-signal" name=%q/>`, request.Name+summons, request.Name)
+	default:
 		body = revisedBody(request)
 	}
 	return fmt.Sprintf(`<?xml version="1.0" encoding="UTF-8"?>
@@ -175,6 +186,6 @@ func model(prefix string, request record.Request) string {
 <signal id="encore-signal" name="=encore"/>
 <signal id="reveille" name=%q/>
 <signal id="fanfare" name=%q/>
-<error id="blunder" errorCode="blunder"/>
-</definitions>`, request.Process, body, prefix+mail, prefix+summons, prefix+reveille, prefix+fanfare)
+<error id="blunder" errorCode="blunder"/>%s
+</definitions>`, request.Process, body, prefix+mail, prefix+summons, prefix+reveille, prefix+fanfare, roots)
 }

@@ -48,3 +48,23 @@ func (a *actor) soundReveille() {
 }
 
 func (a *actor) throwFanfare() { a.start(trumpeter, record.Request{}) }
+
+// newStartEventRate is how often each second useNewStartEvents begins, so that most faults see a few deployments.
+const newStartEventRate = 0.5
+
+// useNewStartEvents deploys a process with a message and a signal start event, and at once sends both
+// through every node. That includes a node which is paused or cut off, and so has missed the deployment.
+func (a *actor) useNewStartEvents() {
+	process := a.fresh(newcomer)
+	if !a.insist(record.Request{Op: record.Deploy, Token: a.fresh("t"), Process: process, Name: process}).OK() {
+		return
+	}
+	var sends []func(*actor)
+	for _, to := range *a.doors.Load() {
+		message := record.Request{Op: record.Publish, Name: process + summons, Box: a.fresh("box"), TTL: forever}
+		for _, r := range []record.Request{message, {Op: record.Signal, Name: process}} {
+			sends = append(sends, func(a *actor) { a.call(to, a.identify(r)) })
+		}
+	}
+	a.together(sends...)
+}
