@@ -52,6 +52,22 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
 
+      # A difference that a quorum can settle is gone within seconds.
+      - alert: MillraceReplicasDiffer
+        expr: max by (job, group) (millrace_replica_differs) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas of group {{ $labels.group }} have different rows, and no quorum has settled which are right."
+
+      - alert: MillraceReplicasDiffered
+        expr: |
+          max by (job, group) (millrace_replica_differences_total > 0
+            unless millrace_replica_differences_total == millrace_replica_differences_total offset 1h)
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas of group {{ $labels.group }} had different rows in the last hour. Suspect a node's memory, or a bug."
+
       - alert: MillraceNodeDown
         expr: up{job=~"millrace.*"} == 0
         for: 2m

@@ -28,6 +28,27 @@ tests:
             exp_annotations: {summary: "a has found a damaged file in the last hour. Check its disk."}
       - {eval_time: 70m, alertname: MillraceFileDamaged}
 
+  - name: a difference that was repaired and one that lasts
+    interval: 1m
+    input_series:
+      - {series: 'millrace_replica_differs{job="millrace", instance="a", group="1"}', values: "0x9 1 0x80"}
+      - {series: 'millrace_replica_differences_total{job="millrace", instance="a", group="1"}', values: "0x9 1x81"}
+      - {series: 'millrace_replica_differs{job="millrace", instance="a", group="2"}', values: "0x79 1x11"}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: MillraceReplicasDiffered}
+      - {eval_time: 11m, alertname: MillraceReplicasDiffer}
+      - eval_time: 11m
+        alertname: MillraceReplicasDiffered
+        exp_alerts:
+          - exp_labels: {job: millrace, group: "1", severity: page}
+            exp_annotations: {summary: "The replicas of group 1 had different rows in the last hour. Suspect a node's memory, or a bug."}
+      - {eval_time: 75m, alertname: MillraceReplicasDiffered}
+      - eval_time: 82m
+        alertname: MillraceReplicasDiffer
+        exp_alerts:
+          - exp_labels: {job: millrace, group: "2", severity: page}
+            exp_annotations: {summary: "The replicas of group 2 have different rows, and no quorum has settled which are right."}
+
   - name: one late timer among many
     interval: 1m
     input_series:

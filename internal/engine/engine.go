@@ -79,6 +79,9 @@ type Sizes struct {
 	PatchEvery time.Duration
 	// ScrubEvery is the least time between two scrubs of the same files. With zero there are none.
 	ScrubEvery time.Duration
+	// CompareEvery and AuditOneIn say how closely replicas check each other; see replica.Config.
+	CompareEvery time.Duration
+	AuditOneIn   uint64
 	// RelayFrom is how many peers a node must be writing to at once before it uses relays.
 	RelayFrom float64
 }
@@ -90,7 +93,7 @@ const slowReplicaFactor = 16
 var DefaultSizes = Sizes{
 	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
 	LogSegment: 16 << 20, LogSpare: 256 << 20, PatchEvery: 100 * time.Millisecond, RelayFrom: 16,
-	ScrubEvery: time.Minute,
+	ScrubEvery: time.Minute, CompareEvery: 15 * time.Second, AuditOneIn: 200,
 }
 
 // An Engine is an api.Backend, for requests that gateway.Checked has passed.
@@ -263,7 +266,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Pacer: e.Pacer, Strict: e.Strict},
 		Canvass:     e.canvass,
 		Established: e.finishMove, Abandoned: e.abandonMove, CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
-		PatchEvery: e.Sizes.PatchEvery, ScrubEvery: e.Sizes.ScrubEvery,
+		PatchEvery: e.Sizes.PatchEvery, ScrubEvery: e.Sizes.ScrubEvery, CompareEvery: e.Sizes.CompareEvery, AuditOneIn: e.Sizes.AuditOneIn,
 		FenceAfter: e.FenceAfter,
 	})
 	if err != nil {

@@ -28,6 +28,7 @@ const (
 	Standing
 	relayed
 	Patch
+	Comparison
 	kinds
 )
 

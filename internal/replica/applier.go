@@ -40,6 +40,8 @@ type applier struct {
 	handed  time.Duration
 	giveWay func()
 	patching
+	// digesting says that a span is being hashed for a comparison.
+	digesting bool
 	// wasInstalling says that flagInstalling was set when the replica was opened.
 	wasInstalling bool
 
@@ -220,6 +222,8 @@ func (a *applier) applyEntry(e committedEntry) error {
 	case len(e.Data) == 0:
 	case e.Data[0] == decisionFormat:
 		a.decide(e.Data)
+	case e.Data[0] == comparisonFormat:
+		a.applyComparison(e.Entry)
 	case e.Data[0] == noteFormat:
 		return a.applyNote(e.Data[1:])
 	default:

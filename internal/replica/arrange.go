@@ -81,6 +81,7 @@ func (h *Host) newGroup(config GroupConfig) *group {
 		g.applyLoop = h.Runtime.NewLoop(loop.Apply)
 	}
 	g.applier = newApplier(g)
+	g.comparer = &comparer{group: g}
 	return g
 }
 

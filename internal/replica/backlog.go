@@ -55,7 +55,7 @@ func (r *run) workOffBacklog() {
 	}
 	now := r.host.Runtime.Now()
 	for _, e := range slices.Backward(r.waiting) {
-		if r.leading || now >= e.until || !holdsCommands(e.Entry) {
+		if r.leading || now >= e.until || !holdsCommands(e.Entry) && !holdsComparison(e.Entry) {
 			r.handThrough(e.GetIndex())
 			return
 		}
@@ -73,7 +73,13 @@ func (r *run) usePatch(p *patch) bool {
 		return r.handed == p.index
 	case r.handed < p.after || uint64(len(r.waiting)) < n:
 		return false
-	case r.waiting[n-1].GetTerm() == p.term:
+	case r.waiting[n-1].GetTerm() != p.term:
+	case r.comparer.differs():
+		r.handThrough(p.index) // The leader's rows may be the wrong ones.
+	case p.audited(r.host.AuditOneIn):
+		r.handThrough(p.index)
+		r.applier.audit(p)
+	default:
 		_, done := r.takeWaiting(int(n))
 		r.applier.patch(p, done)
 	}

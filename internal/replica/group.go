@@ -55,7 +55,10 @@ type group struct {
 	heir
 	tail    tail
 	tailers []tailer
-	scrub   scrubSchedule
+
+	scrub    scrubSchedule
+	comparer *comparer
+
 	// forks counts the heirs that are taking over its files.
 	forks   int
 	removed bool

@@ -50,6 +50,10 @@ type Config struct {
 	PatchEvery time.Duration
 	// ScrubEvery is the least time between two scrubs of the same files. With zero there are none.
 	ScrubEvery time.Duration
+	// CompareEvery is the least time between two routine comparisons of a group's replicas, and
+	// AuditOneIn the share of patches whose commands the followers run. With zero there are none.
+	CompareEvery time.Duration
+	AuditOneIn   uint64
 	// TrustDisks declares that a disk is never replaced by an older copy of itself.
 	TrustDisks bool
 	// FenceAfter is how long a replica may be silent before the other two fence it off, so that either
@@ -153,6 +157,11 @@ func NewHost(config Config) (*Host, error) {
 			g.receiveStanding(from, s)
 		}
 	})
+	mesh.Handle(h.Mesh, mesh.Comparison, func(from uint64, c *wire.Comparison) {
+		if g := h.sharedWith(from, c.Group); g != nil {
+			g.comparer.receive(from, c)
+		}
+	})
 	loop.Every(h.Loop, tick, h.tick)
 	h.watchFreeSpace()
 	return h, h.findStrays()
@@ -221,6 +230,7 @@ type Status struct {
 	Store   store.Health
 	// Verified says that all its files have been scrubbed since the node started.
 	Verified bool
+	Comparisons
 }
 
 // Status describes the node's replicas, by group, but for those that a move has yet to
@@ -233,7 +243,8 @@ func (h *Host) Status() []Status {
 		}
 		s := Status{Group: g.ID, Trouble: g.unreadiness(), Store: g.vitals.Health, Lateness: time.Duration(g.applier.lateness.Load())}
 		s.Patched = g.applier.patched.Load()
-		s.Trouble = cmp.Or(s.Trouble, h.scrubber.trouble(g))
+		s.Trouble = cmp.Or(g.comparer.trouble(), s.Trouble, h.scrubber.trouble(g))
+		s.Comparisons = g.comparer.Comparisons
 		s.Verified = g.scrub.verified
 		s.Wait = g.wait()
 		if r := g.run; r != nil {
@@ -249,6 +260,7 @@ func (h *Host) tick() {
 	for _, g := range h.groups {
 		g.tick()
 		g.readiness.observe(h.Runtime.Now(), g.log.Proven(), g.trouble() == "")
+		g.comparer.tick()
 	}
 	h.scrubber.beginPassIfDue()
 	h.wake()

@@ -66,6 +66,10 @@ type readBatch struct {
 }
 
 func (r *run) serve(call *wire.Call, reply Reply) {
+	if r.comparer.stopped() {
+		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
+		return
+	}
 	switch call.Kind {
 	case wire.Call_PING:
 		reply(&wire.Reply{Leader: r.host.Self, Term: r.term})
@@ -134,7 +138,7 @@ func (r *run) cut() {
 // propose packs the queued commands into entries.
 func (r *run) propose() {
 	at, ok := r.ripen()
-	if !ok || !r.proposeCut() {
+	if !ok || r.comparer.stopped() || !r.proposeCut() {
 		return
 	}
 	if r.opening != nil {

@@ -2,7 +2,10 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 
+	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -18,6 +21,9 @@ import (
 // Nothing depends on that. A patch is outside the log, is sent once, and is used only in
 // place of committed entries that the follower has itself. For any other entry, or if no
 // patch comes in time, the follower runs the commands (backlog.go).
+//
+// A follower checks its leader in two ways: a row that a patch extends must match a checksum, and
+// for a sample of the patches it runs the commands after all. compare.go settles any difference.
 
 const (
 	// patchBytes ends a patch early, so that it holds up neither a link nor a follower's core.
@@ -97,6 +103,10 @@ func (a *applier) endPatches() {
 func (a *applier) tendPatch(e *raftpb.Entry) {
 	switch from := a.patchedTo; {
 	case a.patcher == nil:
+	case holdsComparison(e):
+		// A patch for no entries tells the followers to apply this one now.
+		a.patchedTo = a.applied.Index
+		a.sendPatch()
 	case !holdsCommands(e):
 		a.takePatch() // The followers apply this entry at once, and so all before it.
 	case a.store.RecordedBytes() > patchBytes:
@@ -111,6 +121,13 @@ func (a *applier) tendPatch(e *raftpb.Entry) {
 }
 
 func holdsCommands(e *raftpb.Entry) bool { return len(e.Data) > 0 && e.Data[0] == entryFormat }
+
+// sendPendingPatch is called before an entry that the followers must apply themselves.
+func (a *applier) sendPendingPatch() {
+	if a.patcher != nil && a.patchedTo < a.applied.Index {
+		a.sendPatch()
+	}
+}
 
 // takePatch returns one for no entries if theirs is not worth sending, which tells a follower
 // not to wait. In a burst it is the leader's time that is short, and sending would take some.
@@ -138,13 +155,42 @@ func (a *applier) sendPatch() {
 	})
 }
 
+var errPatchDiffers = errors.New("a row came out of the leader's patch with a wrong checksum")
+
+// audited reports whether the followers are to run a patch's commands and compare the results
+// with it. They all choose the same patches, so that together they can outvote their leader.
+func (p *patch) audited(oneIn uint64) bool {
+	return oneIn > 0 && xxhash.Sum64(binary.BigEndian.AppendUint64(nil, p.index))%oneIn == 0
+}
+
+// audit is posted just after the patch's entries.
+func (a *applier) audit(p *patch) {
+	a.Post(func() {
+		if a.applied.Index != p.index {
+			panic(fmt.Sprintf("replica: group %d audits the patch up to entry %d at entry %d", a.group.ID, p.index, a.applied.Index))
+		}
+		if differs := a.store.CheckPatch(p.rows); differs != nil {
+			a.tell(func(g *group) { g.comparer.suspectRow(differs) })
+		}
+	})
+}
+
 func (a *applier) patch(p *patch, done func()) {
 	handed := a.host.Runtime.Now()
 	a.Post(func() {
+		var differs []byte
 		a.inTurn(handed, func() {
-			a.store.Patch(p.rows)
-			a.machine.(Patcher).Patched(p.news)
+			differs = a.store.Patch(p.rows)
+			if differs == nil {
+				a.machine.(Patcher).Patched(p.news)
+			}
 		})
+		if differs != nil {
+			// Either store may be the wrong one, so this one is only reopened, at its last checkpoint.
+			a.tell(func(g *group) { g.comparer.suspectRow(differs) })
+			a.fail(errPatchDiffers)
+			return
+		}
 		a.applied = store.Position{Index: p.index, Term: p.term}
 		a.patched.Add(p.index - p.after)
 		a.tell(func(*group) { done() })

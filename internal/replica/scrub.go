@@ -161,14 +161,18 @@ func (s *scrubber) scrubLog(checks []raftlog.SegmentCheck) {
 
 // pace returns the function that makes the reading of one file give way to requests.
 func (s *scrubber) pace() func() {
-	switch pacer := s.host.Store.Pacer; {
-	case pacer == nil:
-		return func() {}
-	case s.startingUp():
+	if s.startingUp() {
 		return s.host.Runtime.Breathe
-	default:
-		return pacer.Begin()
 	}
+	return s.host.beginPacedWork()
+}
+
+// beginPacedWork returns the function for a piece of background work to call as it goes.
+func (h *Host) beginPacedWork() (pace func()) {
+	if h.Store.Pacer == nil {
+		return func() {}
+	}
+	return h.Store.Pacer.Begin()
 }
 
 // afterReading goes on on the control loop, after a pause that keeps the pass to its speed.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/catalog"
 	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/replica"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -53,6 +54,10 @@ func (h electionWatch) Handle(ctx context.Context, r slog.Record) error {
 			h.elected(m)
 		case "sealed for a move":
 			h.sealed(m)
+		case replica.DifferenceMessage:
+			if !h.world.plantsRows {
+				h.world.failf("%s finds that the replicas of group %d differ", h.at, h.group)
+			}
 		}
 	}
 	return h.Handler.Handle(ctx, r)

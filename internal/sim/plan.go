@@ -47,6 +47,9 @@ type plan struct {
 
 	// These break the system on purpose, to show that the checks notice.
 	skipLogSyncs, dropRequestIDs bool
+	// plantsRows says that a script makes replicas differ. Otherwise it is a failure if they find
+	// that they do, since their repair would hide the fault from the check at the end.
+	plantsRows bool
 }
 
 // patchedSeeds is where the seeds begin whose followers take their leaders' rows. Below it they
@@ -67,7 +70,7 @@ func plainPlan(seed uint64, size int) plan {
 		sizes: engine.Sizes{
 			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,
 			LogSegment: 16 << 10, LogSpare: 64 << 10, RelayFrom: engine.DefaultSizes.RelayFrom, PatchEvery: patchPace(seed),
-			ScrubEvery: 20 * time.Second,
+			ScrubEvery: 20 * time.Second, CompareEvery: engine.DefaultSizes.CompareEvery, AuditOneIn: engine.DefaultSizes.AuditOneIn,
 		},
 		linkLatency: 500 * time.Microsecond, syncLatency: 2 * time.Millisecond,
 		storyGap: 300 * time.Millisecond, lostReplies: 0.03,
@@ -88,7 +91,7 @@ func drawPlan(seed uint64) plan {
 		CheckpointBytes: oneOf(r, 24<<10, 64<<10, 1<<20), CheckpointEvery: oneOf(r, 2000*ms, 5000*ms, 15000*ms),
 		LogSegment: oneOf[int64](r, 8<<10, 16<<10, 64<<10), LogSpare: oneOf[int64](r, 16<<10, 16<<10, 64<<10, 1<<20),
 		RelayFrom: p.sizes.RelayFrom, PatchEvery: p.sizes.PatchEvery,
-		ScrubEvery: p.sizes.ScrubEvery,
+		ScrubEvery: p.sizes.ScrubEvery, CompareEvery: 2 * time.Second, AuditOneIn: 10,
 	}
 	p.trustDisks, p.roughStart = r.IntN(6) == 0, r.IntN(6) == 0
 	p.linkLatency, p.syncLatency = oneOf(r, ms/5, ms, 10*ms), oneOf(r, ms/2, 4*ms, 20*ms)

@@ -3,7 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -11,10 +11,11 @@ import (
 // A patch is the net writes of a stretch of time, for another store that has the rows
 // which this one had at its beginning. It leaves out the Local tables, and is a series of
 //
-//	| action: 1 | kept: uvarint | key | the value after its first kept bytes |
+//	| action: 1 | kept: uvarint | checksum: 4 | key | the value after its first kept bytes |
 //
 // where the last two are preceded by their lengths. A journal only grows, so its row is
-// sent whole once and then step by step.
+// sent whole once and then step by step. The checksum is that of the whole value, and is there
+// only if bytes are kept: it shows whether the other store's row began with the same ones.
 const (
 	actionPut = iota
 	actionInsert
@@ -47,7 +48,22 @@ type recorder struct {
 type patchRow struct {
 	action    byte
 	kept      int
+	checksum  uint32
 	key, rest []byte
+}
+
+func checksumOf(value []byte) uint32 { return uint32(xxhash.Sum64(value)) }
+
+// produces reports whether the write leaves its row with a given value, or for nil without one.
+func (row patchRow) produces(value []byte) bool {
+	switch {
+	case row.action == actionDelete || value == nil:
+		return row.action == actionDelete && value == nil
+	case row.kept == 0:
+		return bytes.Equal(value, row.rest)
+	default:
+		return len(value) == row.kept+len(row.rest) && checksumOf(value) == row.checksum
+	}
 }
 
 // Record begins or ends the recording of writes for TakePatch.
@@ -105,6 +121,9 @@ func (r *recorder) add(row patchRow, value []byte) {
 	}
 	from := len(r.data)
 	r.data = binary.AppendUvarint(append(r.data, row.action), uint64(row.kept))
+	if row.kept > 0 {
+		r.data = binary.LittleEndian.AppendUint32(r.data, checksumOf(value))
+	}
 	r.data = appendField(appendField(r.data, row.key), value[row.kept:])
 	*latest, r.size = uint32(from+1), r.size+len(r.data)-from
 }
@@ -140,8 +159,10 @@ func (s *Store) TakePatch() (patch []byte, ok bool) {
 	return patch, ok
 }
 
-// Patch makes the writes of another store's patch.
-func (s *Store) Patch(patch []byte) {
+// Patch makes the writes of another store's patch. If a row does not come out as it did there,
+// the two stores differed before. Patch then stops and returns the row's key. The writes made until
+// then are not the state at any position, so the store must be closed without a checkpoint.
+func (s *Store) Patch(patch []byte) (differs []byte) {
 	var value []byte
 	for rows := make([]patchRow, 0, fetchedTogether); len(patch) > 0; rows = rows[:0] {
 		for len(patch) > 0 && len(rows) < fetchedTogether {
@@ -150,9 +171,32 @@ func (s *Store) Patch(patch []byte) {
 		}
 		s.fetched += s.active.fetch(rows)
 		for _, row := range rows {
-			value = s.patchRow(row, value)
+			if !s.patchRow(row, &value) {
+				return row.key
+			}
 		}
 	}
+	return nil
+}
+
+// CheckPatch is for a store that has worked out by itself the writes which a patch describes. It
+// returns the first key whose row is not as the patch would have left it, or nil.
+func (s *Store) CheckPatch(patch []byte) (differs []byte) {
+	var rows []patchRow
+	for len(patch) > 0 {
+		row, size := readRow(patch)
+		rows = append(rows, row)
+		patch = patch[size:]
+	}
+	// A key may be written more than once, and only its last write counts.
+	checked := make(map[string]bool, len(rows))
+	for _, row := range slices.Backward(rows) {
+		if !checked[string(row.key)] && !row.produces(s.Get(row.key)) {
+			differs = row.key
+		}
+		checked[string(row.key)] = true
+	}
+	return differs
 }
 
 // fetch has the processor load the slots and cells of some rows all at once, instead of
@@ -181,8 +225,8 @@ func (l *layer) fetch(rows []patchRow) (sum byte) {
 	return sum
 }
 
-// patchRow returns scratch, which may have grown.
-func (s *Store) patchRow(row patchRow, scratch []byte) []byte {
+// patchRow makes one write, unless its result would be wrong.
+func (s *Store) patchRow(row patchRow, scratch *[]byte) (ok bool) {
 	switch {
 	case row.action == actionDelete:
 		s.Delete(row.key)
@@ -192,19 +236,28 @@ func (s *Store) patchRow(row patchRow, scratch []byte) []byte {
 		s.Put(row.key, row.rest)
 	default:
 		old := s.Get(row.key)
-		if len(old) < row.kept { // Either store may be the wrong one, so this one is not given up as damaged.
-			panic(fmt.Sprintf("store: a patch keeps %d bytes of %q, which has %d", row.kept, string(row.key), len(old)))
+		if len(old) < row.kept {
+			return false
 		}
-		scratch = append(append(scratch[:0], old[:row.kept]...), row.rest...)
-		s.Put(row.key, scratch)
+		*scratch = append(append((*scratch)[:0], old[:row.kept]...), row.rest...)
+		if !row.produces(*scratch) {
+			return false
+		}
+		s.Put(row.key, *scratch)
 	}
-	return scratch
+	return true
 }
 
 // readRow returns the first write in b, and how many bytes it has there.
 func readRow(b []byte) (row patchRow, size int) {
 	kept, n := binary.Uvarint(b[1:])
-	key, more := cutField(b[1+n:])
-	rest, more := cutField(more)
-	return patchRow{b[0], int(kept), key, rest}, len(b) - len(more)
+	row = patchRow{action: b[0], kept: int(kept)}
+	more := b[1+n:]
+	if kept > 0 {
+		row.checksum = binary.LittleEndian.Uint32(more)
+		more = more[4:]
+	}
+	row.key, more = cutField(more)
+	row.rest, more = cutField(more)
+	return row, len(b) - len(more)
 }

@@ -47,7 +47,7 @@ func TestPatchesGiveAnotherStoreTheSameRows(t *testing.T) {
 			for range rng.IntN(4 * keys) {
 				writeAtRandom(leader, rng, keys)
 			}
-			follower.Patch(patchOf(t, leader))
+			require.Nil(t, follower.Patch(patchOf(t, leader)))
 			require.Equal(t, contents(leader), contents(follower))
 			if rng.IntN(2) == 0 {
 				checkpoint(t, []*Store{leader, follower}[rng.IntN(2)])
@@ -88,4 +88,42 @@ func TestLargeRowsMakeNoPatch(t *testing.T) {
 
 	s.Delete(numbered(plain, 1))
 	require.NotEmpty(t, patchOf(t, s))
+}
+
+func TestAPatchIsRefusedByAStoreWhoseRowDiffers(t *testing.T) {
+	key, journal := numbered(plain, 1), bytes.Repeat([]byte("step"), 100)
+	leader := open(t, vfs.NewMem())
+	leader.Put(key, journal)
+	leader.Record(true)
+	leader.Put(key, append(journal, "one more"...))
+	patch := patchOf(t, leader)
+
+	for _, base := range [][]byte{bytes.Replace(journal, []byte("step"), []byte("stop"), 1), journal[:100], nil} {
+		follower := open(t, vfs.NewMem())
+		if base != nil {
+			follower.Put(key, base)
+		}
+		require.Equal(t, key, follower.Patch(patch))
+		require.Equal(t, base, follower.Get(key))
+	}
+}
+
+func TestCheckPatchNamesARowThatCameOutDifferently(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	leader := recording(t)
+	for range 100 {
+		// With this many keys, the patch has some of them twice.
+		for range 2000 {
+			writeAtRandom(leader, rng, 500)
+		}
+		patch := patchOf(t, leader)
+		require.Nil(t, leader.CheckPatch(patch))
+
+		row, _ := readRow(patch)
+		wrong := append(bytes.Clone(leader.Get(row.key)), 0)
+		wrong[0] ^= 1
+		leader.Put(row.key, wrong[:max(1, len(wrong)-1)])
+		require.Equal(t, row.key, leader.CheckPatch(patch))
+		leader.TakePatch()
+	}
 }

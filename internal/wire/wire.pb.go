@@ -314,7 +314,7 @@ func (x Greeting_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Greeting_Kind.Descriptor instead.
 func (Greeting_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Call asks something of the leader of a group: a shard, or the catalog.
@@ -1090,6 +1090,92 @@ func (x *Standing) GetTidy() bool {
 	return false
 }
 
+// Comparison reports a replica's digest of a span of keys at a position of the log. Without a
+// position, it asks the leader to have that span compared.
+type Comparison struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            []byte                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Comparison) Reset() {
+	*x = Comparison{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Comparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Comparison) ProtoMessage() {}
+
+func (x *Comparison) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
+func (*Comparison) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Comparison) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Comparison) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Comparison) GetTo() []byte {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Comparison) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Comparison) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Comparison) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // News says how much of the catalog its sender has on disk, and may bring changes.
 type News struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1115,7 +1201,7 @@ type News struct {
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1213,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1226,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *News) GetVersion() uint64 {
@@ -1227,7 +1313,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1325,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1338,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Greeting) GetKind() Greeting_Kind {
@@ -1293,7 +1379,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1391,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1404,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Demand) GetWorkers() []*Workers {
@@ -1340,7 +1426,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1438,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1451,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Workers) GetJobType() string {
@@ -1401,7 +1487,7 @@ type Supply struct {
 
 func (x *Supply) Reset() {
 	*x = Supply{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1499,7 @@ func (x *Supply) String() string {
 func (*Supply) ProtoMessage() {}
 
 func (x *Supply) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1512,7 @@ func (x *Supply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supply.ProtoReflect.Descriptor instead.
 func (*Supply) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Supply) GetJobType() string {
@@ -1465,7 +1551,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1563,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1576,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Report) GetSurvey() uint64 {
@@ -1540,7 +1626,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1638,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1651,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -1691,7 +1777,15 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aSTALLED\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +
 	"\aCURRENT\x10\x02\x12\t\n" +
-	"\x05READY\x10\x03\"\xac\x02\n" +
+	"\x05READY\x10\x03\"\x88\x01\n" +
+	"\n" +
+	"Comparison\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\fR\x02to\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xac\x02\n" +
 	"\x04News\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1748,7 +1842,7 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),           // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),        // 1: millrace.wire.v1.Reply.Status
@@ -1763,38 +1857,39 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*Tail)(nil),             // 10: millrace.wire.v1.Tail
 	(*Entry)(nil),            // 11: millrace.wire.v1.Entry
 	(*Standing)(nil),         // 12: millrace.wire.v1.Standing
-	(*News)(nil),             // 13: millrace.wire.v1.News
-	(*Greeting)(nil),         // 14: millrace.wire.v1.Greeting
-	(*Demand)(nil),           // 15: millrace.wire.v1.Demand
-	(*Workers)(nil),          // 16: millrace.wire.v1.Workers
-	(*Supply)(nil),           // 17: millrace.wire.v1.Supply
-	(*Report)(nil),           // 18: millrace.wire.v1.Report
-	(*Leadership)(nil),       // 19: millrace.wire.v1.Leadership
-	(*api.Response)(nil),     // 20: millrace.v1.Response
-	(*record.Note)(nil),      // 21: millrace.record.v1.Note
-	(*record.Receipt)(nil),   // 22: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil), // 23: millrace.v1.ActivateJobs
-	(*record.Change)(nil),    // 24: millrace.record.v1.Change
-	(*record.Member)(nil),    // 25: millrace.record.v1.Member
-	(*api.Activity)(nil),     // 26: millrace.v1.Activity
+	(*Comparison)(nil),       // 13: millrace.wire.v1.Comparison
+	(*News)(nil),             // 14: millrace.wire.v1.News
+	(*Greeting)(nil),         // 15: millrace.wire.v1.Greeting
+	(*Demand)(nil),           // 16: millrace.wire.v1.Demand
+	(*Workers)(nil),          // 17: millrace.wire.v1.Workers
+	(*Supply)(nil),           // 18: millrace.wire.v1.Supply
+	(*Report)(nil),           // 19: millrace.wire.v1.Report
+	(*Leadership)(nil),       // 20: millrace.wire.v1.Leadership
+	(*api.Response)(nil),     // 21: millrace.v1.Response
+	(*record.Note)(nil),      // 22: millrace.record.v1.Note
+	(*record.Receipt)(nil),   // 23: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil), // 24: millrace.v1.ActivateJobs
+	(*record.Change)(nil),    // 25: millrace.record.v1.Change
+	(*record.Member)(nil),    // 26: millrace.record.v1.Member
+	(*api.Activity)(nil),     // 27: millrace.v1.Activity
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	20, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	21, // 3: millrace.wire.v1.Reply.note:type_name -> millrace.record.v1.Note
-	22, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
-	23, // 5: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	21, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	22, // 3: millrace.wire.v1.Reply.note:type_name -> millrace.record.v1.Note
+	23, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	24, // 5: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
 	2,  // 6: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
 	11, // 7: millrace.wire.v1.Tail.entries:type_name -> millrace.wire.v1.Entry
 	3,  // 8: millrace.wire.v1.Standing.stage:type_name -> millrace.wire.v1.Standing.Stage
-	24, // 9: millrace.wire.v1.News.changes:type_name -> millrace.record.v1.Change
+	25, // 9: millrace.wire.v1.News.changes:type_name -> millrace.record.v1.Change
 	4,  // 10: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	25, // 11: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	13, // 12: millrace.wire.v1.Greeting.news:type_name -> millrace.wire.v1.News
-	16, // 13: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	19, // 14: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	26, // 15: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	26, // 11: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	14, // 12: millrace.wire.v1.Greeting.news:type_name -> millrace.wire.v1.News
+	17, // 13: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	20, // 14: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	27, // 15: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1813,7 +1908,7 @@ func file_millrace_wire_v1_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
