@@ -38,8 +38,8 @@ type group struct {
 
 	readiness readiness
 	recovery  recovery.Machine
-	// soleTicks counts the ticks for which a group's only replica has looked for a later catalog.
-	soleTicks int
+	// awaitedMembers has the nodes that a group's only replica has asked for a later catalog, and waits for.
+	awaitedMembers []uint64
 	// restartLogAt, if set, is where the log goes on from once the store has been reopened.
 	restartLogAt *store.Position
 	run          *run

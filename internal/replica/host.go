@@ -63,8 +63,8 @@ type Config struct {
 	// group that has given up a move. They are called each tick until an Arrangement has the news.
 	Established, Abandoned func(move uint64)
 	// Canvass asks the other nodes for a later catalog. It returns those that may have one,
-	// and whether there is a sign of it.
-	Canvass func() (unsure []uint64, behind bool)
+	// and whether a group's only replica must wait.
+	Canvass func() (unsure []uint64, mustWait bool)
 	// Fatal stops the node.
 	Fatal func(error)
 }

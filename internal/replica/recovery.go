@@ -17,8 +17,6 @@ import (
 const (
 	// inTouchFor is how long a peer counts as in touch after its last frame.
 	inTouchFor = time.Second
-	// soleReplicaTicks is how long a group's only replica waits for silent nodes.
-	soleReplicaTicks = 30
 )
 
 // markRolledBack records in every group's log that the mark has shown the disk to be an older copy.
@@ -72,9 +70,9 @@ func (g *group) advanceRecovery() {
 // soleReplicaMayDecide looks for signs that the disk is from before the group moved on to
 // more nodes. Any of those then has a later catalog, which ends the group here too.
 func (g *group) soleReplicaMayDecide() bool {
-	unsure, behind := g.host.Canvass()
-	g.soleTicks++
-	return !behind && (len(unsure) == 0 || g.soleTicks > soleReplicaTicks)
+	awaited, mustWait := g.host.Canvass()
+	g.awaitedMembers = awaited
+	return !mustWait
 }
 
 // saveRecovery stages what the machine wants stored, and starts Raft once that is durable.
@@ -231,6 +229,9 @@ func (g *group) wait() Wait {
 		w.Reason = fmt.Sprintf("has lost its data, and so have nodes %v, so writes that were acknowledged may be gone; it waits for their disks or for millrace recover", w.Nodes)
 	case state.Cause == recovery.EntriesMissing:
 		w.Reason = fmt.Sprintf("knows of log entries up to %d that no replica has now, so writes that were acknowledged may be gone; it waits for the disks of nodes %v or for millrace recover", w.Needed.Index, w.Nodes)
+	case len(g.awaitedMembers) > 0 && !g.recovery.MayRun():
+		w.Nodes = g.awaitedMembers
+		w.Reason = fmt.Sprintf("cannot prove that its disk is not from before the shard moved to other nodes, and waits to hear from nodes %v", w.Nodes)
 	case len(w.Nodes) == 0:
 		return Wait{}
 	case state.Cause == recovery.AwaitsFounding:

@@ -143,3 +143,29 @@ func TestAFounderRejoinsWithAnOlderDiskThatItHasNotUsedSince(t *testing.T) {
 		})
 	})
 }
+
+// The newcomer dies before it has got a replica, so the founder's disk has everything.
+func TestAnOperatorCanEndAFoundersWaitForADeadNewcomer(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "2-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, movingPlan(seed, 1), func(w *world) {
+			founder, starts := w.nodes[0], w.startWaiters()
+			newcomer := w.join(1)[0]
+			w.must(w.eventually(10*time.Second, func() bool { return len(founder.process.engine.Catalog().Members) > 1 }), "nobody joins")
+			revive := w.stop(record.Kill, newcomer)
+			w.stop(record.Reboot, founder)()
+			w.mustSay(founder, "waits to hear from nodes [2]")
+
+			health, _ := founder.health()
+			for _, r := range health.Replicas {
+				founder.process.engine.AcceptLoss(r.Group, func(_ []uint64, err error) {
+					if err != nil {
+						w.failf("accepting the loss of group %d: %v", r.Group, err)
+					}
+				})
+			}
+			w.mustKeep(starts)
+			revive()
+		})
+	})
+}
