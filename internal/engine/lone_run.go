@@ -19,6 +19,8 @@ type loneRunFile struct {
 	path string
 	// current says that the file needs no new id in this run.
 	current bool
+	// failing says that an attempt to write one has failed, and that this has been logged.
+	failing bool
 }
 
 // read returns zero if there has been no such run.
@@ -63,7 +65,11 @@ func (e *Engine) canvass() (unsure []uint64, mustWait bool) {
 	}
 	run, err := e.loneRun.renew(e.rand.Uint64())
 	if err != nil {
-		e.Fatal(err)
+		// The disk may only be full. The replica asks again at its next tick.
+		if !e.loneRun.failing {
+			e.Logger.Error("this node waits for its disk before it serves", "error", err)
+		}
+		e.loneRun.failing = true
 		return nil, true
 	}
 	e.Self.LoneRun = run

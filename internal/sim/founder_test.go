@@ -169,3 +169,22 @@ func TestAnOperatorCanEndAFoundersWaitForADeadNewcomer(t *testing.T) {
 		})
 	})
 }
+
+func TestALoneNodeThatIsRebootedWithAFullDiskWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "1-node", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 1), func(w *world) {
+			n, starts := w.nodes[0], w.startWaiters()
+			restart := w.stop(record.Reboot, n)
+			end := w.logFault(record.Kill, "a full disk", []*node{n}, nil)
+			restart()
+			w.sleep(300 * time.Millisecond) // It has opened its files, and still listens for members.
+			n.space = space{scarce: true, filling: true}
+			w.sleep(5 * time.Second)
+			n.space = space{}
+			end()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
