@@ -1,6 +1,10 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/bpmn"
+import (
+	"fmt"
+
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
 
 // maxCallDepth ends a process that calls itself without end.
 const maxCallDepth = 1000
@@ -27,7 +31,10 @@ func (r *Runner) enterCall(t *token) *failure {
 	}
 	r.emitStaged()
 	r.emitAbout(t, r.withOwnKey(t, &event{kind: childRequested, name: id}))
-	r.work += len(t.passedDown()) / bytesPerWork // The host is about to copy them.
+	// The variables are taken now. At the end of the step they may be far larger than what it has paid for.
+	variables := t.passedDown()
+	r.passedDown[r.inst.Version] = variables
+	r.work += len(variables) / bytesPerWork
 	r.takeMail()
 	return nil
 }
@@ -39,9 +46,13 @@ func (t *token) passedDown() []byte {
 	return t.variables.document()
 }
 
-// Call describes the child that a ChildWait asks for.
-func (inst *Instance) Call(w *Wait) (_ Caller, process bpmn.Binding, variables []byte) {
-	return Caller{inst.Key, w.ID, w.token.key, inst.Caller.Depth + 1}, w.element.Call.Process, w.token.passedDown()
+// Call describes the child that a ChildWait asks for. The latest step must have opened the wait.
+func (r *Runner) Call(inst *Instance, w *Wait) (_ Caller, process bpmn.Binding, variables []byte) {
+	variables, opened := r.passedDown[w.ID]
+	if !opened {
+		panic(fmt.Sprintf("instance %d: the latest step has not opened the call %d", inst.Key, w.ID))
+	}
+	return Caller{inst.Key, w.ID, w.token.key, inst.Caller.Depth + 1}, w.element.Call.Process, variables
 }
 
 // StartByCall runs an instance without history from its none start event, which it must have.

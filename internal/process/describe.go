@@ -45,13 +45,20 @@ func (t *token) visible() []byte {
 		return t.parent.visible()
 	}
 	var merged store
-	merged.set(t.parent.visible())
+	t.mergeVisible(&merged)
+	return merged.document()
+}
+
+// mergeVisible sets the variables of each scope from the root down to t, so that each is copied once however deep t lies.
+func (t *token) mergeVisible(merged *store) {
+	if t.parent != nil {
+		t.parent.mergeVisible(merged)
+	}
 	merged.set(t.variables.document())
 	if t.loop != nil && t.element.Loop.Results != "" {
 		name := t.element.Loop.Results
 		merged.set(variables.Append(nil, []byte(name), t.lookup(name)))
 	}
-	return merged.document()
 }
 
 // A Summary is what a view shows of an instance.

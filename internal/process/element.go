@@ -111,7 +111,7 @@ func (r *Runner) complete(t *token) {
 func (r *Runner) depart(t *token) {
 	scope := t.parent
 	if f := r.leave(t); f != nil {
-		r.emitAbout(t, r.withKeys(t, f.raised(true)))
+		r.emitAbout(t, r.withKeys(t, r.raised(f, true)))
 	} else {
 		r.settle(scope)
 	}

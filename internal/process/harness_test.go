@@ -94,10 +94,12 @@ type harness struct {
 	bookmark       []byte
 	open           map[uint64]Wait
 	reader         journalReader
+	// passedDown has the variables that each call was opened with.
+	passedDown map[uint64]string
 }
 
 func newHarness(t testing.TB, model *bpmn.Process) *harness {
-	h := &harness{t: t, model: model, now: epoch, businessID: "parcel-1", open: map[uint64]Wait{}}
+	h := &harness{t: t, model: model, now: epoch, businessID: "parcel-1", open: map[uint64]Wait{}, passedDown: map[uint64]string{}}
 	h.reader = journalReader{variables: map[string]json.RawMessage{}, inbox: map[string][][]byte{}}
 	h.runner, h.replayed = NewRunner(h), h.blank()
 	return h
@@ -120,7 +122,11 @@ func exported(w *Wait) Wait {
 	return Wait{ID: w.ID, Kind: w.Kind, OpenedAt: w.OpenedAt, DueAt: w.DueAt, Name: w.Name, CorrelationKey: w.CorrelationKey, JobKey: w.JobKey}
 }
 
-func (h *harness) WaitOpened(_ *Instance, w *Wait) {
+func (h *harness) WaitOpened(inst *Instance, w *Wait) {
+	if w.Kind == ChildWait {
+		_, _, doc := h.runner.Call(inst, w)
+		h.passedDown[w.ID] = string(doc)
+	}
 	require.Zero(h.t, h.open[w.ID].ID)
 	h.open[w.ID] = exported(w)
 }

@@ -24,6 +24,10 @@ const (
 // maxErrorMessage has room for a stack trace.
 const maxErrorMessage = 10_000
 
+// Once the messages of an instance's incidents add up to maxIncidentBytes, further ones are cut to
+// shortErrorMessage. An instance is loaded and snapshotted in one piece, so its size must be bounded.
+const maxIncidentBytes, shortErrorMessage = 4 << 20, 200
+
 // A failure is why an element cannot go on.
 type failure struct{ kind, message string }
 
@@ -43,10 +47,14 @@ func clip(text string, limit int) string {
 	return strings.ToValidUTF8(text[:min(len(text), limit)], "")
 }
 
-func (r *Runner) raise(t *token, f *failure) { r.emitAbout(t, r.withKeys(t, f.raised(false))) }
+func (r *Runner) raise(t *token, f *failure) { r.emitAbout(t, r.withKeys(t, r.raised(f, false))) }
 
-func (f *failure) raised(leaving bool) *event {
-	return &event{kind: incidentRaised, name: f.kind, text: clip(f.message, maxErrorMessage), number: bit(leaving)}
+func (r *Runner) raised(f *failure, leaving bool) *event {
+	limit := maxErrorMessage
+	if r.inst.incidentBytes >= maxIncidentBytes {
+		limit = shortErrorMessage
+	}
+	return &event{kind: incidentRaised, name: f.kind, text: clip(f.message, limit), number: bit(leaving)}
 }
 
 func (inst *Instance) applyIncident(t *token, e *event, now int64) {

@@ -131,6 +131,14 @@ func (inst *Instance) Size() int {
 		len(inst.tokens)*tokenSize + len(inst.waits)*waitSize + len(inst.arrivals)*arrivalSize
 }
 
+// Weight estimates the instance's memory more roughly than Size, but is the same on every replica.
+func (inst *Instance) Weight() int {
+	const elementSize = 200
+	// A store that is larger than its layers can be has an index, and then its bound is exact.
+	rootVariables := max(0, inst.root.variables.bound-maxLayerBytes)
+	return rootVariables + inst.kept + inst.incidentBytes + inst.load()*elementSize
+}
+
 func (inst *Instance) end(state api.State, now int64) {
 	for len(inst.waits) > 0 {
 		inst.closeWait(inst.waits[len(inst.waits)-1])

@@ -19,6 +19,8 @@ type Cause struct {
 	// Brief leaves all that follows the step's own element to a later step. It is for a
 	// caller that has used up its batch, and cannot put the step off.
 	Brief bool
+	// Repeat says that a signal has just been delivered to another wait of the same instance.
+	Repeat bool
 }
 
 // A Receipt lets a shard recognize a repeated request.

@@ -235,3 +235,12 @@ func TestWaitsFollowsStepsRunMeanwhile(t *testing.T) {
 	}
 	require.Equal(t, api.State_COMPLETED, h.live.State)
 }
+
+func TestTheMessagesOfManyIncidentsCannotSwellAnInstance(t *testing.T) {
+	const items = 2000
+	doc := fmt.Sprintf(`{"why":%q,"items":[0%s]}`, strings.Repeat("x", maxErrorMessage), strings.Repeat(",0", items-1))
+	h, _ := started(t, "check: scriptTask; script n =assert(1, false, why); each item =items\nstart -> check", doc)
+	h.hurry(func() {})
+	require.Equal(t, items, h.live.incidents)
+	require.Less(t, len(h.live.Snapshot()), maxIncidentBytes+items*2*shortErrorMessage)
+}

@@ -30,6 +30,9 @@ func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 	if len(t.element.Outputs) == 0 && t.held == nil && t.item == 0 && t.loop == nil {
 		return nil, nil
 	}
+	if len(r.step) > maxStepBytes {
+		return nil, tooMuchWork()
+	}
 	r.scope.reset(t)
 	from, doc := t.parent, t.held
 	var f *failure

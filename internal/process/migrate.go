@@ -82,6 +82,9 @@ func (r *Runner) subscribeAnew(p *plan) *Refusal {
 			return refusal
 		}
 		r.openJoins(t) // The paths that it waited for may be gone.
+		if r.work > maxChangeWork {
+			return refuse(api.Code_TOO_LARGE, "migrating so many active elements at once would take too long: nothing was changed, so try again when some have ended")
+		}
 	}
 	return nil
 }

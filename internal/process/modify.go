@@ -54,20 +54,45 @@ func (r *Runner) rehearsed(inst *Instance, c Cause, change func(*Runner) ([]uint
 	double.Models = inst.Models
 	trial := NewRunner(rehearsal{r.host})
 	trial.begin(double, &c)
-	_, refusal := change(trial)
+	placed, refusal := change(trial)
+	if refusal == nil && len(placed) > 1 {
+		refusal = trial.enterAll(placed)
+	}
 	r.earlierWork += trial.Work() + len(snapshot)/bytesPerWork + inst.load()*elementWork
 	if refusal != nil {
 		return nil, refusal
 	}
 	r.begin(inst, &c)
-	placed, _ := change(r)
+	placed, _ = change(r)
 	for _, id := range placed {
-		// An earlier one may have ended the scope.
-		if t := inst.token(id); t != nil {
-			r.enter(t)
-		}
+		r.enterPlaced(id)
 	}
 	return r.finish(), nil
+}
+
+// enterAll is for a rehearsal. Placed tokens cannot be left for a later step, so it refuses a
+// request that needs more for them than a single element may take.
+func (r *Runner) enterAll(placed []uint64) *Refusal {
+	before := r.work
+	for _, id := range placed {
+		if r.work-before > maxWork {
+			return tooManyActivations()
+		}
+		r.enterPlaced(id)
+	}
+	return nil
+}
+
+func (r *Runner) enterPlaced(id uint64) {
+	// An earlier one may have ended the scope.
+	if t := r.inst.token(id); t != nil {
+		r.enter(t)
+	}
+}
+
+func tooManyActivations() *Refusal {
+	return refuse(api.Code_TOO_LARGE, "activating all these elements at once would take too long or copy too many variables: "+
+		"nothing was changed, so activate them with several modifications")
 }
 
 // A rehearsal uses up none of the host's keys. Its steps are never finished, so the
@@ -77,6 +102,10 @@ type rehearsal struct{ Host }
 func (rehearsal) NextKey(_, last uint64) uint64 { return last + 1 }
 
 func (rehearsal) TaskEnded(*api.UserTask) {}
+
+func (rehearsal) Throw(*Instance, uint64, Thrown) {}
+
+func (rehearsal) Broadcast(*Instance, string, []byte) {}
 
 // subscribe opens the waits of a token that is not entered in the usual way.
 func (r *Runner) subscribe(t *token, catches []*bpmn.Element) *Refusal {
@@ -92,6 +121,9 @@ func (r *Runner) subscribe(t *token, catches []*bpmn.Element) *Refusal {
 
 func (r *Runner) placeAll(activations []*api.Activation) (placed []uint64, refusal *Refusal) {
 	for _, a := range activations {
+		if r.work > maxChangeWork {
+			return nil, tooManyActivations()
+		}
 		if refusal = r.place(a); refusal != nil {
 			refusal.Detail = fmt.Sprintf("%q cannot be activated: %s", a.ElementId, refusal.Detail)
 			return nil, refusal
@@ -107,6 +139,7 @@ func (r *Runner) place(a *api.Activation) *Refusal {
 	if refusal := mayActivate(element, a.Variables, r.inst.Model); refusal != nil {
 		return refusal
 	}
+	r.work += len(r.inst.tokens) / tokensPerWork
 	t, refusal := r.inst.ancestor(element, a.AncestorKey)
 	if refusal != nil {
 		return refusal
@@ -269,6 +302,9 @@ func (r *Runner) terminateAll(doomed, placed []uint64) *Refusal {
 	for _, id := range slices.Compact(scopes) {
 		if scope := inst.token(id); scope != nil {
 			r.openJoins(scope)
+		}
+		if r.work > maxChangeWork {
+			return refuse(api.Code_TOO_LARGE, "terminating all these elements at once would take too long: nothing was changed, so terminate them with several modifications")
 		}
 	}
 	return nil

@@ -18,6 +18,11 @@ const (
 	maxWork = 10 * stepWork
 	// BatchWork is for callers that run many steps in a row; see Runner.Work.
 	BatchWork = 10 * stepWork
+	// maxChangeWork bounds a modification or a migration, which is refused if it needs more.
+	// It leaves room to terminate or migrate an instance that is as wide as maxLoad allows.
+	maxChangeWork = 10 * maxWork
+	// maxStepBytes stops a step in which nested scopes end one after another, each with a large result.
+	maxStepBytes = 4 * api.MaxInstanceVariables
 	// requestWork is forgiven, so that no request pauses an instance by its size alone.
 	requestWork = api.MaxRequestVariables / bytesPerWork
 
@@ -27,6 +32,8 @@ const (
 	feelStepWork   = 10
 	eventWork      = 2
 	bytesPerWork   = 8
+	// tokensPerWork is how many tokens a search passes over for one unit.
+	tokensPerWork = 8
 )
 
 // A Host is the shard around an instance. Its methods must not run steps.
@@ -86,10 +93,12 @@ type Runner struct {
 	scope  expressionScope
 	staged []event
 	writes []write
+	// passedDown has the variables of the calls that this step has opened, by wait.
+	passedDown map[uint64][]byte
 }
 
 // NewRunner returns a runner that reports to host.
-func NewRunner(host Host) *Runner { return &Runner{host: host} }
+func NewRunner(host Host) *Runner { return &Runner{host: host, passedDown: map[uint64][]byte{}} }
 
 // Work returns the work of all steps so far. The difference over some steps is
 // the same on every replica; the total is not.
@@ -102,6 +111,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.step, r.brief = beginStep(r.step, inst.Key, c), c.Brief
 	r.closings.before, inst.closings = inst.Version, &r.closings
 	inst.strait = strait{}
+	clear(r.passedDown)
 }
 
 func (r *Runner) emit(e *event) {

@@ -77,8 +77,7 @@ func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
 		return showLine(u.State.String(), "assignee=", u.Assignee, "users=", strings.Join(u.CandidateUsers, "|"), "groups=", strings.Join(u.CandidateGroups, "|"),
 			"due=", u.DueDate, "followUp=", u.FollowUpDate, "priority=", u.Priority, "form=", u.FormId+u.ExternalFormReference, "headers=", string(u.CustomHeaders))
 	case "call":
-		_, _, doc := s.live.Call(s.waitsAt()[0])
-		return cmp.Or(string(doc), "nothing")
+		return cmp.Or(s.passedDown[s.waitsAt()[0].ID], "nothing")
 	default:
 		doc, err := variables.Normalize([]byte(d.Input))
 		require.NoError(t, err)

@@ -80,6 +80,8 @@ func (r *Runner) spread(scope *token, doc []byte) []write {
 		if scope.variables.empty() {
 			continue
 		}
+		// The entry pays for this, and not the step, whose later expressions would fail for it.
+		r.earlierWork += len(doc) / bytesPerWork
 		var local, rest []byte
 		for name, value := range variables.All(doc) {
 			if scope.variables.get(string(name)) != nil {

@@ -1,6 +1,11 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/bpmn"
+import (
+	"bytes"
+
+	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/variables"
+)
 
 func (r *Runner) awaitSignal(e *event, trigger *bpmn.Trigger) (f *failure) {
 	if e.name, f = r.evaluateName("signal name", trigger.Name); f == nil {
@@ -29,8 +34,31 @@ func (r *Runner) OpenSignalWait(inst *Instance, c Cause, waitID uint64) []byte {
 func (r *Runner) Signal(inst *Instance, c Cause, waitID, signalKey uint64, variables []byte) []byte {
 	w := inst.Wait(waitID)
 	r.begin(inst, &c)
+	if c.Repeat && len(variables) >= minOmitted && r.changesNothing(w, variables) {
+		variables = nil
+	}
 	r.trigger(w, &event{kind: signalReceived, key: signalKey, name: w.Name, variables: variables}, variables, 0)
 	return r.finish()
+}
+
+// minOmitted is the size from which a signal's variables are left out of an event that would only repeat them.
+const minOmitted = 1 << 10
+
+// changesNothing reports whether the end of a wait would write each variable of doc where it has
+// that value already. One signal for thousands of waits would otherwise be journalled as often.
+func (r *Runner) changesNothing(w *Wait, doc []byte) bool {
+	catch := w.element
+	if len(catch.Outputs) > 0 || catch.Kind == bpmn.StartEvent && len(catch.Scope.Inputs) > 0 {
+		return false
+	}
+	r.work += len(doc) / bytesPerWork
+	scope := w.token.scopeFor(catch)
+	for name, value := range variables.All(doc) {
+		if !bytes.Equal(scope.lookup(string(name)), value) {
+			return false
+		}
+	}
+	return true
 }
 
 // enterSignalThrow sends the event's own variables, and does not wait for them to arrive.

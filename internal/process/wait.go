@@ -67,6 +67,9 @@ func (w *Wait) ProcessID() string {
 	return e.ID
 }
 
+// Resumes reports whether the wait is the timer after which a step that was cut short goes on.
+func (w *Wait) Resumes() bool { return w.element.Kind == bpmn.Root }
+
 // Wait returns the wait with an ID, or nil if it is over.
 func (inst *Instance) Wait(id uint64) *Wait {
 	if i, ok := inst.waitIndex(id); ok {

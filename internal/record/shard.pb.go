@@ -2906,6 +2906,8 @@ func (x *Answer) GetDefinition() uint64 {
 // the usual mailbox, with one of each, is a single row.
 type Mailbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Some lanes were not advanced, because a log entry had used up its budget.
+	StartsDue bool `protobuf:"varint,140,opt,name=starts_due,json=startsDue,proto3" json:"starts_due,omitempty"`
 	// The last position given to a message.
 	Last   uint64  `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
 	Newest *Letter `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`
@@ -2949,6 +2951,13 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Mailbox) GetStartsDue() bool {
+	if x != nil {
+		return x.StartsDue
+	}
+	return false
 }
 
 func (x *Mailbox) GetLast() uint64 {
@@ -3514,9 +3523,12 @@ type Broadcast struct {
 	// It is delivered, and is to start its processes when it is announced again.
 	StartsDue bool `protobuf:"varint,32,opt,name=starts_due,json=startsDue,proto3" json:"starts_due,omitempty"`
 	// A shard has declined it, so it can never be acknowledged.
-	Contested     bool `protobuf:"varint,33,opt,name=contested,proto3" json:"contested,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Contested bool `protobuf:"varint,33,opt,name=contested,proto3" json:"contested,omitempty"`
+	// The definitions that it has yet to start, and meanwhile the variables for them.
+	Unstarted      []uint64 `protobuf:"varint,140,rep,packed,name=unstarted,proto3" json:"unstarted,omitempty"`
+	StartVariables []byte   `protobuf:"bytes,141,opt,name=start_variables,json=startVariables,proto3" json:"start_variables,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Broadcast) Reset() {
@@ -3631,6 +3643,20 @@ func (x *Broadcast) GetContested() bool {
 		return x.Contested
 	}
 	return false
+}
+
+func (x *Broadcast) GetUnstarted() []uint64 {
+	if x != nil {
+		return x.Unstarted
+	}
+	return nil
+}
+
+func (x *Broadcast) GetStartVariables() []byte {
+	if x != nil {
+		return x.StartVariables
+	}
+	return nil
 }
 
 // Span is the slots from first to last, inclusive.
@@ -4072,8 +4098,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
-	"definition\"\xdf\x01\n" +
-	"\aMailbox\x12\x12\n" +
+	"definition\"\xff\x01\n" +
+	"\aMailbox\x12\x1e\n" +
+	"\n" +
+	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x122\n" +
 	"\x06newest\x18\x02 \x01(\v2\x1a.millrace.record.v1.LetterR\x06newest\x12\x14\n" +
 	"\x05filed\x18\x03 \x01(\x04R\x05filed\x12.\n" +
@@ -4133,7 +4161,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"review_due\x18\x03 \x01(\bR\treviewDue\x12\x1c\n" +
 	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12\x18\n" +
 	"\achained\x18\x05 \x01(\bR\achained\x12\x16\n" +
-	"\x06relays\x18\x06 \x01(\rR\x06relays\"\xf5\x02\n" +
+	"\x06relays\x18\x06 \x01(\rR\x06relays\"\xbe\x03\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -4152,7 +4180,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"repeatable\x12\x1d\n" +
 	"\n" +
 	"starts_due\x18  \x01(\bR\tstartsDue\x12\x1c\n" +
-	"\tcontested\x18! \x01(\bR\tcontestedJ\x04\b\a\x10\b\"0\n" +
+	"\tcontested\x18! \x01(\bR\tcontested\x12\x1d\n" +
+	"\tunstarted\x18\x8c\x01 \x03(\x04R\tunstarted\x12(\n" +
+	"\x0fstart_variables\x18\x8d\x01 \x01(\fR\x0estartVariablesJ\x04\b\a\x10\b\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\"\xfc\x01\n" +

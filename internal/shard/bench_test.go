@@ -12,7 +12,7 @@ func atBothDepths(b *testing.B, run func(b *testing.B, c *cluster, depth int)) {
 	for _, depth := range []int{0, 100_000} {
 		b.Run(fmt.Sprint("depth=", depth), func(b *testing.B) {
 			c := newDayLongCluster(b)
-			c.shards[0].rows = c.shards[0].store // The checks would be most of the cost.
+			c.shards[0].rows.unmetered = c.shards[0].store // The checks would be most of the cost.
 			run(b, c, depth)
 		})
 	}

@@ -19,6 +19,9 @@ type instanceCache struct {
 	// is dropped whole.
 	young, old  map[uint64]*instance
 	bytes, room int
+	// pinned is set while an entry is applied. The meter charges only once in an entry for a long
+	// instance, so the cache may then grow until it holds all that the entry's budget allows.
+	pinned bool
 }
 
 // shortJournal is in events. A few large ones are soon folded again.
@@ -70,7 +73,7 @@ func (c *instanceCache) add(i *instance) { c.inUse = append(c.inUse, i) }
 // even by a slice of its variables.
 func (c *instanceCache) release() {
 	for _, i := range c.inUse {
-		if i.head.snapshot > 0 || i.head.chunked > shortJournal {
+		if i.long() {
 			c.keep(i)
 		} else if len(c.spare) < maxSpare {
 			c.spare = append(c.spare, i)
@@ -83,10 +86,27 @@ func (c *instanceCache) release() {
 func (c *instanceCache) keep(i *instance) {
 	i.span = nil
 	i.weight, c.young[i.Key] = cap(i.row)+i.Size(), i
-	if c.bytes += i.weight; c.bytes > c.room {
+	c.bytes += i.weight
+	c.evict()
+}
+
+func (c *instanceCache) unpin() {
+	c.pinned = false
+	c.evict()
+}
+
+func (c *instanceCache) evict() {
+	room := c.room
+	if c.pinned {
+		room += Budget.Loaded
+	}
+	if c.bytes > room {
 		c.young, c.old, c.bytes = map[uint64]*instance{}, c.young, 0
 	}
 }
+
+// long reports whether an instance is worth keeping decoded.
+func (i *instance) long() bool { return i.head.snapshot > 0 || i.head.chunked > shortJournal }
 
 func (c *instanceCache) drop(key uint64) {
 	c.take(key)

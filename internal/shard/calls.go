@@ -39,7 +39,7 @@ func (s *Shard) callMail(call *record.Call) *record.Mail {
 }
 
 func (s *Shard) call(inst *process.Instance, w *process.Wait) {
-	caller, binding, variables := inst.Call(w)
+	caller, binding, variables := s.runner.Call(inst, w)
 	m := s.callMail(&record.Call{Caller: callerRecord(caller), BusinessId: inst.BusinessID, Variables: bytes.Clone(variables)})
 	m.Binding = bindingOf(inst, record.Binding_PROCESS, w.Name, binding)
 	if s.meta.Relays&record.ByCall != 0 {

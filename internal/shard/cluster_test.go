@@ -130,8 +130,9 @@ type cluster struct {
 	relays    uint32
 	dmnFiles  []*record.Model
 	schedules []*record.Schedule
-	// committed, if set, sees every commit.
-	committed func(*replica, entry, []Result, *Effects)
+	// committing and committed, if set, are called before and after every commit.
+	committing func(*replica)
+	committed  func(*replica, entry, []Result, *Effects)
 }
 
 func newCluster(t testing.TB) *cluster {
@@ -152,6 +153,9 @@ func (c *cluster) commit(r *replica, commands ...*record.Command) []Result {
 	e := entry{earliest: c.now, latest: c.now + c.doubt}
 	for _, cmd := range commands {
 		e.commands = append(e.commands, marshal(cmd))
+	}
+	if c.committing != nil {
+		c.committing(r)
 	}
 	results, effects := r.apply(e)
 	if c.committed != nil {

@@ -23,7 +23,7 @@ func (s *Shard) dmnFile(key uint64) *dmnFile {
 	if f := s.dmnFiles[key]; f != nil {
 		return f
 	}
-	row := load[record.Model](s.rows, in(tableModel).number(key))
+	row := parse[record.Model](s.rows.unmetered.Get(in(tableModel).number(key)))
 	if row.GetRequirements() == nil {
 		return nil
 	}
@@ -46,7 +46,7 @@ func (s *Shard) askForDecision(inst *process.Instance, w *process.Wait) {
 
 // decide is given the decision's file, unless there is none. A multi-instance can ask
 // for thousands of decisions at once, so those beyond a batch are put off to a later commit.
-func (s *Shard) decide(m *record.Decide, files []uint64) (putOff bool) {
+func (s *Shard) decide(m *record.Decide, files []uint64) (postponed bool) {
 	if s.decisionWork >= process.BatchWork {
 		return true
 	}

@@ -70,6 +70,8 @@ func (s *Shard) broadcast(slot uint32, op *record.Announcement, cmd *record.Comm
 		}
 		if b.StartsDue && len(definitions) > 0 {
 			b = s.startBySignal(first.Key, op, definitions)
+		} else {
+			b = s.continueSignalStarts(first.Key, b)
 		}
 		return s.broadcastResult(first.Key, b)
 	}
@@ -96,6 +98,8 @@ func (s *Shard) broadcast(slot uint32, op *record.Announcement, cmd *record.Comm
 func (s *Shard) broadcastResult(key uint64, b *record.Broadcast) Result {
 	if b.Contested {
 		return contested(key, b)
+	} else if len(b.Unstarted) > 0 {
+		return Result{Key: key, Provisional: true, PutOff: true}
 	} else if b.Unlogged > 0 {
 		return Result{Key: key, Hold: key, Provisional: len(b.Started) > 0}
 	}
@@ -117,10 +121,15 @@ func (s *Shard) saveBroadcast(key uint64, b *record.Broadcast) {
 	s.rows.Put(in(tableBroadcast).key(key), s.encode(b))
 }
 
-func (s *Shard) forgetBroadcast(key uint64) {
+// forgetBroadcast deletes a signal and its id, unless it has processes left to start.
+func (s *Shard) forgetBroadcast(key uint64) bool {
 	b := s.broadcastRow(key)
+	if len(b.Unstarted) > 0 {
+		return false
+	}
 	s.rows.Delete(signalIDKey(b.Name, b.RequestId))
 	s.rows.Delete(in(tableBroadcast).key(key))
+	return true
 }
 
 func (s *Shard) directoryMail(name string, epoch uint64, withdrawn bool) *record.Mail {

@@ -202,6 +202,9 @@ func (s *Shard) releaseInstance(key uint64) {
 
 // published answers a publication. Its holds come one after another, so each has it repeated.
 func (s *Shard) published(cmd *record.Command, b *mailbox, key uint64) Result {
+	if b.StartsDue && !s.continueMessageStarts(key) {
+		return putOff
+	}
 	if !b.Chained && len(cmd.Definitions) == 0 {
 		return Result{Key: key}
 	}

@@ -89,10 +89,20 @@ func (i *instance) beginRow(room []byte) {
 
 // instance returns the instance with this key, or nil. It is valid until the cache is released.
 func (s *Shard) instance(key uint64) *instance {
-	if i := s.instances.get(key); i != nil {
-		return i
+	i := s.instances.get(key)
+	if i == nil {
+		i = s.loadInstance(key)
 	}
-	row := s.rows.Get(in(tableInstance).key(key))
+	if i == nil {
+		s.meter.chargeLoad(0)
+	} else {
+		s.meter.chargeInstance(i)
+	}
+	return i
+}
+
+func (s *Shard) loadInstance(key uint64) *instance {
+	row := s.rows.unmetered.Get(in(tableInstance).key(key))
 	if row == nil {
 		return nil
 	}
@@ -121,7 +131,7 @@ func (s *Shard) fold(i *instance, key uint64) {
 		i.Reset(key, m)
 	} else {
 		var err error
-		i.Instance, err = process.Restore(key, m, bytes.Clone(s.rows.Get(annex(key, annexSnapshot))))
+		i.Instance, err = process.Restore(key, m, bytes.Clone(s.rows.unmetered.Get(annex(key, annexSnapshot))))
 		check(err)
 	}
 	i.Models = s.processOf
@@ -137,7 +147,7 @@ func (s *Shard) fold(i *instance, key uint64) {
 func (s *Shard) loadSpan(i *instance) {
 	i.span = slices.Grow(i.span, int(i.head.span))[:i.head.span]
 	for last, rest := i.head.chunked, i.span; last > i.head.snapshot; {
-		chunk := s.rows.Get(annex(i.Key, annexChunk).number(last))
+		chunk := s.rows.unmetered.Get(annex(i.Key, annexChunk).number(last))
 		at := len(rest) - len(chunk[8:])
 		copy(rest[at:], chunk[8:])
 		last, rest = number(chunk)-1, rest[:at]

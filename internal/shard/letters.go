@@ -174,7 +174,7 @@ func (b *mailbox) offering(msg *record.Message) bool {
 func (s *Shard) forgetMessage(key uint64) bool {
 	msg := s.message(key)
 	b := s.mailboxOf(key, msg)
-	if b.offering(msg) {
+	if b.offering(msg) || b.StartsDue {
 		return false
 	}
 	if b.Newest.GetMessage() == key {

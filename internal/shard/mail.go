@@ -85,13 +85,14 @@ func (s *Shard) deliverLocalMail() {
 	since := s.runner.Work()
 	for next := 0; next < len(s.localMail); next++ {
 		m := s.localMail[next]
-		if s.localQuota == 0 || s.spent(since) {
+		// A signal costs little until it is delivered, and must arrive before the instances that it starts.
+		if s.localQuota == 0 || s.spent(since) && m.Signal == nil {
 			s.file(m)
 			continue
 		}
 		s.localQuota--
 		// What a wait's news is held for is local too, and done within this commit.
-		if result := s.receive(m, nil); result.Hold != 0 && m.Wait == nil {
+		if result := s.receive(m, nil); result.PutOff || result.Hold != 0 && m.Wait == nil {
 			s.file(m)
 		} else {
 			s.confirmed(m, result.Receipt)
@@ -104,6 +105,9 @@ func (s *Shard) deliverLocalMail() {
 
 // receive is given the command that brought the mail, with what its binding names, or nil.
 func (s *Shard) receive(m *record.Mail, cmd *record.Command) (result Result) {
+	if !s.addresseeIsCaughtUp(m) {
+		return putOff
+	}
 	definitions := cmd.GetDefinitions()
 	switch {
 	case m.Wait != nil:
@@ -153,6 +157,36 @@ func (s *Shard) receive(m *record.Mail, cmd *record.Command) (result Result) {
 		result = s.answerThrow(m)
 	}
 	return result
+}
+
+// addresseeIsCaughtUp gives the instance that a mail may move the signals that it is owed, as
+// far as the meter allows. It reports whether the mail can be received now.
+func (s *Shard) addresseeIsCaughtUp(m *record.Mail) bool {
+	if len(s.passes.queue) == 0 {
+		return true
+	}
+	var key uint64
+	switch {
+	case m.Offer != nil:
+		key = m.Offer.Taker.Instance
+	case m.Decide != nil:
+		key = m.Decide.Instance
+	case m.Child != nil:
+		key = m.Child.Caller.Instance
+	case m.Throw.GetTo() != nil:
+		key = m.Throw.To.Instance
+	case m.Throw != nil:
+		key = m.Throw.Thrower
+	case m.Call.GetCancelled():
+		if child := s.rows.Get(callKey(m.Slot, m.Call.Caller)); child != nil {
+			key = number(child)
+		}
+	}
+	if key == 0 {
+		return true
+	}
+	i := s.instance(key)
+	return i == nil || s.catchUp(i)
 }
 
 // Confirmation returns what the sender of a mail is to log once the receiver has.

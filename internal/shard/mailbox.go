@@ -131,9 +131,7 @@ func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 			l.Startable, l.StartCursor = true, b.Last-1
 		}
 	}
-	for _, l := range b.Lanes {
-		s.advance(b, l)
-	}
+	s.advanceLanes(b, key)
 	s.saveMailbox(b)
 	return s.published(cmd, b, key)
 }

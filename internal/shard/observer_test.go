@@ -79,12 +79,12 @@ func newObserver(t testing.TB) *observer {
 func (r *replica) outcome(results []Result, effects *Effects) string {
 	var text strings.Builder
 	for _, result := range results {
-		fmt.Fprintln(&text, result.Code, result.Detail, result.Key, result.Definition.GetKey(), result.Hold)
+		fmt.Fprintln(&text, result.Code, result.Detail, result.Key, result.Definition.GetKey(), result.Hold, result.Cost)
 	}
 	for _, m := range effects.Mail {
 		fmt.Fprintf(&text, "%x\n", marshal(m))
 	}
-	fmt.Fprintln(&text, effects.Jobs, effects.Released, r.Backlog())
+	fmt.Fprintln(&text, effects.Jobs, effects.Released, effects.Cost, r.Backlog())
 	if r.index%32 == 0 {
 		digest, err := r.store.Digest()()
 		require.NoError(r.t, err)

@@ -73,6 +73,9 @@ var sweepOwners = map[byte]owner{
 		decode(argument, &news)
 		return keys.SlotOf(c.Salt, news.CorrelationKey)
 	},
+
+	sweepMessageStarts: argumentKey,
+	sweepSignalStarts:  argumentKey,
 }
 
 // sender returns the slot that a mail in the outbox speaks for.

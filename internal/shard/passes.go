@@ -142,11 +142,15 @@ func (s *Shard) runPasses(limit int) {
 	turn := slices.Clone(s.passes.queue[:min(len(s.passes.queue), limit/firstBatch)])
 	since := s.runner.Work()
 	for _, p := range turn {
+		if s.meter.exhausted() {
+			return
+		}
 		s.runPass(p, limit/len(turn), since)
 	}
 }
 
 func (s *Shard) runPass(p *pass, limit, since int) {
+	s.meter.chargeLoad(len(p.Variables))
 	var owed []uint64
 	visited, finished := 0, true
 	s.rows.Scan(p.Cursor, in(tableSubscription).text(p.Name).end(), func(key, value []byte) bool {
@@ -162,12 +166,12 @@ func (s *Shard) runPass(p *pass, limit, since int) {
 		return true
 	})
 	for _, key := range slices.Compact(owed) {
-		if s.spent(since) {
+		caughtUp := !s.spent(since) && s.catchUp(s.instance(key))
+		s.instances.release()
+		if !caughtUp {
 			p.Cursor, finished = in(tableSubscription).text(p.Name).key(key), false
 			break
 		}
-		s.deliverOwed(s.instance(key))
-		s.instances.release()
 	}
 	p.changed = true
 	if !finished {
@@ -207,32 +211,50 @@ func (s *Shard) reach(signal *record.Signal, instances uint64) *record.Mail {
 	}}
 }
 
-// deliverOwed gives an instance the signals that it is owed, in the order they
-// were logged. Everything that moves an instance calls it first, so nothing
-// overtakes a signal however far off its pass still is.
-func (s *Shard) deliverOwed(i *instance) {
+// catchUp gives an instance the signals that it is owed, in the order they were logged, and
+// reports whether it has had them all. Everything that moves an instance calls it first and waits
+// until it has, so nothing overtakes a signal however far off its pass still is.
+//
+// A multi-instance can have thousands of waits for one signal. catchUp stops when the meter is
+// exhausted, but not before its first delivery. Each wait's row says what that wait has had.
+func (s *Shard) catchUp(i *instance) bool {
 	if len(s.passes.queue) == 0 || !i.Awaits(process.SignalWait) {
-		return
+		return true
 	}
-	// A multi-instance can have thousands of waits for one signal.
 	since := s.runner.Work()
-	if i.HasPending() {
-		s.openHeldWaits(i, since)
+	if i.HasPending() && !s.openHeldWaits(i, since) {
+		return false
 	}
+	delivered := false
 	for p := s.firstOwed(i); p != nil; p = s.firstOwed(i) {
+		// The journal needs the variables only once.
+		repeat := false
+		for w := range i.Waits() {
+			if w.Kind != process.SignalWait || w.Name != p.Name || !p.owes(s.seenBy(i, w)) {
+				continue
+			}
+			if delivered && s.meter.exhausted() {
+				return false
+			}
+			s.deliverSignal(p, i, w, process.Cause{Time: s.meta.Now, RequestID: p.Signal.RequestId, Brief: s.spent(since), Repeat: repeat})
+			delivered = true
+			repeat = true
+		}
 		p.Reached++
 		p.changed = true
-		for w := range i.Waits() {
-			if w.Kind == process.SignalWait && w.Name == p.Name && p.owes(s.seenBy(i, w)) {
-				s.deliverSignal(p, i, w, since)
-			}
-		}
+	}
+	return true
+}
+
+// deliverOwed is catchUp for a command that cannot be put off any more. Those have called catchUp
+// before they changed anything, so it has little or nothing left to do.
+func (s *Shard) deliverOwed(i *instance) {
+	for !s.catchUp(i) {
 	}
 }
 
-func (s *Shard) deliverSignal(p *pass, i *instance, w *process.Wait, since int) {
+func (s *Shard) deliverSignal(p *pass, i *instance, w *process.Wait, cause process.Cause) {
 	s.rows.Put(subscriptionKey(i.Key, w), numberValue(p.Serial))
-	cause := process.Cause{Time: s.meta.Now, RequestID: p.Signal.RequestId, Brief: s.spent(since)}
 	s.record(i, s.runner.Signal(i.Instance, cause, w.ID, p.Signal.Key, p.Variables))
 	if p.Chained && s.hold(i) != 0 {
 		s.rows.Put(openings(p).key(i.Key), []byte{})
@@ -245,13 +267,18 @@ func (s *Shard) seenBy(i *instance, w *process.Wait) uint64 {
 }
 
 func (s *Shard) firstOwed(i *instance) (first *pass) {
+	s.meter.chargeWork(i.Breadth())
 	for w := range i.Waits() {
 		if w.Kind != process.SignalWait || len(s.passes.byName[w.Name]) == 0 {
 			continue
 		}
 		seen := s.seenBy(i, w)
 		for _, p := range s.passes.byName[w.Name] {
-			if p.Signal != nil && p.owes(seen) && (first == nil || p.Serial < first.Serial) {
+			s.meter.chargeWork(1)
+			if first != nil && p.Serial >= first.Serial {
+				break // They are in the order of their serials.
+			}
+			if p.Signal != nil && p.owes(seen) {
 				first = p
 			}
 		}
@@ -259,11 +286,19 @@ func (s *Shard) firstOwed(i *instance) (first *pass) {
 	return first
 }
 
-func (s *Shard) openHeldWaits(i *instance, since int) {
+// openHeldWaits reports false if the meter stopped it, which it does not before the first wait.
+func (s *Shard) openHeldWaits(i *instance, since int) bool {
+	opened := false
 	for w := range i.Waits() {
-		if w.Pending && s.interest(w.Name).Listening {
-			s.rows.Put(subscriptionKey(i.Key, w), numberValue(s.meta.Serial))
-			s.record(i, s.runner.OpenSignalWait(i.Instance, process.Cause{Time: s.meta.Now, Brief: s.spent(since)}, w.ID))
+		if !w.Pending || !s.interest(w.Name).Listening {
+			continue
 		}
+		if opened && s.meter.exhausted() {
+			return false
+		}
+		s.rows.Put(subscriptionKey(i.Key, w), numberValue(s.meta.Serial))
+		s.record(i, s.runner.OpenSignalWait(i.Instance, process.Cause{Time: s.meta.Now, Brief: s.spent(since)}, w.ID))
+		opened = true
 	}
+	return true
 }

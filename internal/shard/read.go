@@ -47,7 +47,7 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 	case *api.Request_GetSignal:
 		if b := s.broadcastRow(op.GetSignal.SignalKey); b != nil {
 			res.Result = &api.Response_Signal{Signal: &api.SignalStatus{
-				Key: op.GetSignal.SignalKey, Name: b.Name, BroadcastAt: b.At, Complete: len(b.Delivering) == 0,
+				Key: op.GetSignal.SignalKey, Name: b.Name, BroadcastAt: b.At, Complete: len(b.Delivering) == 0 && len(b.Unstarted) == 0,
 				Delivered: b.Delivered, Shards: b.Shards, ShardsDone: b.Shards - uint32(len(b.Delivering)),
 			}}
 		}

@@ -27,7 +27,9 @@ func (s *Shard) instanceRequest(cmd *record.Command) Result {
 		return deleted(cmd)
 	}
 
-	s.deliverOwed(i)
+	if !s.catchUp(i) {
+		return putOff
+	}
 	step, refusal := s.run(i.Instance, req, process.Cause{
 		Time:      s.meta.Now,
 		RequestID: req.RequestId,

@@ -93,8 +93,15 @@ type message interface {
 func load[T any, P interface {
 	*T
 	message
-}](rows *store.Store, key []byte) P {
-	value := rows.Get(key)
+}](rows *meteredRows, key []byte) P {
+	return parse[T, P](rows.Get(key))
+}
+
+// parse returns the message in a row, or nil if there is no row.
+func parse[T any, P interface {
+	*T
+	message
+}](value []byte) P {
 	if value == nil {
 		return nil
 	}

@@ -44,8 +44,12 @@ type Result struct {
 	// Hold, if set, is a key that must appear in Effects.Released before the
 	// result may be passed on.
 	Hold uint64
-	// Provisional says that another hold may follow this one, or that there was no time for the work, so the command is to be repeated.
+	// Provisional says that the command is to be repeated: another hold may follow this one, or it is PutOff.
 	Provisional bool
+	// PutOff says that the entry's budget did not suffice for all of the command's work; see meter.go.
+	PutOff bool
+	// Cost is what the command took.
+	Cost Cost
 	// Impatient says that the sender would rather hear of a hold than wait for its end.
 	Impatient bool
 	// NeedsModel, if set, is a definition of the command's that the shard has not
@@ -54,6 +58,9 @@ type Result struct {
 	// Receipt goes back to the sender of a mail.
 	Receipt *record.Receipt
 }
+
+// putOff answers a command for which the entry's budget did not suffice.
+var putOff = Result{Provisional: true, PutOff: true}
 
 // Effects are what the commands of one commit ask of the leader.
 type Effects struct {
@@ -64,6 +71,8 @@ type Effects struct {
 	// Released ends the holds on these keys.
 	Released []uint64
 	Tally    Tally
+	// Cost is what the whole entry took.
+	Cost Cost
 }
 
 // A Shard must be used by one goroutine at a time.
@@ -72,7 +81,8 @@ type Shard struct {
 	// Behaviour is set between commits, at the same place on every replica; see record.Behaviour.
 	Behaviour uint32
 
-	rows   *store.Store
+	rows   *meteredRows
+	meter  *meter
 	meta   *record.Meta
 	runner *process.Runner
 	// processOf is every instance's Models.
@@ -111,8 +121,8 @@ type model struct {
 
 // Open returns the shard that rows hold, which may be none yet.
 func Open(rows *store.Store, config Config) (*Shard, error) {
-	s := &Shard{Config: config, rows: rows, dmnFiles: map[uint64]*dmnFile{}, models: map[uint64]*model{}}
-	if meta := load[record.Meta](rows, in(tableMeta)); meta != nil && meta.Format != format {
+	s := &Shard{Config: config, rows: &meteredRows{unmetered: rows}, dmnFiles: map[uint64]*dmnFile{}, models: map[uint64]*model{}}
+	if meta := parse[record.Meta](rows.Get(in(tableMeta))); meta != nil && meta.Format != format {
 		return nil, fmt.Errorf("the shard is in format %d and this build knows only %d: run a newer build", meta.Format, format)
 	}
 	s.Reload()
@@ -128,7 +138,7 @@ func (s *Shard) Reload() {
 		listener:  s.listener,
 		dmnFiles:  s.dmnFiles,
 		models:    s.models,
-		meta:      load[record.Meta](s.rows, in(tableMeta)),
+		meta:      parse[record.Meta](s.rows.unmetered.Get(in(tableMeta))),
 		instances: newInstanceCache(s.CacheBytes),
 		interests: map[string]*record.Interest{},
 	}
@@ -139,6 +149,8 @@ func (s *Shard) Reload() {
 		s.meta.Generation, s.meta.Block = s.Generation, s.meta.Block+restoreGap
 	}
 	s.runner = process.NewRunner((*indexer)(s))
+	s.meter = newMeter(s.runner)
+	s.rows.meter = s.meter
 	s.processOf = func(key uint64) *bpmn.Process {
 		if m := s.model(key); m != nil {
 			return m.Process
@@ -152,6 +164,8 @@ func (s *Shard) Reload() {
 // latest. Timers fire by the first and are set by the second, so that doubt about
 // the time can only make them late.
 func (s *Shard) Begin(earliest, latest int64) {
+	s.meter.beginEntry()
+	s.instances.pinned = true
 	s.meta.Passed = max(s.meta.Passed, earliest)
 	s.meta.Now = max(s.meta.Now, latest)
 	s.effects = Effects{Mail: s.effects.Mail[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0]}
@@ -162,7 +176,20 @@ func (s *Shard) Begin(earliest, latest int64) {
 }
 
 // Apply runs one command of the commit. It may keep the command's parts, but not the command.
+// Every command passes through here, and is metered.
 func (s *Shard) Apply(cmd *record.Command) Result {
+	s.meter.bill(classOf(cmd))
+	// Work always has an answer, and stops by itself. A model or the settings cost only their own size.
+	if s.meter.exhausted() && cmd.Work == nil && cmd.Model == nil && cmd.Settings == nil {
+		return putOff
+	}
+	before := s.meter.reading()
+	result := s.execute(cmd)
+	result.Cost = s.meter.reading().Minus(before)
+	return result
+}
+
+func (s *Shard) execute(cmd *record.Command) Result {
 	cmd.Definitions = s.startEvents().resolve(cmd)
 	for _, key := range cmd.Definitions {
 		if !s.hasLogged(key) {
@@ -187,6 +214,9 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 		s.install(cmd.Model)
 	case cmd.Schedules != nil:
 		for _, schedule := range cmd.Schedules {
+			if s.meter.exhausted() {
+				break // The leader finds the rest still outdated, and logs them again.
+			}
 			s.reschedule(schedule)
 		}
 	case cmd.StartEvents != nil:
@@ -195,6 +225,10 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 		s.meta.Settings = cmd.Settings
 	default:
 		for _, c := range cmd.Confirmations {
+			if s.meter.exhausted() {
+				result = putOff
+				break
+			}
 			s.confirm(c)
 		}
 	}
@@ -214,17 +248,22 @@ func (s *Shard) work(batch *record.Work) {
 }
 
 // spent reports whether the steps since an earlier reading of the runner's work
-// have used up a batch. Counting them would not do: one can cost as much as thousands.
-func (s *Shard) spent(since int) bool { return s.runner.Work()-since >= process.BatchWork }
+// have used up a batch, or the entry its budget. Counting steps would not do: one can cost as much as thousands.
+func (s *Shard) spent(since int) bool {
+	return s.runner.Work()-since >= process.BatchWork || s.meter.exhausted()
+}
 
 // Commit ends the commit. The effects are valid until the next one begins.
 func (s *Shard) Commit() *Effects {
+	s.meter.bill(shardMail)
 	s.reviewHolds()
 	s.saveChanges()
 	s.saveSweeps()
 	s.savePasses()
 	s.rows.Put(in(tableMeta), s.encode(s.meta))
 	s.effects.Tally.Events, s.effects.Tally.Mail = s.runner.TakeTally(), uint64(len(s.effects.Mail))
+	s.effects.Cost = s.meter.entryCost()
+	s.instances.unpin()
 	return &s.effects
 }
 
@@ -265,7 +304,7 @@ func (s *Shard) install(m *record.Model) {
 }
 
 func (s *Shard) hasLogged(key uint64) bool {
-	return s.models[key] != nil || s.dmnFiles[key] != nil || s.rows.Get(in(tableModel).number(key)) != nil
+	return s.models[key] != nil || s.dmnFiles[key] != nil || s.rows.unmetered.Get(in(tableModel).number(key)) != nil
 }
 
 // model returns a definition that the shard has logged, or nil.
@@ -273,7 +312,7 @@ func (s *Shard) model(key uint64) *model {
 	if m := s.models[key]; m != nil {
 		return m
 	}
-	row := load[record.Model](s.rows, in(tableModel).number(key))
+	row := parse[record.Model](s.rows.unmetered.Get(in(tableModel).number(key)))
 	if row == nil {
 		return nil
 	}

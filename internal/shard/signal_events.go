@@ -39,24 +39,3 @@ func (s *Shard) confirmThrow(m *record.Mail) {
 		s.post(&record.Mail{Slot: m.Slot, Announcement: &record.Announcement{Name: a.Name, RequestId: a.RequestId, Thrower: a.Thrower, Confirmed: true}})
 	}
 }
-
-// startBySignal starts instances on the shard of the signal's name, in the commit that
-// stores the signal unless they were postponed, and returns the broadcast's row.
-func (s *Shard) startBySignal(key uint64, op *record.Announcement, definitions []uint64) *record.Broadcast {
-	// This shard's own subscribers are settled first, so that an instance which goes
-	// on to wait for the name is not owed the signal that started it.
-	s.localQuota += len(s.localMail)
-	s.deliverLocalMail()
-	var started []uint64
-	for _, definition := range definitions {
-		i := s.newInstance(s.anySlot(), s.model(definition))
-		s.createUnasked(i, s.runner.StartBySignal(i.Instance, definition, process.Cause{Time: s.meta.Now, RequestID: op.RequestId}, key, op.Name, op.Variables))
-		started = append(started, i.Key)
-		s.instances.release()
-	}
-	s.deliverLocalMail()
-	b := s.broadcastRow(key)
-	b.Started, b.StartsDue, b.Delivered = started, false, b.Delivered+uint64(len(started))
-	s.rows.Put(in(tableBroadcast).key(key), s.encode(b))
-	return b
-}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/record"
-	"github.com/millrace-io/millrace/internal/store"
 )
 
 // startEventTable says which process definitions each message name and signal name starts.
@@ -27,7 +26,7 @@ import (
 // than that deployment's rows. The table never returns to an earlier version of the catalog,
 // even under a leader whose node has an older copy.
 type startEventTable struct {
-	rows *store.Store
+	rows *meteredRows
 	meta *record.Meta
 }
 

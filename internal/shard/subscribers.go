@@ -31,7 +31,7 @@ func (s *Shard) interest(name string) *record.Interest {
 		if len(s.interests) >= cachedInterests {
 			clear(s.interests)
 		}
-		interest = load[record.Interest](s.rows, in(tableInterest).text(name))
+		interest = parse[record.Interest](s.rows.unmetered.Get(in(tableInterest).text(name)))
 		s.interests[name] = interest
 	}
 	return interest

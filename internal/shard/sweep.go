@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -25,6 +26,9 @@ const (
 	sweepChanges   = 'c' // the last change to go
 	sweepCall      = 'k' // its row
 	sweepReferral  = 'r' // its row
+
+	sweepMessageStarts = 'M' // a message of the mailbox; see many_starts.go
+	sweepSignalStarts  = 'B' // signal
 )
 
 const (
@@ -45,6 +49,11 @@ func (s *Shard) sweepAt(at int64, kind byte, argument []byte) {
 	row := s.sweepRow(due)
 	row.items = binary.AppendUvarint(append(row.items, kind), uint64(len(argument)))
 	row.items = append(row.items, argument...)
+}
+
+// sweepSoon lists an item that is due at once.
+func (s *Shard) sweepSoon(kind byte, argument []byte) {
+	s.sweepAt(s.meta.Passed-second, kind, argument)
 }
 
 // sweepRow returns a row of this commit with room for an item. It tries only the
@@ -69,12 +78,17 @@ func (s *Shard) saveSweeps() {
 
 // runSweeps works through due rows until it has deleted about limit things.
 func (s *Shard) runSweeps(limit int) {
-	for _, key := range s.takeDue(tableSweep, &s.meta.SweepFloor, limit/4) {
-		if limit <= 0 {
+	for _, key := range s.takeDue(tableSweep, &s.meta.SweepFloor, limit/4, nil) {
+		if limit <= 0 || s.meter.exhausted() {
 			s.meta.SweepFloor = int64(number(key[1:]))
 			return
 		}
 		for items := s.rows.Get(key); len(items) > 0; {
+			if s.meter.exhausted() {
+				s.rows.Put(key, bytes.Clone(items))
+				s.meta.SweepFloor = int64(number(key[1:]))
+				return
+			}
 			length, n := binary.Uvarint(items[1:])
 			limit -= 1 + s.sweep(items[0], items[1+n:][:length])
 			items = items[1+n+int(length):]
@@ -105,7 +119,16 @@ func (s *Shard) sweep(kind byte, argument []byte) (deleted int) {
 	case sweepMessage:
 		again = !s.forgetMessage(number(argument))
 	case sweepBroadcast:
-		s.forgetBroadcast(number(argument))
+		again = !s.forgetBroadcast(number(argument))
+	case sweepMessageStarts:
+		if !s.continueMessageStarts(number(argument)) {
+			s.sweepSoon(kind, argument)
+		}
+	case sweepSignalStarts:
+		signal := number(argument)
+		if left := s.continueSignalStarts(signal, s.broadcastRow(signal)).GetUnstarted(); len(left) > 0 {
+			s.sweepSoon(kind, argument)
+		}
 	case sweepHeard:
 		s.forgetHeard(number(argument), argument[8:])
 	case sweepInterest:
@@ -123,7 +146,7 @@ func (s *Shard) sweep(kind byte, argument []byte) (deleted int) {
 		again = deleted == rowsPerItem
 	}
 	if again && deleted > 0 {
-		s.sweepAt(s.meta.Passed-second, kind, argument)
+		s.sweepSoon(kind, argument)
 	} else if again {
 		s.sweepAt(s.meta.Now+second, kind, argument)
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
 )
@@ -23,31 +24,77 @@ func (s *Shard) setTimer(inst *process.Instance, w *process.Wait) {
 	s.meta.TimerFloor = min(s.meta.TimerFloor, max(w.DueAt, w.OpenedAt))
 }
 
+// manySignalWaits is the number beyond which a timer does not bring its instance the signals that
+// it is owed. That could take many entries, and all later timers would wait behind it.
+const manySignalWaits = 64
+
+// fireTimers fires up to limit due timers. It passes over those of an instance that is in the
+// middle of a long delivery of signals: they stay due until the signals' passes are through with it.
 func (s *Shard) fireTimers(limit int, postponeStarts bool) {
 	since := s.runner.Work()
-	for _, row := range s.takeDue(tableTimer, &s.meta.TimerFloor, limit) {
+	var passedOver []uint64
+	firstLeft := int64(Never)
+	rows := s.takeDue(tableTimer, &s.meta.TimerFloor, limit, nil)
+	for len(rows) > 0 {
+		row := rows[0]
+		key, _ := instanceAndWait(row)
+		dueAt := int64(number(row[1:]))
 		if s.spent(since) {
-			s.meta.TimerFloor = int64(number(row[1:]))
-			return
+			firstLeft = min(firstLeft, dueAt)
+			break
 		}
-		key, waitID := instanceAndWait(row)
-		late := s.meta.Now - int64(number(row[1:]))
-		if isScheduleTimer(key) && postponeStarts {
+		fired := s.fireTimer(row, postponeStarts)
+		s.instances.release()
+		rows = rows[1:]
+		limit--
+		if !fired {
+			// The instance may have enough timers to fill the batch, so the batch is drawn again without them.
+			passedOver = append(passedOver, key)
+			firstLeft = min(firstLeft, dueAt)
+			s.meta.TimerFloor = min(s.meta.TimerFloor, dueAt)
+			rows = s.takeDue(tableTimer, &s.meta.TimerFloor, limit, passedOver)
+		}
+	}
+	s.meta.TimerFloor = min(s.meta.TimerFloor, firstLeft)
+}
+
+// fireTimer reports false if the timer has to wait for the signals that its instance is owed.
+func (s *Shard) fireTimer(row rowKey, postponeStarts bool) bool {
+	key, waitID := instanceAndWait(row)
+	late := s.meta.Now - int64(number(row[1:]))
+	if isScheduleTimer(key) {
+		if postponeStarts {
 			s.postponeSchedule(row, waitID)
-		} else if isScheduleTimer(key) {
+		} else {
 			s.effects.Tally.fired(late)
 			s.fireSchedule(row, waitID)
-		} else if i := s.awake(key); i != nil && i.Wait(waitID) != nil { // An earlier timer or a signal may have cancelled it.
-			s.effects.Tally.fired(late)
-			s.record(i, s.runner.FireTimer(i.Instance, process.Cause{Time: s.meta.Now}, waitID))
 		}
-		s.instances.release()
+		return true
 	}
+	i := s.instance(key)
+	if i == nil {
+		return true
+	}
+	longDelivery := len(s.passes.queue) > 0 && i.Count(process.SignalWait) > manySignalWaits && s.firstOwed(i) != nil
+	caughtUp := !longDelivery && s.catchUp(i)
+	switch w := i.Wait(waitID); {
+	case w == nil: // An earlier timer or a signal has cancelled it.
+	case caughtUp:
+		s.effects.Tally.fired(late)
+		s.record(i, s.runner.FireTimer(i.Instance, process.Cause{Time: s.meta.Now}, waitID))
+	case w.Resumes() && late >= second:
+		// The instance only pauses again. A timer that stayed due would make the shard look late, and refuse starts.
+		s.record(i, s.runner.FireTimer(i.Instance, process.Cause{Time: s.meta.Now, Brief: true}, waitID))
+		return false
+	default:
+		return false
+	}
+	return true
 }
 
 // takeDue returns the keys of up to limit due rows of a table that is ordered by
-// time, and raises floor to the time of the next. The caller deletes them.
-func (s *Shard) takeDue(table byte, floor *int64, limit int) []rowKey {
+// time, and raises floor to the time of the next. The caller deletes them. It leaves out the timers of some instances.
+func (s *Shard) takeDue(table byte, floor *int64, limit int, leftOut []uint64) []rowKey {
 	if *floor > s.meta.Passed {
 		return nil
 	}
@@ -58,6 +105,11 @@ func (s *Shard) takeDue(table byte, floor *int64, limit int) []rowKey {
 		if at := int64(number(key[1:])); at > s.meta.Passed || len(due) == limit {
 			*floor = at
 			return false
+		}
+		if len(leftOut) > 0 {
+			if instance, _ := instanceAndWait(key); slices.Contains(leftOut, instance) {
+				return true
+			}
 		}
 		due = append(due, append(rowKey(nil), key...))
 		return true

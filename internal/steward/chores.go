@@ -30,12 +30,15 @@ type chores struct {
 	// working says that a round is under way, and alarm when one is next due.
 	working bool
 	alarm   int64
+	// restUntil is back-pressure: no round is proposed before it, and a tick looks again.
+	restUntil time.Duration
 	// batches is the size of the next round.
 	batches int
 
 	// The round under way: when it was proposed, and how long it has run.
 	proposed time.Duration
 	ran      time.Duration
+	cost     shard.Cost
 	// What its latest batch left behind.
 	left leftover
 
@@ -58,7 +61,7 @@ func (l leftover) urgent() bool { return l.lateness > 0 || l.deliveries }
 
 // work proposes the next round if one is due, or sets an alarm for it.
 func (c *chores) work() {
-	if c.working {
+	if c.working || c.Runtime.Now() < c.restUntil {
 		return
 	}
 	// These go first, so that no timer fires of a version that this node knows to be replaced.
@@ -82,7 +85,7 @@ func (c *chores) work() {
 	if c.left.sweeps && !c.left.urgent() {
 		batch.Sweeps = sweepsPerBatch
 	}
-	c.proposed, c.ran = c.Runtime.Now(), 0
+	c.proposed, c.ran, c.cost = c.Runtime.Now(), 0, shard.Cost{}
 	for range c.batches - 1 {
 		c.propose(&record.Command{Work: batch}, func(bool) {})
 	}
@@ -116,6 +119,11 @@ func (c *chores) apply(at replica.Stamp, cmd *record.Command) shard.Result {
 	began := c.Runtime.Now()
 	result := c.shard.Apply(cmd)
 	c.ran += c.Runtime.Now() - began
+	c.cost = c.cost.Plus(result.Cost)
+	if c.cost.Written >= shard.Budget.Written && c.seat.BackedUp() {
+		// Rounds like this one would fill the memory faster than checkpoints empty it.
+		c.restUntil = began + tick
+	}
 	backlog := c.shard.Backlog()
 	c.left = leftover{
 		lateness:   max(0, at.Earliest-backlog.NextTimer),

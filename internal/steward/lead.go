@@ -102,6 +102,9 @@ func (l *lead) committed(at replica.Stamp, results []shard.Result, replies []rep
 	for i, reply := range replies {
 		// A hold can begin and end within one commit.
 		switch r := results[i]; {
+		case r.PutOff && l.seat.BackedUp():
+			// Its repeat may write another budget's worth, so that must wait for the checkpoints.
+			l.loop.After(tick, func() { reply(replyTo(r)) })
 		case r.Hold == 0 || !l.shard.Holds(r.Hold):
 			reply(replyTo(r))
 		case r.Impatient:

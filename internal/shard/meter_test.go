@@ -1,0 +1,306 @@
+package shard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime/metrics"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// The bounds on one entry. They are measured beside the meter, so that they also catch work
+// which it does not see. Allocation stands in for time, which a test cannot rely on. It is
+// that of the whole process, so no test here may run in parallel.
+const (
+	maxAllocatedPerEntry = 400 << 20
+	maxStoredPerEntry    = 48 << 20
+)
+
+func allocated() int {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(sample)
+	return int(sample[0].Value.Uint64())
+}
+
+// newBoundedCluster returns a cluster that fails the test when an entry exceeds the bounds.
+func newBoundedCluster(t testing.TB) *cluster {
+	c := newDayLongCluster(t)
+	var allocatedBefore, storedBefore int
+	c.committing = func(r *replica) {
+		allocatedBefore = allocated()
+		storedBefore = r.store.DirtyBytes()
+	}
+	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
+		require.Less(t, allocated()-allocatedBefore, maxAllocatedPerEntry, "bytes allocated by one entry")
+		require.Less(t, r.store.DirtyBytes()-storedBefore, maxStoredPerEntry, "bytes stored by one entry")
+		require.Less(t, effects.Cost.Work, 4*Budget.Work, "work of one entry")
+		if r.store.DirtyBytes() > 64<<20 {
+			r.checkpoint()
+		}
+	}
+	return c
+}
+
+func padded(name string, size int) []byte {
+	return fmt.Appendf(nil, `{%q:"%s"}`, name, strings.Repeat("x", size))
+}
+
+const nearlyMaximal = api.MaxRequestVariables - 2000
+
+// insist repeats a command, as a router does, until it has its answer.
+func (c *cluster) insist(cmd *record.Command) Result {
+	for range 10_000 {
+		if result := c.submit(cmd); !result.Provisional {
+			return result
+		}
+	}
+	c.t.Fatal("the command is put off for ever")
+	return Result{}
+}
+
+func activate(instance uint64, element string, times int) *api.Request {
+	activations := slices.Repeat([]*api.Activation{{ElementId: element}}, times)
+	return &api.Request{Op: &api.Request_Modify{Modify: &api.Modify{InstanceKey: instance, Activate: activations}}}
+}
+
+func (c *cluster) countEvents(key uint64, eventType string) (n int) {
+	for _, e := range c.journal(key, 1) {
+		if e.Type == eventType {
+			n++
+		}
+	}
+	return n
+}
+
+func TestActivationsThatCopyTooMuchAreRefusedWhole(t *testing.T) {
+	c := newBoundedCluster(t)
+	c.deploy("p", "ship: callActivity; call child\nstart -> ship -> end")
+	key := c.must("r", "k1", start("p", "", padded("v", nearlyMaximal)))
+	version := c.version(key)
+	require.Equal(t, api.Code_TOO_LARGE, c.submit(c.command("many", "", activate(key, "ship", 200))).Code)
+	require.Equal(t, version, c.version(key))
+	c.must("few", "", activate(key, "ship", 3))
+
+	instructed := start("p", "", padded("v", nearlyMaximal))
+	instructed.GetStart().StartBefore = slices.Repeat([]string{"ship"}, 200)
+	require.Equal(t, api.Code_TOO_LARGE, c.submit(c.command("instructed", "k1", instructed)).Code)
+
+	small := c.must("small", "k1", start("p", "", nil))
+	c.must("many", "", activate(small, "ship", 1000))
+	require.Equal(t, 1001, c.home(small).instance(small).Count(process.ChildWait))
+}
+
+func TestCallsDoNotCopyVariablesThatGrowLaterInTheirStep(t *testing.T) {
+	c := newBoundedCluster(t)
+	c.deploy("p", `
+ship: callActivity; call child
+grow: scriptTask; script v =string join(for i in 1..100 return part)
+`+strings.Repeat("start -> ship\n", 120)+"start -> grow")
+	c.must("r", "k1", start("p", "", padded("part", 5000)))
+	require.Len(t, c.shards[0].outbox(), 120)
+}
+
+// awaitingPort starts an instance that waits for the signal s1 many times, each with a deadline.
+func (c *cluster) awaitingPort(waits int, mapping string) uint64 {
+	c.deploy("fleet", `
+each: subProcess; each n =items
+  wait: intermediateCatchEvent; signal s1`+mapping+`
+  inner-start -> wait -> inner-end
+late: boundaryEvent; on each; duration PT1S
+start -> each -> end`)
+	key := c.must("r", "k1", start("fleet", "", []byte(`{"items":[0`+strings.Repeat(",0", waits-1)+`]}`)))
+	c.settle()
+	return key
+}
+
+func TestALargeSignalForManyWaitsOfOneInstanceIsSpreadOverEntries(t *testing.T) {
+	const waits = 200
+	for name, mapping := range map[string]string{"plain": "", "mapped": "; output n =1"} {
+		t.Run(name, func(t *testing.T) {
+			c := newBoundedCluster(t)
+			c.deploy("bystander", "nap: intermediateCatchEvent; duration PT2S\nstart -> nap -> end")
+			bystander := c.must("b", "k1", start("bystander", "", nil))
+			key := c.awaitingPort(waits, mapping)
+			signal := c.must("g", "", broadcast("s1", padded("notice", nearlyMaximal)))
+
+			c.now += 2 * second
+			c.commit(c.shards[0], work(512, 512, 0))
+			require.Equal(t, api.State_COMPLETED, c.describe(bystander).Summary.State, "another instance's timer does not wait")
+			require.True(t, c.submit(c.command("set", "", set(key, numbered(1)))).PutOff, "no request overtakes the signal")
+
+			c.settle()
+			require.Equal(t, waits, c.countEvents(key, "SIGNAL_RECEIVED"), "nor does the instance's own deadline")
+			require.EqualValues(t, 1, c.signalStatus(signal).Delivered)
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+func TestASignalForManyWaitsIsNotJournalledForEach(t *testing.T) {
+	c := newBoundedCluster(t)
+	key := c.awaitingPort(200, "")
+	doc := padded("notice", 100_000)
+	c.must("g", "", broadcast("s1", doc))
+	c.settle()
+	journalled := 0
+	for _, e := range c.journal(key, 1) {
+		journalled += len(e.Variables)
+	}
+	require.Less(t, journalled, 5*len(doc))
+	require.Contains(t, string(c.describe(key).Variables), string(doc[1:len(doc)-1]))
+}
+
+func TestOneMessageOrSignalStartsManyProcessesOverSeveralEntries(t *testing.T) {
+	const processes = 60
+	doc := padded("v", nearlyMaximal)
+	for name, test := range map[string]struct {
+		trigger string
+		request func() *api.Request
+	}{
+		"message":         {"message item", func() *api.Request { return publish("item", "k1", 0, doc) }},
+		"keyless message": {"message item", func() *api.Request { return publish("item", "", 0, doc) }},
+		"signal":          {"signal s1", func() *api.Request { return broadcast("s1", doc) }},
+	} {
+		for _, repeated := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/repeated=", repeated), func(t *testing.T) {
+				c := newBoundedCluster(t)
+				if !repeated {
+					c.configure(0, time.Hour) // The message must outlast its window until it has started all.
+				}
+				for n := range processes {
+					c.deploy(fmt.Sprint("p", n), "start: startEvent; "+test.trigger+"\nstart -> end")
+				}
+				cmd := c.command("r", "", test.request())
+				require.True(t, c.submit(cmd).Provisional, "it is not answered before all have started")
+				if repeated {
+					require.Equal(t, api.Code_OK, c.insist(cmd).Code)
+				} else {
+					c.now += minute
+					c.settle()
+				}
+				require.Len(t, c.owner(cmd.Slot).listAll(), processes)
+				c.mustLeaveNothing()
+			})
+		}
+	}
+}
+
+func TestAnEntryOfManyCostlyRequestsPutsSomeOffAndStillFiresTimers(t *testing.T) {
+	c := newBoundedCluster(t)
+	c.deploy("bystander", "nap: intermediateCatchEvent; duration PT1S\nstart -> nap -> end")
+	c.deploy("p", "wait: task"+costlyStep)
+	bystander := c.must("b", "k1", start("bystander", "", nil))
+	var pending []*record.Command
+	for n := range 200 {
+		pending = append(pending, c.command(fmt.Sprint(n), "k1", start("p", "", nil)))
+	}
+	c.now += second
+	for len(pending) > 0 {
+		results := c.commit(c.shards[0], append(slices.Clone(pending), work(512, 0, 0))...)
+		require.Equal(t, api.State_COMPLETED, c.describe(bystander).Summary.State)
+		done := slices.IndexFunc(results, func(r Result) bool { return r.PutOff })
+		if done < 0 {
+			break
+		}
+		require.Positive(t, done)
+		pending = pending[done:]
+	}
+	require.Len(t, c.shards[0].listAll(), 201)
+}
+
+func TestSweepsOfLargeRowsAreSpreadOverEntries(t *testing.T) {
+	c := newBoundedCluster(t)
+	c.deploy("p", "start -> end")
+	for n := range 60 {
+		var commands []*record.Command
+		for m := range 3 {
+			commands = append(commands, c.command(fmt.Sprint(n, "/", m), "k1", start("p", "", padded("v", nearlyMaximal))))
+		}
+		c.commit(c.shards[0], commands...)
+	}
+	c.mustLeaveNothing()
+}
+
+// amplifiers are elements that make much work of a small input. They use the variables big and items.
+var amplifiers = []string{
+	"callActivity; call child",
+	"callActivity; call child; input copy =big",
+	"intermediateCatchEvent; signal s1",
+	"intermediateCatchEvent; signal s1; output n =count(for i in 1..3000 return i)",
+	"intermediateThrowEvent; signal s2; input copy =big",
+	"receiveTask; message item k1",
+	"scriptTask; script copy =big",
+	"scriptTask; script n =count(for i in 1..10000 return i)",
+	"scriptTask; script n =assert(false, false, big)",
+	"serviceTask; job work; input copy =big",
+	"intermediateCatchEvent; duration PT1S; output copy =big",
+}
+
+// FuzzEntryIsBounded combines amplifiers, wide models, large variables and packed entries at
+// random. The cluster checks the bounds on each entry.
+func FuzzEntryIsBounded(f *testing.F) {
+	for seed := range uint64(12) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		anyOf := func(choices ...int) int { return choices[random.IntN(len(choices))] }
+		big := func() []byte { return padded("big", anyOf(10, 50_000, nearlyMaximal-10_000, nearlyMaximal-10_000)) }
+		c := newBoundedCluster(t)
+		c.deploy("child", "start -> end")
+		for n := range anyOf(0, 0, 80) {
+			trigger := []string{"message item", "signal s1", "signal s2"}[random.IntN(3)]
+			c.deploy(fmt.Sprint("started", n), "start: startEvent; "+trigger+"\nstart -> end")
+		}
+		c.deploy("p", fmt.Sprintf("each: subProcess; each n =items\n  a: %s\n  inner-start -> a\nb: %s\nstart -> each\n%s",
+			amplifiers[random.IntN(len(amplifiers))], amplifiers[random.IntN(len(amplifiers))], strings.Repeat("start -> b\n", anyOf(1, 200))))
+		items := `{"items":[0` + strings.Repeat(",0", anyOf(0, 300, 3000)) + "],"
+		newStart := func() *api.Request { return start("p", "", append([]byte(items), big()[1:]...)) }
+		key := c.must("first", "k1", newStart())
+
+		r := c.shards[0]
+		for round := range 8 {
+			var commands []*record.Command
+			for size := 0; size < 512<<10 && len(commands) < 100; {
+				req := []func() *api.Request{
+					newStart,
+					func() *api.Request { return activate(key, "b", anyOf(1, 5, 1000)) },
+					func() *api.Request { return broadcast("s1", big()) },
+					func() *api.Request { return publish("item", "k1", hour, big()) },
+					func() *api.Request {
+						return set(key, padded(fmt.Sprint("v", random.IntN(3)), anyOf(10, nearlyMaximal)))
+					},
+				}[random.IntN(5)]()
+				commands = append(commands, c.command(fmt.Sprint(round, "/", len(commands)), "k1", req))
+				size += req.SizeVT()
+			}
+			c.commit(r, commands...)
+			c.commit(r, slices.Repeat([]*record.Command{work(512, 256, 256)}, 16)...)
+			c.deliverSome(8 + round)
+			c.now += second
+		}
+		c.commit(r, c.command("last", "", cancel(key)))
+	})
+}
+
+// deliverSome has each shard log some mail of each other shard, without confirming it.
+func (c *cluster) deliverSome(limit int) {
+	for _, from := range c.shards {
+		for _, to := range c.shards {
+			var commands []*record.Command
+			from.Outbox(to.Slots, nil, func(m *record.Mail) bool {
+				commands = append(commands, c.bound(m))
+				return len(commands) < limit
+			})
+			c.commit(to, commands...)
+		}
+	}
+}
