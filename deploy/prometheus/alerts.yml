@@ -9,6 +9,19 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} has no leader, so its instances stand still."
 
+      - alert: MillraceReplicaHalted
+        expr: millrace_replica_halted == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped applying group {{ $labels.group }} because of a panic. Its /readyz says what to do."
+
+      - alert: MillraceReplicaPanics
+        expr: increase(millrace_replica_panics_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} has met a bug on {{ $labels.instance }}. The node's log has the stack."
+
       - alert: MillraceReplicaWaits
         expr: millrace_replica_waiting == 1
         for: 2m

@@ -49,6 +49,24 @@ tests:
           - exp_labels: {job: millrace, group: "2", severity: page}
             exp_annotations: {summary: "The replicas of group 2 have different rows, and no quorum has settled which are right."}
 
+  - name: a panic that passes is a warning, and a halt pages
+    interval: 15s
+    input_series:
+      - {series: 'millrace_replica_panics_total{instance="a", group="1"}', values: "0x3 1x12 3x20"}
+      - {series: 'millrace_replica_halted{instance="a", group="1"}', values: "0x16 1x20"}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: MillraceReplicaHalted}
+      - eval_time: 3m
+        alertname: MillraceReplicaPanics
+        exp_alerts:
+          - exp_labels: {instance: a, group: "1", severity: warning}
+            exp_annotations: {summary: "Group 1 has met a bug on a. The node's log has the stack."}
+      - eval_time: 6m
+        alertname: MillraceReplicaHalted
+        exp_alerts:
+          - exp_labels: {instance: a, group: "1", severity: page}
+            exp_annotations: {summary: "a has stopped applying group 1 because of a panic. Its /readyz says what to do."}
+
   - name: one late timer among many
     interval: 1m
     input_series:

@@ -3,9 +3,14 @@ package engine
 import (
 	"errors"
 
+	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/catalog"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/router"
 	"github.com/millrace-io/millrace/internal/steward"
+	"github.com/millrace-io/millrace/internal/wire"
 )
 
 // These are for an operator, and speak of this node alone. Each is safe on any
@@ -80,6 +85,23 @@ func (e *Engine) AcceptLoss(group uint64, done func(silent []uint64, err error))
 			done(e.host.AcceptLoss(group))
 		}
 	})
+}
+
+// SetAside has a shard do without a command or an instance that makes it panic. Unlike the others
+// here it acts on the whole shard, whichever nodes hold it. It is safe to repeat.
+func (e *Engine) SetAside(shard uint64, order *record.SetAside, done func(*api.Response)) {
+	switch m := e.copy.Map(); {
+	case !e.member.Load():
+		done(api.Failure(api.Code_UNAVAILABLE, "%v", errNoCluster))
+	case m.HoldsCatalog(shard) || m.Placement(shard) == nil:
+		done(noSuchShard(shard))
+	case (order.Command == 0) == (order.Instance == 0):
+		done(api.Failure(api.Code_INVALID_ARGUMENT, "name either a command or an instance"))
+	case order.Instance != 0 && !catalog.Slots(m.Placement(shard)).Contains(keys.Slot(order.Instance)):
+		done(api.Failure(api.Code_INVALID_ARGUMENT, "instance %d does not belong to shard %d", order.Instance, shard))
+	default:
+		e.send(router.Shard(shard), wire.Call_OVERRIDE, marshal(&record.Command{SetAside: order}), e.Runtime.Now()+router.Patience, done)
+	}
 }
 
 // EndPolls answers the workers that wait for jobs, so that the node can stop without

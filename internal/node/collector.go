@@ -77,6 +77,8 @@ func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.counter("replica_differences_total", "Times that this replica found its rows to differ from another's.", float64(r.Differences))
 	s.counter("replica_outvoted_total", "Times that this replica was rebuilt because a quorum had other rows.", float64(r.Outvoted))
 	s.gauge("replica_differs", "Whether this replica knows of a difference that is not settled.", oneIf(r.Agreement != replica.Agreeing))
+	s.gauge("replica_halted", "Whether this replica has stopped applying its log because of a panic.", oneIf(r.Halted))
+	s.counter("replica_panics_total", "Panics on this replica's apply loop.", float64(r.Panics))
 	s.gauge("replica_term", "The Raft term.", float64(r.Term))
 	s.gauge("replica_applied_index", "The last entry applied.", float64(r.Applied))
 	s.counter("replica_patched_entries_total", "Entries for which a follower took its leader's rows instead of running them.", float64(r.Patched))

@@ -12,6 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/console"
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/record"
 	"github.com/millrace-io/millrace/internal/steward"
 )
 
@@ -93,5 +94,12 @@ func (s self) AcceptLoss(ctx context.Context, shard uint64) (rest.AcceptedLoss, 
 func (s self) SteerView(ctx context.Context, shard uint64, order string) (rest.ViewStatus, error) {
 	return await(ctx, func(done func(rest.ViewStatus, error)) {
 		s.engine.SteerView(shard, steward.ViewOrder(order), func(status steward.ViewStatus, err error) { done(rest.ViewStatus(status), err) })
+	})
+}
+
+func (s self) SetAside(ctx context.Context, shard uint64, what rest.SetAside) (*api.Response, error) {
+	return await(ctx, func(done func(*api.Response, error)) {
+		order := &record.SetAside{Command: uint64(what.Command), Instance: uint64(what.Instance)}
+		s.engine.SetAside(shard, order, func(response *api.Response) { done(response, nil) })
 	})
 }

@@ -73,7 +73,7 @@ func (x Binding_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Binding_Type.Descriptor instead.
 func (Binding_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10, 0}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Binding_Kind int32
@@ -130,7 +130,7 @@ func (x Binding_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Binding_Kind.Descriptor instead.
 func (Binding_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10, 1}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11, 1}
 }
 
 // Command is one change to a shard. Exactly one of its parts is set.
@@ -161,6 +161,7 @@ type Command struct {
 	Settings      *Settings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
 	Schedules     []*Schedule     `protobuf:"bytes,31,rep,name=schedules,proto3" json:"schedules,omitempty"`
 	StartEvents   *StartEvents    `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
+	SetAside      *SetAside       `protobuf:"bytes,140,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +304,13 @@ func (x *Command) GetSchedules() []*Schedule {
 func (x *Command) GetStartEvents() *StartEvents {
 	if x != nil {
 		return x.StartEvents
+	}
+	return nil
+}
+
+func (x *Command) GetSetAside() *SetAside {
+	if x != nil {
+		return x.SetAside
 	}
 	return nil
 }
@@ -555,6 +563,59 @@ func (x *Fence) GetSlots() []uint32 {
 	return nil
 }
 
+// SetAside is an operator's order to do without a command, named by its identity, or an instance.
+type SetAside struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Command       uint64                 `protobuf:"fixed64,1,opt,name=command,proto3" json:"command,omitempty"`
+	Instance      uint64                 `protobuf:"fixed64,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAside) Reset() {
+	*x = SetAside{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAside) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAside) ProtoMessage() {}
+
+func (x *SetAside) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
+func (*SetAside) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SetAside) GetCommand() uint64 {
+	if x != nil {
+		return x.Command
+	}
+	return 0
+}
+
+func (x *SetAside) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
 // Note is an entry for a group's replicas themselves, and the row that sums those up.
 type Note struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -570,7 +631,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +643,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +656,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Note) GetBehaviour() uint32 {
@@ -641,7 +702,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +714,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +727,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Work) GetTimers() uint32 {
@@ -710,7 +771,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +783,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +796,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Model) GetDefinition() *api.Definition {
@@ -776,7 +837,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +849,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +862,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetDedupWindow() int64 {
@@ -857,7 +918,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +930,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +943,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mail) GetSlot() uint32 {
@@ -1033,7 +1094,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1106,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1119,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Binding) GetKind() Binding_Kind {
@@ -1107,7 +1168,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1180,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1193,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Decide) GetInstance() uint64 {
@@ -1163,7 +1224,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1236,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1249,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Caller) GetInstance() uint64 {
@@ -1232,7 +1293,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1305,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1318,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Call) GetCaller() *Caller {
@@ -1304,7 +1365,7 @@ type ChildNews struct {
 
 func (x *ChildNews) Reset() {
 	*x = ChildNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1377,7 @@ func (x *ChildNews) String() string {
 func (*ChildNews) ProtoMessage() {}
 
 func (x *ChildNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1390,7 @@ func (x *ChildNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildNews.ProtoReflect.Descriptor instead.
 func (*ChildNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChildNews) GetCaller() *Caller {
@@ -1388,7 +1449,7 @@ type Throw struct {
 
 func (x *Throw) Reset() {
 	*x = Throw{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1461,7 @@ func (x *Throw) String() string {
 func (*Throw) ProtoMessage() {}
 
 func (x *Throw) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1474,7 @@ func (x *Throw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throw.ProtoReflect.Descriptor instead.
 func (*Throw) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Throw) GetThrower() uint64 {
@@ -1502,7 +1563,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1575,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1588,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Schedule) GetProcessId() string {
@@ -1598,7 +1659,7 @@ type StartTimer struct {
 
 func (x *StartTimer) Reset() {
 	*x = StartTimer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1671,7 @@ func (x *StartTimer) String() string {
 func (*StartTimer) ProtoMessage() {}
 
 func (x *StartTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1684,7 @@ func (x *StartTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTimer.ProtoReflect.Descriptor instead.
 func (*StartTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StartTimer) GetElement() uint32 {
@@ -1661,7 +1722,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1734,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1747,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Confirmation) GetOutboxKey() []byte {
@@ -1746,7 +1807,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1819,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1832,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Receipt) GetPast() *Past {
@@ -1857,7 +1918,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1930,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1943,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Past) GetIds() []uint64 {
@@ -1918,7 +1979,7 @@ type Taker struct {
 
 func (x *Taker) Reset() {
 	*x = Taker{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +1991,7 @@ func (x *Taker) String() string {
 func (*Taker) ProtoMessage() {}
 
 func (x *Taker) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2004,7 @@ func (x *Taker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taker.ProtoReflect.Descriptor instead.
 func (*Taker) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Taker) GetInstance() uint64 {
@@ -2004,7 +2065,7 @@ type WaitNews struct {
 
 func (x *WaitNews) Reset() {
 	*x = WaitNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2077,7 @@ func (x *WaitNews) String() string {
 func (*WaitNews) ProtoMessage() {}
 
 func (x *WaitNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2090,7 @@ func (x *WaitNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitNews.ProtoReflect.Descriptor instead.
 func (*WaitNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WaitNews) GetName() string {
@@ -2090,7 +2151,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2163,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2176,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Offer) GetName() string {
@@ -2174,7 +2235,7 @@ type Vacancy struct {
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2247,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2260,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Vacancy) GetName() string {
@@ -2253,7 +2314,7 @@ type InterestNews struct {
 
 func (x *InterestNews) Reset() {
 	*x = InterestNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2326,7 @@ func (x *InterestNews) String() string {
 func (*InterestNews) ProtoMessage() {}
 
 func (x *InterestNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2339,7 @@ func (x *InterestNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestNews.ProtoReflect.Descriptor instead.
 func (*InterestNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InterestNews) GetName() string {
@@ -2329,7 +2390,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2402,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2415,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -2402,7 +2463,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2475,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2488,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Announcement) GetName() string {
@@ -2487,7 +2548,7 @@ type Heard struct {
 
 func (x *Heard) Reset() {
 	*x = Heard{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2560,7 @@ func (x *Heard) String() string {
 func (*Heard) ProtoMessage() {}
 
 func (x *Heard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2573,7 @@ func (x *Heard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heard.ProtoReflect.Descriptor instead.
 func (*Heard) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Heard) GetKey() uint64 {
@@ -2560,7 +2621,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2633,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2646,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Reached) GetSignal() uint64 {
@@ -2639,8 +2700,10 @@ func (x *Reached) GetDeclined() bool {
 
 // Meta is the shard's one row about itself.
 type Meta struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The identities of the commands that an operator has set aside, oldest first.
+	SetAside []uint64 `protobuf:"fixed64,140,rep,packed,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	Format   uint32   `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	// The latest time that may have come, and the latest that surely has.
 	Now      int64     `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
 	Passed   int64     `protobuf:"varint,3,opt,name=passed,proto3" json:"passed,omitempty"`
@@ -2677,7 +2740,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2752,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2765,14 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Meta) GetSetAside() []uint64 {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
 }
 
 func (x *Meta) GetFormat() uint32 {
@@ -2845,7 +2915,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2927,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2940,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -2925,7 +2995,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3007,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3020,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Mailbox) GetStartsDue() bool {
@@ -3025,7 +3095,7 @@ type Letter struct {
 
 func (x *Letter) Reset() {
 	*x = Letter{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3107,7 @@ func (x *Letter) String() string {
 func (*Letter) ProtoMessage() {}
 
 func (x *Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3120,7 @@ func (x *Letter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Letter.ProtoReflect.Descriptor instead.
 func (*Letter) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Letter) GetPosition() uint64 {
@@ -3123,7 +3193,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3205,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3218,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Lane) GetProcessId() string {
@@ -3246,7 +3316,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3328,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3341,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -3309,7 +3379,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3391,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3404,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Message) GetName() string {
@@ -3434,7 +3504,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3516,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3529,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -3533,7 +3603,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3615,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3628,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Broadcast) GetName() string {
@@ -3670,7 +3740,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3752,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3765,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -3736,7 +3806,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +3818,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +3831,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Pass) GetSerial() uint64 {
@@ -3831,7 +3901,7 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xb5\x05\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xf1\x05\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
@@ -3848,7 +3918,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05model\x18\b \x01(\v2\x19.millrace.record.v1.ModelR\x05model\x128\n" +
 	"\bsettings\x18\t \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\x12:\n" +
 	"\tschedules\x18\x1f \x03(\v2\x1c.millrace.record.v1.ScheduleR\tschedules\x12B\n" +
-	"\fstart_events\x18< \x01(\v2\x1f.millrace.record.v1.StartEventsR\vstartEvents\"\xa0\x01\n" +
+	"\fstart_events\x18< \x01(\v2\x1f.millrace.record.v1.StartEventsR\vstartEvents\x12:\n" +
+	"\tset_aside\x18\x8c\x01 \x01(\v2\x1c.millrace.record.v1.SetAsideR\bsetAside\"\xa0\x01\n" +
 	"\vStartEvents\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x126\n" +
 	"\x06events\x18\x02 \x03(\v2\x1e.millrace.record.v1.StartEventR\x06events\x12\x18\n" +
@@ -3865,7 +3936,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05Fence\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1b\n" +
 	"\tall_slots\x18\x02 \x01(\bR\ballSlots\x12\x14\n" +
-	"\x05slots\x18\x03 \x03(\rR\x05slots\"l\n" +
+	"\x05slots\x18\x03 \x03(\rR\x05slots\"@\n" +
+	"\bSetAside\x12\x18\n" +
+	"\acommand\x18\x01 \x01(\x06R\acommand\x12\x1a\n" +
+	"\binstance\x18\x02 \x01(\x06R\binstance\"l\n" +
 	"\x04Note\x12\x1c\n" +
 	"\tbehaviour\x18\x01 \x01(\rR\tbehaviour\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
@@ -4065,8 +4139,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"\xed\x04\n" +
-	"\x04Meta\x12\x16\n" +
+	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"\x8b\x05\n" +
+	"\x04Meta\x12\x1c\n" +
+	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x16\n" +
 	"\x06passed\x18\x03 \x01(\x03R\x06passed\x128\n" +
@@ -4210,7 +4285,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),           // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),           // 1: millrace.record.v1.Binding.Kind
@@ -4219,102 +4294,104 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*StartEvent)(nil),          // 4: millrace.record.v1.StartEvent
 	(*StartEventsProgress)(nil), // 5: millrace.record.v1.StartEventsProgress
 	(*Fence)(nil),               // 6: millrace.record.v1.Fence
-	(*Note)(nil),                // 7: millrace.record.v1.Note
-	(*Work)(nil),                // 8: millrace.record.v1.Work
-	(*Model)(nil),               // 9: millrace.record.v1.Model
-	(*Settings)(nil),            // 10: millrace.record.v1.Settings
-	(*Mail)(nil),                // 11: millrace.record.v1.Mail
-	(*Binding)(nil),             // 12: millrace.record.v1.Binding
-	(*Decide)(nil),              // 13: millrace.record.v1.Decide
-	(*Caller)(nil),              // 14: millrace.record.v1.Caller
-	(*Call)(nil),                // 15: millrace.record.v1.Call
-	(*ChildNews)(nil),           // 16: millrace.record.v1.ChildNews
-	(*Throw)(nil),               // 17: millrace.record.v1.Throw
-	(*Schedule)(nil),            // 18: millrace.record.v1.Schedule
-	(*StartTimer)(nil),          // 19: millrace.record.v1.StartTimer
-	(*Confirmation)(nil),        // 20: millrace.record.v1.Confirmation
-	(*Receipt)(nil),             // 21: millrace.record.v1.Receipt
-	(*Past)(nil),                // 22: millrace.record.v1.Past
-	(*Taker)(nil),               // 23: millrace.record.v1.Taker
-	(*WaitNews)(nil),            // 24: millrace.record.v1.WaitNews
-	(*Offer)(nil),               // 25: millrace.record.v1.Offer
-	(*Vacancy)(nil),             // 26: millrace.record.v1.Vacancy
-	(*InterestNews)(nil),        // 27: millrace.record.v1.InterestNews
-	(*Signal)(nil),              // 28: millrace.record.v1.Signal
-	(*Announcement)(nil),        // 29: millrace.record.v1.Announcement
-	(*Heard)(nil),               // 30: millrace.record.v1.Heard
-	(*Reached)(nil),             // 31: millrace.record.v1.Reached
-	(*Meta)(nil),                // 32: millrace.record.v1.Meta
-	(*Answer)(nil),              // 33: millrace.record.v1.Answer
-	(*Mailbox)(nil),             // 34: millrace.record.v1.Mailbox
-	(*Letter)(nil),              // 35: millrace.record.v1.Letter
-	(*Lane)(nil),                // 36: millrace.record.v1.Lane
-	(*Skip)(nil),                // 37: millrace.record.v1.Skip
-	(*Message)(nil),             // 38: millrace.record.v1.Message
-	(*Interest)(nil),            // 39: millrace.record.v1.Interest
-	(*Broadcast)(nil),           // 40: millrace.record.v1.Broadcast
-	(*Span)(nil),                // 41: millrace.record.v1.Span
-	(*Pass)(nil),                // 42: millrace.record.v1.Pass
-	(*api.Request)(nil),         // 43: millrace.v1.Request
-	(*api.Definition)(nil),      // 44: millrace.v1.Definition
-	(*api.Requirements)(nil),    // 45: millrace.v1.Requirements
-	(*api.Decision)(nil),        // 46: millrace.v1.Decision
-	(*api.Delivery)(nil),        // 47: millrace.v1.Delivery
+	(*SetAside)(nil),            // 7: millrace.record.v1.SetAside
+	(*Note)(nil),                // 8: millrace.record.v1.Note
+	(*Work)(nil),                // 9: millrace.record.v1.Work
+	(*Model)(nil),               // 10: millrace.record.v1.Model
+	(*Settings)(nil),            // 11: millrace.record.v1.Settings
+	(*Mail)(nil),                // 12: millrace.record.v1.Mail
+	(*Binding)(nil),             // 13: millrace.record.v1.Binding
+	(*Decide)(nil),              // 14: millrace.record.v1.Decide
+	(*Caller)(nil),              // 15: millrace.record.v1.Caller
+	(*Call)(nil),                // 16: millrace.record.v1.Call
+	(*ChildNews)(nil),           // 17: millrace.record.v1.ChildNews
+	(*Throw)(nil),               // 18: millrace.record.v1.Throw
+	(*Schedule)(nil),            // 19: millrace.record.v1.Schedule
+	(*StartTimer)(nil),          // 20: millrace.record.v1.StartTimer
+	(*Confirmation)(nil),        // 21: millrace.record.v1.Confirmation
+	(*Receipt)(nil),             // 22: millrace.record.v1.Receipt
+	(*Past)(nil),                // 23: millrace.record.v1.Past
+	(*Taker)(nil),               // 24: millrace.record.v1.Taker
+	(*WaitNews)(nil),            // 25: millrace.record.v1.WaitNews
+	(*Offer)(nil),               // 26: millrace.record.v1.Offer
+	(*Vacancy)(nil),             // 27: millrace.record.v1.Vacancy
+	(*InterestNews)(nil),        // 28: millrace.record.v1.InterestNews
+	(*Signal)(nil),              // 29: millrace.record.v1.Signal
+	(*Announcement)(nil),        // 30: millrace.record.v1.Announcement
+	(*Heard)(nil),               // 31: millrace.record.v1.Heard
+	(*Reached)(nil),             // 32: millrace.record.v1.Reached
+	(*Meta)(nil),                // 33: millrace.record.v1.Meta
+	(*Answer)(nil),              // 34: millrace.record.v1.Answer
+	(*Mailbox)(nil),             // 35: millrace.record.v1.Mailbox
+	(*Letter)(nil),              // 36: millrace.record.v1.Letter
+	(*Lane)(nil),                // 37: millrace.record.v1.Lane
+	(*Skip)(nil),                // 38: millrace.record.v1.Skip
+	(*Message)(nil),             // 39: millrace.record.v1.Message
+	(*Interest)(nil),            // 40: millrace.record.v1.Interest
+	(*Broadcast)(nil),           // 41: millrace.record.v1.Broadcast
+	(*Span)(nil),                // 42: millrace.record.v1.Span
+	(*Pass)(nil),                // 43: millrace.record.v1.Pass
+	(*api.Request)(nil),         // 44: millrace.v1.Request
+	(*api.Definition)(nil),      // 45: millrace.v1.Definition
+	(*api.Requirements)(nil),    // 46: millrace.v1.Requirements
+	(*api.Decision)(nil),        // 47: millrace.v1.Decision
+	(*api.Delivery)(nil),        // 48: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	43, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
-	11, // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
-	20, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
-	8,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
-	9,  // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
-	10, // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	18, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
+	44, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	12, // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
+	21, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
+	9,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
+	10, // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
+	11, // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
+	19, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
 	3,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
-	4,  // 8: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
-	44, // 9: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	45, // 10: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	46, // 11: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	24, // 12: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
-	25, // 13: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
-	27, // 14: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
-	28, // 15: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
-	31, // 16: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
-	26, // 17: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
-	29, // 18: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
-	24, // 19: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
-	12, // 20: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
-	15, // 21: millrace.record.v1.Mail.call:type_name -> millrace.record.v1.Call
-	16, // 22: millrace.record.v1.Mail.child:type_name -> millrace.record.v1.ChildNews
-	17, // 23: millrace.record.v1.Mail.throw:type_name -> millrace.record.v1.Throw
-	13, // 24: millrace.record.v1.Mail.decide:type_name -> millrace.record.v1.Decide
-	1,  // 25: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
-	0,  // 26: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	14, // 27: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
-	14, // 28: millrace.record.v1.ChildNews.caller:type_name -> millrace.record.v1.Caller
-	14, // 29: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
-	9,  // 30: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	19, // 31: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	21, // 32: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	22, // 33: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.Past
-	5,  // 34: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
-	6,  // 35: millrace.record.v1.Receipt.fence:type_name -> millrace.record.v1.Fence
-	23, // 36: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
-	23, // 37: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
-	10, // 38: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	35, // 39: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
-	36, // 40: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
-	23, // 41: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
-	37, // 42: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
-	23, // 43: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
-	47, // 44: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	23, // 45: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
-	41, // 46: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	28, // 47: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	7,  // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
+	4,  // 9: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
+	45, // 10: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	46, // 11: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	47, // 12: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	25, // 13: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
+	26, // 14: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
+	28, // 15: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
+	29, // 16: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
+	32, // 17: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
+	27, // 18: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
+	30, // 19: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
+	25, // 20: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
+	13, // 21: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
+	16, // 22: millrace.record.v1.Mail.call:type_name -> millrace.record.v1.Call
+	17, // 23: millrace.record.v1.Mail.child:type_name -> millrace.record.v1.ChildNews
+	18, // 24: millrace.record.v1.Mail.throw:type_name -> millrace.record.v1.Throw
+	14, // 25: millrace.record.v1.Mail.decide:type_name -> millrace.record.v1.Decide
+	1,  // 26: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
+	0,  // 27: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	15, // 28: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
+	15, // 29: millrace.record.v1.ChildNews.caller:type_name -> millrace.record.v1.Caller
+	15, // 30: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
+	10, // 31: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	20, // 32: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	22, // 33: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	23, // 34: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.Past
+	5,  // 35: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
+	6,  // 36: millrace.record.v1.Receipt.fence:type_name -> millrace.record.v1.Fence
+	24, // 37: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
+	24, // 38: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
+	11, // 39: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	36, // 40: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
+	37, // 41: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
+	24, // 42: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
+	38, // 43: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
+	24, // 44: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
+	48, // 45: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	24, // 46: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
+	42, // 47: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	29, // 48: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -4328,7 +4405,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -122,6 +122,8 @@ func (r *run) unfitness() string {
 	switch now := r.host.Runtime.Now(); {
 	case r.hollow:
 		return "it has the log, and is still fetching the rest"
+	case r.breaker.stopped():
+		return "it has stopped after a panic"
 	case r.host.resigned:
 		return "its node is stopping"
 	case now < r.host.disk.crawlsUntil || r.host.writing && now-r.host.disk.writeBegan > stuckSync:

@@ -44,6 +44,10 @@ type applier struct {
 	digesting bool
 	// wasInstalling says that flagInstalling was set when the replica was opened.
 	wasInstalling bool
+	// applyingIndex is the entry that the machine is applying, or zero. See halt.go and override.go.
+	applyingIndex  uint64
+	knownOverrides []override
+	gate           gatedLoop
 
 	checkpointing  bool
 	checkpointDue  time.Duration
@@ -69,10 +73,11 @@ func newApplier(g *group) *applier {
 	every := g.host.CheckpointEvery
 	a := &applier{group: g, host: g.host, checkpointSpan: every*3/4 + time.Duration(g.host.Rand.Int64N(int64(every/2)))}
 	a.clockOffset.Store(g.host.Runtime.Wall().UnixMilli() - g.host.Runtime.Now().Milliseconds())
+	a.adoptOverrides()
 	return a
 }
 
-func (a *applier) Loop() loop.Loop                { return a }
+func (a *applier) Loop() loop.Loop                { return &a.gate }
 func (a *applier) Store() *store.Store            { return a.store }
 func (a *applier) ReportLateness(d time.Duration) { a.lateness.Store(int64(d)) }
 
@@ -98,7 +103,7 @@ func (a *applier) guard(f func()) {
 		case store.Failure:
 			a.fail(cause.Err)
 		default:
-			panic(cause)
+			a.panicked(cause)
 		}
 	}()
 	f()
@@ -203,7 +208,11 @@ func (a *applier) applyCommitted(e committedEntry) {
 		fail(e.replies, wire.Reply_MOVED)
 		return
 	}
-	if err := a.applyEntry(e); err != nil {
+	a.applyingIndex = e.GetIndex()
+	a.runOverridesBefore(e.GetIndex())
+	err := a.applyEntry(e)
+	a.applyingIndex = 0
+	if err != nil {
 		a.closed = true
 		a.host.Fatal(err)
 		return
@@ -224,6 +233,8 @@ func (a *applier) applyEntry(e committedEntry) error {
 		a.decide(e.Data)
 	case e.Data[0] == comparisonFormat:
 		a.applyComparison(e.Entry)
+	case e.Data[0] == overrideFormat:
+		a.applyOverride(e.Entry)
 	case e.Data[0] == noteFormat:
 		return a.applyNote(e.Data[1:])
 	default:

@@ -48,6 +48,7 @@ type traits byte
 const (
 	fitToLead traits = 1 << iota
 	ableToSkip
+	hasHalted
 )
 
 func (r *run) ownTraits() (t traits) {
@@ -56,6 +57,9 @@ func (r *run) ownTraits() (t traits) {
 	}
 	if r.maySkip() {
 		t |= ableToSkip
+	}
+	if r.breaker.state == halted {
+		t |= hasHalted
 	}
 	return t
 }

@@ -59,6 +59,9 @@ type group struct {
 	scrub    scrubSchedule
 	comparer *comparer
 
+	breaker   breaker
+	overrides overrides
+
 	// forks counts the heirs that are taking over its files.
 	forks   int
 	removed bool
@@ -159,6 +162,7 @@ func (g *group) tick() {
 		g.host.Fatal(fmt.Errorf("the log is damaged; a restart rebuilds this node from the others: %w", err))
 		return
 	}
+	g.tickBreaker()
 	if g.run != nil {
 		g.run.tick()
 		g.transfers.tick(g, g.run.leader)
@@ -187,6 +191,8 @@ func (g *group) others() []uint64 {
 
 func (g *group) trouble() string {
 	switch wait := g.wait(); {
+	case g.breaker.stopped():
+		return g.breaker.trouble()
 	case !g.squared:
 		return "opening its store"
 	case wait.Reason != "":

@@ -193,6 +193,8 @@ func (h *Host) Serve(call *wire.Call, reply Reply) {
 		reply(&wire.Reply{Status: wire.Reply_MOVED})
 	} else if g != nil && g.run != nil && g.run.serving && (!write || call.Term == g.run.term) {
 		g.run.serve(call, reply)
+	} else if g != nil && g.run != nil && g.run.leading && g.breaker.stopped() && (call.Kind == wire.Call_PING || call.Kind == wire.Call_OVERRIDE) {
+		g.run.serve(call, reply) // The operator must be able to find a leader that serves nobody else.
 	} else {
 		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 	}
@@ -227,7 +229,10 @@ type Status struct {
 	Applied  uint64
 	// Patched counts the entries for which it took the leader's rows, since it was opened.
 	Patched uint64
-	Store   store.Health
+	// Halted says that it applies nothing because of a panic, and Panics counts those since the node started.
+	Halted bool
+	Panics uint64
+	Store  store.Health
 	// Verified says that all its files have been scrubbed since the node started.
 	Verified bool
 	Comparisons
@@ -245,6 +250,8 @@ func (h *Host) Status() []Status {
 		s.Patched = g.applier.patched.Load()
 		s.Trouble = cmp.Or(g.comparer.trouble(), s.Trouble, h.scrubber.trouble(g))
 		s.Comparisons = g.comparer.Comparisons
+		s.Halted = g.breaker.stopped()
+		s.Panics = g.breaker.total
 		s.Verified = g.scrub.verified
 		s.Wait = g.wait()
 		if r := g.run; r != nil {

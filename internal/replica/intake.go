@@ -75,6 +75,8 @@ func (r *run) serve(call *wire.Call, reply Reply) {
 		reply(&wire.Reply{Leader: r.host.Self, Term: r.term})
 	case wire.Call_NOTE:
 		reply(&wire.Reply{Note: r.noted})
+	case wire.Call_OVERRIDE:
+		r.serveOverride(call.Body, reply)
 	case wire.Call_LEASE:
 		r.applier.query([]query{{call, reply}})
 	case wire.Call_READ:

@@ -37,7 +37,7 @@ type Stamp struct{ Earliest, Latest int64 }
 // A Seat is what a Machine is given to work with.
 type Seat interface {
 	// Loop stops running the machine's functions once the replica is closed. A
-	// store.Failure that escapes from one has the replica reopened.
+	// store.Failure that escapes from one has the replica reopened. For other panics, see halt.go.
 	Loop() loop.Loop
 	Store() *store.Store
 	// Propose logs a command of the machine's own, if this replica still leads. It is

@@ -155,7 +155,10 @@ func (r *run) append(m *raftpb.Message) {
 }
 
 func (r *run) apply(m *raftpb.Message) {
-	if r.hollow {
+	for _, entry := range m.Entries {
+		r.searchForOverride(entry)
+	}
+	if r.hollow || r.breaker.stopped() {
 		_ = r.raft.Step(m.Responses[0]) // They come again once it is reopened.
 		return
 	}

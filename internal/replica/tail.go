@@ -107,6 +107,10 @@ func (g *group) applyTail(from uint64, m *wire.Tail) {
 	work := make([]committedEntry, len(m.Entries))
 	for i, e := range m.Entries {
 		work[i].Entry = &raftpb.Entry{Index: new(m.After + 1 + uint64(i)), Term: &e.Term, Data: e.Data}
+		g.searchForOverride(work[i].Entry)
+	}
+	if g.breaker.stopped() {
+		return // It asks again once it is reopened.
 	}
 	a.apply(work, func() {
 		if t.applied += uint64(len(work)); len(work) > 0 {

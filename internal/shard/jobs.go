@@ -62,10 +62,13 @@ func (s *Shard) Jobs(jobType string, from JobPlace, visit func(place JobPlace, i
 	})
 }
 
-// Job describes a queued job for a worker.
+// Job describes a queued job for a worker. It returns nil if the instance has been set aside.
 func (s *Shard) Job(instance, job uint64, fetch []string) *api.Job {
 	defer s.instances.release()
 	i := s.instance(instance)
+	if i == nil {
+		return nil
+	}
 	described := i.Job(job, fetch)
 	described.Definition, described.Variables = s.Definition(i.DefinitionKey), bytes.Clone(described.Variables)
 	return described

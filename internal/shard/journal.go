@@ -38,6 +38,7 @@ const (
 	annexThrow    = 'e' // thrower, wait
 	annexHolds    = 'h' // → how much mail in the outbox holds it
 	annexEchoes   = 'o' // → the same of the echoes of throws
+	annexSetAside = 'q' // → the instance's row, once an operator has set it aside
 	annexTask     = 'u' // user task → the task as it ended
 )
 
@@ -89,6 +90,7 @@ func (i *instance) beginRow(room []byte) {
 
 // instance returns the instance with this key, or nil. It is valid until the cache is released.
 func (s *Shard) instance(key uint64) *instance {
+	s.lastUsed = key
 	i := s.instances.get(key)
 	if i == nil {
 		i = s.loadInstance(key)
@@ -163,6 +165,7 @@ func (s *Shard) chunks(key, version uint64, visit func(first uint64, steps []byt
 
 // newInstance returns the memory in which the runner is to start an instance.
 func (s *Shard) newInstance(slot uint32, m *model) *instance {
+	s.lastUsed = 0
 	i := s.instances.blank()
 	i.Reset(s.newKey(slot), m.Process)
 	i.head.definition, i.Models = m.definition.Key, s.processOf

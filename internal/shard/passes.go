@@ -166,7 +166,7 @@ func (s *Shard) runPass(p *pass, limit, since int) {
 		return true
 	})
 	for _, key := range slices.Compact(owed) {
-		caughtUp := !s.spent(since) && s.catchUp(s.instance(key))
+		caughtUp := !s.spent(since) && s.serveSubscriber(p.Name, key)
 		s.instances.release()
 		if !caughtUp {
 			p.Cursor, finished = in(tableSubscription).text(p.Name).key(key), false
@@ -184,6 +184,14 @@ func (s *Shard) runPass(p *pass, limit, since int) {
 	s.passes.remove(p)
 	p.Walked, p.Variables = true, nil
 	s.passes.add(p)
+}
+
+// serveSubscriber reports whether a pass is done with an instance.
+func (s *Shard) serveSubscriber(name string, key uint64) bool {
+	if i := s.instance(key); i != nil {
+		return s.catchUp(i)
+	}
+	return s.dropSubscriptions(name, key)
 }
 
 func (p *pass) owes(seen uint64) bool { return seen != 0 && seen < p.Serial }

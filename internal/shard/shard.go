@@ -106,6 +106,9 @@ type Shard struct {
 	localMail    []*record.Mail
 	localQuota   int
 	decisionWork int
+	// running is the command being run, and lastUsed the instance last asked for; see Suspect.
+	running  *record.Command
+	lastUsed uint64
 	// reviews has the instances whose holds may have ended.
 	reviews []uint64
 	// answering is the offer whose wait is being run.
@@ -184,13 +187,19 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 		return putOff
 	}
 	before := s.meter.reading()
+	s.running = cmd
+	s.lastUsed = 0
 	result := s.execute(cmd)
+	s.running = nil
 	result.Cost = s.meter.reading().Minus(before)
 	return result
 }
 
 func (s *Shard) execute(cmd *record.Command) Result {
 	cmd.Definitions = s.startEvents().resolve(cmd)
+	if result, isSetAside := s.answerSetAside(cmd); isSetAside {
+		return result
+	}
 	for _, key := range cmd.Definitions {
 		if !s.hasLogged(key) {
 			return Result{NeedsModel: key}
@@ -221,6 +230,8 @@ func (s *Shard) execute(cmd *record.Command) Result {
 		}
 	case cmd.StartEvents != nil:
 		result = s.updateStartEvents(cmd.StartEvents)
+	case cmd.SetAside != nil:
+		s.setAside(cmd.SetAside)
 	case cmd.Settings != nil:
 		s.meta.Settings = cmd.Settings
 	default:

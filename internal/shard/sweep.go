@@ -158,6 +158,9 @@ func (s *Shard) sweep(kind byte, argument []byte) (deleted int) {
 func (s *Shard) forgetJournal(key uint64) {
 	s.meta.IdsOutliveJournals = true
 	i := s.instance(key)
+	if i == nil {
+		return // It has been set aside.
+	}
 	ids := append(numberValue(key), s.startRow(i)...)
 	if idsEnd := i.EndedAt + s.meta.Settings.DedupWindow; idsEnd <= s.meta.Passed {
 		s.sweep(sweepIDs, ids)

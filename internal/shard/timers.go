@@ -73,6 +73,7 @@ func (s *Shard) fireTimer(row rowKey, postponeStarts bool) bool {
 	}
 	i := s.instance(key)
 	if i == nil {
+		s.rows.Delete(row) // Its instance has been set aside.
 		return true
 	}
 	longDelivery := len(s.passes.queue) > 0 && i.Count(process.SignalWait) > manySignalWaits && s.firstOwed(i) != nil

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"log/slog"
+	"strings"
 
 	"github.com/millrace-io/millrace/internal/catalog"
 	"github.com/millrace-io/millrace/internal/keys"
@@ -48,6 +49,14 @@ func (h electionWatch) WithAttrs(attrs []slog.Attr) slog.Handler {
 }
 
 func (h electionWatch) Handle(ctx context.Context, r slog.Record) error {
+	// A replica recovers from a panic, so only its log shows one.
+	if r.Message == replica.PanicMessage && !h.world.expectsPanics {
+		var details []string
+		for a := range r.Attrs {
+			details = append(details, a.String())
+		}
+		h.world.failf("the replica of group %d on %s has panicked: %s", h.group, h.at, strings.Join(details, "\n"))
+	}
 	if h.at != nil && h.at.process != nil && h.at.process.engine != nil {
 		switch m := h.at.process.engine.Catalog(); r.Message {
 		case "leading":

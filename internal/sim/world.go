@@ -42,6 +42,8 @@ type world struct {
 	clockFreeAt time.Duration
 	// wellConnected is set by a script that cuts no node off.
 	wellConnected bool
+	// expectsPanics is set by a script that plants a bug.
+	expectsPanics bool
 	// uncancelled are the nodes whose drains have yet to be called off.
 	uncancelled []*node
 

@@ -140,6 +140,9 @@ func (j *jobs) activate(ask *api.ActivateJobs, q *queue) (found []*api.Job) {
 			break
 		}
 		job := j.shard.Job(instances[i], place.Key, ask.FetchVariables)
+		if job == nil {
+			continue
+		}
 		job.Worker, job.Deadline = ask.Worker, deadline
 		found, size = append(found, job), size+job.SizeVT()
 		j.leases[place.Key] = lease{ask.Type, place, until}

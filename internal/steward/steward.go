@@ -179,6 +179,24 @@ func (s *Steward) Follow() {
 	s.lead = nil
 }
 
+// Suspect implements replica.Suspecter.
+func (s *Steward) Suspect() string {
+	const remedy = "`millrace set-aside --shard %d --%s %d`"
+	suspect := s.shard.Suspect()
+	command := fmt.Sprintf(remedy, s.ID, "command", suspect.Command)
+	instance := fmt.Sprintf(remedy, s.ID, "instance", suspect.Instance)
+	switch {
+	case suspect.Command != 0 && suspect.Instance != 0:
+		return "To go on without the command that was running, run " + command + ", or without its instance, " + instance
+	case suspect.Command != 0:
+		return "To go on without the command that was running, run " + command
+	case suspect.Instance != 0:
+		return "To go on without the instance that was used last, run " + instance
+	default:
+		return "No command or instance is to blame, so this needs a mended build"
+	}
+}
+
 // Record implements replica.Patcher.
 func (s *Steward) Record(on bool) { s.view.Tell(on) }
 

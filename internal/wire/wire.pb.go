@@ -42,18 +42,21 @@ const (
 	Call_NOTE Call_Kind = 80
 	// The body is a start's command. Asks, like a READ, for the answer that its request id first got.
 	Call_FIRST_ANSWER Call_Kind = 90
+	// The body is an operator's command, which even a halted leader logs.
+	Call_OVERRIDE Call_Kind = 140
 )
 
 // Enum value maps for Call_Kind.
 var (
 	Call_Kind_name = map[int32]string{
-		0:  "WRITE",
-		1:  "START",
-		2:  "READ",
-		3:  "LEASE",
-		4:  "PING",
-		80: "NOTE",
-		90: "FIRST_ANSWER",
+		0:   "WRITE",
+		1:   "START",
+		2:   "READ",
+		3:   "LEASE",
+		4:   "PING",
+		80:  "NOTE",
+		90:  "FIRST_ANSWER",
+		140: "OVERRIDE",
 	}
 	Call_Kind_value = map[string]int32{
 		"WRITE":        0,
@@ -63,6 +66,7 @@ var (
 		"PING":         4,
 		"NOTE":         80,
 		"FIRST_ANSWER": 90,
+		"OVERRIDE":     140,
 	}
 )
 
@@ -1679,7 +1683,7 @@ var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xa4\x02\n" +
+	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xb3\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12/\n" +
@@ -1688,7 +1692,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05relay\x18\x05 \x01(\bR\x05relay\x12\x16\n" +
 	"\x06origin\x18\x06 \x01(\x04R\x06origin\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x16\n" +
-	"\x06caller\x18\b \x01(\x04R\x06caller\"W\n" +
+	"\x06caller\x18\b \x01(\x04R\x06caller\"f\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\b\n" +
@@ -1696,7 +1700,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05LEASE\x10\x03\x12\b\n" +
 	"\x04PING\x10\x04\x12\b\n" +
 	"\x04NOTE\x10P\x12\x10\n" +
-	"\fFIRST_ANSWER\x10Z\"\xee\x03\n" +
+	"\fFIRST_ANSWER\x10Z\x12\r\n" +
+	"\bOVERRIDE\x10\x8c\x01\"\xee\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +

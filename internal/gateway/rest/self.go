@@ -19,6 +19,8 @@ type Self interface {
 	// SteerView takes "pause", "resume", "rebuild", or nothing.
 	SteerView(ctx context.Context, shard uint64, order string) (ViewStatus, error)
 	AcceptLoss(ctx context.Context, shard uint64) (AcceptedLoss, error)
+	// SetAside is the exception: it goes to the shard's leader, and an error says that ctx has ended.
+	SetAside(ctx context.Context, shard uint64, what SetAside) (*api.Response, error)
 }
 
 // A Replica is one node's copy of a shard.
@@ -91,6 +93,7 @@ func HandleSelf(mux *Mux, self Self) {
 			fmt.Fprintln(w, "ready")
 		}
 	})
+	mux.Handle("POST", setAsidePath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveSetAside(self, w, r) })
 	for _, route := range selfRoutes {
 		mux.Handle(route.method, route.path, route.role, func(w http.ResponseWriter, r *http.Request) { route.serve(self, w, r) })
 	}

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/localcluster"
 	"github.com/millrace-io/millrace/internal/nap"
+	"github.com/millrace-io/millrace/internal/replica"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -58,7 +60,22 @@ func (in *Injector) Close() error {
 		in.down[n] = true
 	}
 	in.network.close()
+	in.recordPanics()
 	return in.Cluster.Close()
+}
+
+// recordPanics counts a panic on an apply loop as a node that ended by itself. The node
+// survives one, so only its log shows it.
+func (in *Injector) recordPanics() {
+	for _, n := range in.Cluster.Nodes {
+		log, _ := os.ReadFile(n.LogFile) // A node that never started has none.
+		if at := bytes.Index(log, []byte(replica.PanicMessage)); at >= 0 {
+			now := record.Now().UTC()
+			in.log.Write(record.Entry{Fault: &record.Fault{
+				From: now, Until: now, Kind: record.Exit, Nodes: []string{n.HTTP}, Effect: fmt.Sprintf("earlier in the run, %.500s", log[at:]),
+			}})
+		}
+	}
 }
 
 func clockFile(n *localcluster.Node) string { return n.DataDir + ".clock" }

@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// An operator sets aside a command or an instance that makes the shard panic. The order reaches
+// the replicas as an override; see package replica.
+//
+// A command is known by its identity and not by its place in the log, because its sender repeats it.
+//
+// An instance is set aside without being loaded, since loading it may be what panics. Its row moves
+// to its annex, where it stays for whoever investigates, and the shard treats it as no longer kept.
+// The rows of its waits cannot be found without loading it, so whoever meets one drops it.
+
+// maxSetAsideCommands bounds the list in the shard's meta row. The oldest identity is forgotten.
+const maxSetAsideCommands = 64
+
+// A Suspect is what the shard was working on. Either part may be zero.
+type Suspect struct {
+	// Command is the identity of the request or the mail that was running.
+	Command uint64
+	// Instance is the stored instance that was used last.
+	Instance uint64
+}
+
+// Suspect is for after a panic.
+func (s *Shard) Suspect() Suspect { return Suspect{identity(s.running), s.lastUsed} }
+
+// identity returns a number below 2^63 that a request or a mail has in common only with its
+// repeats. It is zero for the shard's own commands, which are all alike.
+func identity(cmd *record.Command) uint64 {
+	var key rowKey
+	switch {
+	case cmd.GetRequest() != nil:
+		key = key.text(cmd.Request.RequestId).number(cmd.Fingerprint)
+	case cmd.GetMail() != nil:
+		key = outboxKey(key, cmd.Mail).number(cmd.Mail.Serial)
+		if signal := cmd.Mail.Signal; signal != nil {
+			key = key.text(signal.Name).text(signal.RequestId) // One that comes by a detour has neither a key nor a serial.
+		}
+	default:
+		return 0
+	}
+	return xxhash.Sum64(key)>>1 | 1
+}
+
+// answerSetAside refuses a request that has been set aside, and confirms such a mail so that its sender drops it.
+func (s *Shard) answerSetAside(cmd *record.Command) (_ Result, isSetAside bool) {
+	switch {
+	case len(s.meta.SetAside) == 0 || !slices.Contains(s.meta.SetAside, identity(cmd)):
+		return Result{}, false
+	case cmd.Mail != nil:
+		return Result{}, true
+	default:
+		return refuse(api.Code_INVALID_STATE, "an operator has set this request aside, because it stopped its shard: do not send it again"), true
+	}
+}
+
+func (s *Shard) setAside(order *record.SetAside) {
+	if order.Command != 0 && !slices.Contains(s.meta.SetAside, order.Command) {
+		list := append(s.meta.SetAside, order.Command)
+		s.meta.SetAside = list[max(0, len(list)-maxSetAsideCommands):]
+	}
+	key := order.Instance
+	row := s.rows.Get(in(tableInstance).key(key))
+	if row == nil || !s.Slots.Contains(keys.Slot(key)) {
+		return
+	}
+	s.rows.Insert(annex(key, annexSetAside), bytes.Clone(row))
+	s.rows.Delete(in(tableInstance).key(key))
+	s.instances.drop(key)
+	s.meta.IdsOutliveJournals = true
+	s.noteChange(Change{Instance: key}, nil)
+	s.reviews = append(s.reviews, key)
+}
+
+// dropSubscriptions deletes some subscriptions of an instance that has been set aside, and reports whether that was all.
+func (s *Shard) dropSubscriptions(name string, instance uint64) bool {
+	prefix := in(tableSubscription).text(name).key(instance)
+	found := s.firstKeys(prefix, prefix.end(), rowsPerItem)
+	for _, key := range found {
+		s.rows.Delete(key)
+	}
+	s.scheduleReview(name, s.interest(name))
+	return len(found) < rowsPerItem
+}
