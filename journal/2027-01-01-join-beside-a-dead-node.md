@@ -37,6 +37,11 @@ may have been wiped after the hand-over, and the group may be in charge already.
 
 The price is that a node which is cut off fails the probe about 2 s later than before.
 
+## Measured
+
+Three one-core nodes held 120,000 instances and were offered 500 shipments a second. One was killed, and a fourth started at once. The first hand-over came after 6 s
+and the last after 21 s, with no shard split. The two healthy nodes passed all of 6,048 probes, made about 13 ms apart.
+
 ## What is left
 
 - A node that dies just after the roll call is still a target. That move is given up after 10 s, as before, and is not planned again while the node is silent.

@@ -33,6 +33,21 @@ The Go client already ended a single call as unknown. But its error tells the ca
 refused. It now remembers the last 65,536 ids that were in doubt, and `client.InDoubt` covers a program that has restarted. The command line
 treats a `--request-id` from the user as possibly used before. The benchmark counted a start as refused if its run ended while that was in doubt.
 
+## Measured
+
+One node on one core, on a machine that was shared and heavily loaded, so runs of one build differ by up to a factor of two. "Without" is the same build with the look-up taken out.
+
+| | without | with |
+|---|---|---|
+| 100 repeats of a stored start during a flood, answered with its key | 83, before this change | 100 |
+| 50,000 starts a second on the stream: CPU for each finished shipment (one run) | 120 µs | 120 µs |
+| the same: finished a second | 9,405 | 9,283 |
+| 30,000 a second on the stream: p99 of refusals (two runs) | 134 and 144 ms | 144 and 348 ms |
+| 5,000 to 6,000 a second over REST: starts accepted (mean of four runs) | 13,800 | 13,000 |
+| the same: p99 of refusals | 337 to 623 ms | 381 to 1,069 ms |
+
+Over REST nothing says which starts are new, so up to 1,000 refusals a second wait for a read behind the shard's queue. That is the price.
+
 ## What is left
 
 Messages that would start an instance are not looked up. Their refusal says so.
