@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/catalog"
@@ -19,11 +20,13 @@ const (
 )
 
 // A readinessWatch polls every node as a load balancer would, in runs whose shards move.
-// It judges only while the cluster is calm, which means that nothing is wrong with it apart from
-// moves and at most one dead node. It then has two rules:
+// The cluster is calm while nothing is wrong with it apart from moves and at most one dead node.
+// Two rules hold while it is calm:
 //
-//   - A node that has been ready stays ready. So it raises no alarm either, such as that writes may be gone.
+//   - A node that has been ready stays ready.
 //   - No move begins that would put a replica on the dead node.
+//
+// A third rule holds at all times: no node says that writes may be gone, unless a disk has been harmed.
 type readinessWatch struct {
 	world *world
 	// established has the processes that have been ready since the calm began. It is nil
@@ -42,19 +45,17 @@ func (r *readinessWatch) run() {
 
 func (r *readinessWatch) poll() {
 	w := r.world
-	if _, calm := w.calm(); !calm {
-		r.established = nil
-		return
-	}
 	allReady := true
 	for _, n := range slices.Clone(w.nodes) {
 		p := n.process
 		health, answered := n.health()
+		falseAlarm := strings.Contains(health.Trouble, "may be gone") && !w.diskHarmed()
+		w.must(!falseAlarm, "no disk has been harmed, but %s says: %s", n, health.Trouble)
 		death, calm := w.calm()
 		switch {
 		case !calm:
 			r.established = nil
-			return
+			allReady = false
 		case p == nil || death != nil && death.Nodes[0] == n.address:
 		case !answered || health.Trouble != "":
 			w.must(!r.established[p], "%s was ready and nothing has happened to it, but now it says: %s", n, health.Trouble)
@@ -81,6 +82,11 @@ func (r *readinessWatch) judgeNewMoves() {
 	for _, move := range m.Moves {
 		w.must(catalog.MoveID(move) <= judged || !targets(move, dead), "node %d has long been dead, and is to get a replica: %v", dead, move)
 	}
+}
+
+// diskHarmed reports whether any disk has lost something that it had stored, at any time in the run.
+func (w *world) diskHarmed() bool {
+	return slices.ContainsFunc(w.history.Faults, func(f *record.Fault) bool { return f.Kind.BadDisk() })
 }
 
 func targets(move *stored.Move, node uint64) bool {

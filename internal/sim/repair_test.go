@@ -106,6 +106,28 @@ func TestAMoveWhoseTargetDiesIsUndoneAndNotRepeated(t *testing.T) {
 	})
 }
 
+// Readiness excuses an election and a hand-over, but only briefly.
+func TestANodeThatIsCutOffSoonFailsItsProbe(t *testing.T) {
+	t.Parallel()
+	for name, limit := range map[string]time.Duration{"at-rest": 4 * time.Second, "at-a-hand-over": 6 * time.Second} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			mustHold(t, movingPlan(seed, 3), func(w *world) {
+				n := w.anyNode()
+				if name == "at-a-hand-over" {
+					w.join(1)
+					h, ok := w.awaitHandOver(15 * time.Second)
+					w.must(ok, "no shard is handed over")
+					n = h.givers[0]
+				}
+				w.spawn(func() { w.block(record.Partition, []*node{n}, w.others(n), limit+time.Second) })
+				w.sleep(limit)
+				w.must(!n.ready(), "%s is still ready after %s without its peers", n, limit)
+				w.sleep(2 * time.Second)
+			})
+		})
+	}
+}
+
 // awaitMove returns as soon as the first node has heard of a move.
 func (w *world) awaitMove() {
 	for deadline := w.now + time.Minute; len(w.catalog().Moves) == 0; w.sleep(100 * time.Microsecond) {
