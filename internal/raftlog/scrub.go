@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 )
 
@@ -20,36 +21,50 @@ type SegmentCheck struct {
 	number, salt uint64
 	// Bytes is how much of the file has finished batches.
 	Bytes int64
+	// buffer is shared by the checks of one pass.
+	buffer *[]byte
 }
 
-// Checks returns a check for each segment, oldest first.
+// checkedAtOnce is how many bytes a check reads between two calls of its pacing function.
+const checkedAtOnce = 256 << 10
+
+// Checks returns a check for each segment, oldest first. They must be run one at a time.
 func (l *Log) Checks() []SegmentCheck {
+	buffer := new([]byte)
 	var checks []SegmentCheck
 	for i, s := range l.segments {
 		end := l.end
 		if i+1 < len(l.segments) {
 			end = l.segments[i+1].start
 		}
-		checks = append(checks, SegmentCheck{options: l.options, number: s.number, salt: s.salt, Bytes: end - s.start})
+		checks = append(checks, SegmentCheck{options: l.options, number: s.number, salt: s.salt, Bytes: end - s.start, buffer: buffer})
 	}
 	return checks
 }
 
-// Run reads the segment, on any goroutine. Its result is for Log.Report, which knows whether
-// the segment has been recycled meanwhile.
-func (c SegmentCheck) Run() error {
+// Run reads the segment on any goroutine, and calls pace as it goes. Its result is for
+// Log.Report, which knows whether the segment has been recycled meanwhile.
+func (c SegmentCheck) Run(pace func()) error {
 	file, err := c.options.FS.Open(c.options.segmentPath(c.number))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	data := make([]byte, c.Bytes)
-	n, err := file.ReadAt(data, 0)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return err
+	data := slices.Grow((*c.buffer)[:0], int(c.Bytes))[:c.Bytes]
+	*c.buffer = data
+	for offset := 0; offset < len(data); offset += checkedAtOnce {
+		piece := data[offset:min(offset+checkedAtOnce, len(data))]
+		n, err := file.ReadAt(piece, int64(offset))
+		if n < len(piece) && errors.Is(err, io.EOF) {
+			return fmt.Errorf("%w: the file ends at byte %d of %d", errDamaged, offset+n, len(data))
+		}
+		if n < len(piece) {
+			return err
+		}
+		pace()
 	}
 	found := segment{number: c.number}
-	records, err := found.parse(data[:n])
+	records, err := found.parse(data)
 	if err != nil {
 		return err
 	}

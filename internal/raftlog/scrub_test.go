@@ -8,7 +8,7 @@ import (
 
 func (r *rig) scrub() (damaged bool) {
 	for _, check := range r.Checks() {
-		damaged = r.Report(check, check.Run()) || damaged
+		damaged = r.Report(check, check.Run(func() {})) || damaged
 	}
 	return damaged
 }
@@ -50,7 +50,7 @@ func TestASegmentThatIsRecycledDuringItsCheckIsNotDamaged(t *testing.T) {
 	check := r.Checks()[0]
 	r.Group(1).Release(40)
 	r.grow(1, 100)
-	result := check.Run()
+	result := check.Run(func() {})
 	require.Error(t, result)
 	require.False(t, r.Report(check, result))
 	require.False(t, r.Ailing())

@@ -22,8 +22,10 @@ import (
 const (
 	// startupScrubLimit counts from the start of the process.
 	startupScrubLimit = 6 * time.Second
-	// scrubBytesPerSecond is the speed of a pass after that.
-	scrubBytesPerSecond = 32 << 20
+	// After that, a store's first pass goes on at firstScrubBytesPerSecond. Later passes are
+	// slower, and take about a hundredth of a core while they last.
+	firstScrubBytesPerSecond = 32 << 20
+	scrubBytesPerSecond      = 4 << 20
 	// After a pass, its files rest for a second for each scrubBytesPerRestSecond, between
 	// Config.ScrubEvery and longestScrubRest. So the average cost does not grow with their size.
 	scrubBytesPerRestSecond = 256 << 10
@@ -41,9 +43,9 @@ type scrubSchedule struct {
 type scrubber struct {
 	host *Host
 	busy bool
-	// bytes is how much the pass under way has read.
-	bytes int64
-	log   scrubSchedule
+	// bytes is how much the pass under way has read, and speed its bytes a second.
+	bytes, speed int64
+	log          scrubSchedule
 	Scrubbed
 }
 
@@ -91,6 +93,10 @@ func (s *scrubber) beginPassIfDue() {
 	}
 	s.busy = true
 	s.bytes = 0
+	s.speed = scrubBytesPerSecond
+	if next != nil && !next.scrub.verified {
+		s.speed = firstScrubBytesPerSecond
+	}
 	if next != nil {
 		s.beginStore(next)
 	} else {
@@ -149,7 +155,7 @@ func (s *scrubber) scrubLog(checks []raftlog.SegmentCheck) {
 		return
 	}
 	s.host.verifying.Post(func() {
-		result := checks[0].Run()
+		result := checks[0].Run(s.pace())
 		s.afterReading(checks[0].Bytes, func() {
 			if s.host.Log.Report(checks[0], result) {
 				s.DamagedFiles++
@@ -177,14 +183,14 @@ func (h *Host) beginPacedWork() (pace func()) {
 
 // afterReading goes on on the control loop, after a pause that keeps the pass to its speed.
 func (s *scrubber) afterReading(bytes int64, then func()) {
-	pause := time.Duration(bytes) * time.Second / scrubBytesPerSecond
-	if s.startingUp() {
-		pause = 0
-	}
-	s.host.Loop.After(pause, func() {
+	s.host.Loop.Post(func() {
 		s.bytes += bytes
 		s.ScrubbedBytes += uint64(bytes)
-		then()
+		if s.startingUp() {
+			then()
+		} else {
+			s.host.Loop.After(time.Duration(bytes)*time.Second/time.Duration(s.speed), then)
+		}
 	})
 }
 
