@@ -32,18 +32,16 @@ import (
 // comparisonFormat is the first byte of an entry that names a span.
 const comparisonFormat = 0x72
 
-// sweepKey's row has the key at which the next span begins, so that a sweep outlasts a restart.
-var sweepKey = []byte{store.Local | 0x3D}
-
 const (
 	// spanBytes is about how much one comparison reads. The pause after it is long enough to
 	// keep to comparedBytesPerSecond.
 	spanBytes              = 8 << 20
-	comparedBytesPerSecond = 512 << 10
-	// sweepRestFactor times CompareEvery is the pause after a whole sweep, which spares an idle group's disks.
-	sweepRestFactor = 4
-	// recheckEvery spaces the comparisons of a span that is in dispute.
-	recheckEvery = 2 * time.Second
+	comparedBytesPerSecond = 128 << 10
+	// A store that fits in one span rests for smallStoreRestFactor times CompareEvery, which spares an idle group's disks.
+	smallStoreRestFactor = 4
+	// recheckEvery and recheckedBytesPerSecond space the comparisons of a span that is in dispute.
+	recheckEvery            = 2 * time.Second
+	recheckedBytesPerSecond = 4 << 20
 	// keptReports bounds the digests that wait for a replica which is behind the others.
 	keptReports = 32
 )
@@ -132,15 +130,8 @@ func (c *comparer) tick() {
 
 // chooseSpan runs on the leader's apply loop.
 func (a *applier) chooseSpan() {
-	span := a.store.SpanFrom(a.sweepPosition(), min(spanBytes, uint64(a.host.checkpointBytes.Load())))
+	span := a.store.NextSpan(min(spanBytes, uint64(a.host.checkpointBytes.Load())))
 	a.tell(func(g *group) { g.comparer.propose(span) })
-}
-
-func (a *applier) sweepPosition() []byte {
-	if key := a.store.Get(sweepKey); key != nil {
-		return bytes.Clone(key)
-	}
-	return store.Replicated.From
 }
 
 func (c *comparer) recheck(span store.Span) {
@@ -174,14 +165,7 @@ func decodeSpan(entry []byte) store.Span {
 func (a *applier) applyComparison(e *raftpb.Entry) {
 	a.sendPendingPatch()
 	span := decodeSpan(e.Data)
-	endsSweep := bytes.Equal(span.To, store.Replicated.To)
-	switch {
-	case !bytes.Equal(span.From, a.sweepPosition()):
-	case endsSweep:
-		a.store.Delete(sweepKey)
-	default:
-		a.store.Put(sweepKey, span.To)
-	}
+	a.store.Swept(span)
 	// A replica that is replaying its log meets these entries faster than it can hash.
 	if a.group.apprentice() || a.digesting {
 		return
@@ -196,23 +180,22 @@ func (a *applier) applyComparison(e *raftpb.Entry) {
 		}
 		own := &wire.Comparison{Group: a.group.ID, From: span.From, To: span.To, Index: e.GetIndex(), Term: e.GetTerm(), Digest: digest.Sum}
 		a.tell(func(g *group) {
-			g.comparer.rest(digest.Bytes, endsSweep)
+			g.comparer.rest(span, digest.Bytes)
 			g.comparer.reportOwn(own)
 		})
 	})
 }
 
 // rest puts off the next span. Followers keep the time too, since any of them may come to lead.
-func (c *comparer) rest(bytes uint64, endsSweep bool) {
+func (c *comparer) rest(span store.Span, size uint64) {
 	h := c.group.host
 	now := h.Runtime.Now()
-	reading := time.Duration(bytes) * time.Second / comparedBytesPerSecond
-	pause := max(h.CompareEvery, reading)
-	if endsSweep {
-		pause = max(pause, sweepRestFactor*h.CompareEvery)
+	pause := max(h.CompareEvery, time.Duration(size)*time.Second/comparedBytesPerSecond)
+	if span.Covers(store.Replicated) {
+		pause = max(pause, smallStoreRestFactor*h.CompareEvery)
 	}
 	c.sweepAt = now + pause
-	c.recheckAt = max(c.recheckAt, now+reading/sweepRestFactor)
+	c.recheckAt = max(c.recheckAt, now+time.Duration(size)*time.Second/recheckedBytesPerSecond)
 }
 
 func (c *comparer) reportOwn(own *wire.Comparison) {

@@ -25,9 +25,9 @@ func (s Span) has(key []byte) bool {
 	return bytes.Compare(s.From, key) <= 0 && bytes.Compare(key, s.To) < 0
 }
 
-// SpanFrom returns a part of Replicated that begins at a key and has roughly so many bytes on the
+// spanFrom returns a part of Replicated that begins at a key and has roughly so many bytes on the
 // disk, or else reaches the end. It judges by the sizes of the files, and reads none.
-func (s *Store) SpanFrom(from []byte, size uint64) Span {
+func (s *Store) spanFrom(from []byte, size uint64) Span {
 	tables, err := s.disk.liveTables()
 	s.check(err)
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })

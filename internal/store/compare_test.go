@@ -1,7 +1,7 @@
 package store
 
 import (
-	"bytes"
+	"maps"
 	"math/rand/v2"
 	"testing"
 
@@ -54,21 +54,28 @@ func TestADigestLeavesOutLocalRowsAndThoseThatASplitHides(t *testing.T) {
 	require.Equal(t, want, digestNow(t, s, Replicated))
 }
 
-func TestSuccessiveSpansCoverTheStore(t *testing.T) {
+func TestASweepReachesEveryRowThoughAnEarlierTableOutgrowsIt(t *testing.T) {
 	s := open(t, vfs.NewMem())
-	for file := range 5 {
-		for i := range 100 {
-			s.Put(numbered(plain, 100*file+i), make([]byte, ownFileBytes/90))
+	written := map[byte]int{}
+	addFile := func(table byte) {
+		for range 10 {
+			s.Put(numbered(table, written[table]), make([]byte, ownFileBytes/9))
+			written[table]++
 		}
 		checkpoint(t, s)
 	}
-	var sum uint64
-	spans := 0
-	for from := Replicated.From; !bytes.Equal(from, Replicated.To); spans++ {
-		span := s.SpanFrom(from, ownFileBytes)
-		sum += digestNow(t, s, span)
-		from = span.To
+	for range 4 {
+		addFile(plain)
+		addFile(queue)
 	}
-	require.Equal(t, digestOf(t, contents(s)), sum)
-	require.GreaterOrEqual(t, spans, 5)
+	unvisited := contents(s)
+	for range 20 {
+		span := s.NextSpan(ownFileBytes)
+		require.False(t, span.Covers(Replicated))
+		maps.DeleteFunc(unvisited, func(key, _ string) bool { return span.has([]byte(key)) })
+		s.Swept(span)
+		addFile(plain)
+		addFile(plain)
+	}
+	require.Zero(t, len(unvisited))
 }
