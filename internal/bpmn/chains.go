@@ -5,7 +5,7 @@ import "slices"
 // Goals is a set of things that an instance can come to without anything from outside.
 type Goals uint8
 
-// The goals. The last two matter because another instance may then wait for a signal.
+// The goals. ToChild and ToParent matter because another instance may then wait for a signal.
 const (
 	// ToSignal is the opening of a wait for a signal.
 	ToSignal Goals = 1 << iota
@@ -13,6 +13,8 @@ const (
 	ToChild
 	// ToParent is the instance's end, or a throw that may leave it.
 	ToParent
+	// ToMessage is the opening of a wait for a message.
+	ToMessage
 
 	GoalCount = iota
 )
@@ -42,6 +44,9 @@ func markChains(p *Process) {
 		if awaitsSignal(e) {
 			goals[ToSignal] = append(goals[ToSignal], entering(e))
 		}
+		if awaitsMessage(e) {
+			goals[ToMessage] = append(goals[ToMessage], entering(e))
+		}
 		if e.Kind == CallActivity {
 			goals[ToChild] = append(goals[ToChild], entering(e))
 		}
@@ -52,7 +57,7 @@ func markChains(p *Process) {
 			jumps = append(jumps, entering(e), ending(e))
 		}
 	}
-	for _, goal := range []Goals{ToSignal, ToChild, ToParent} {
+	for _, goal := range []Goals{ToSignal, ToChild, ToParent, ToMessage} {
 		if len(goals[goal]) > 0 {
 			p.Leads |= goal
 			markBackwards(goal, append(goals[goal], jumps...), causes)
@@ -101,6 +106,10 @@ func (p *Process) listensAfter(start *Element) bool {
 
 func awaitsSignal(e *Element) bool {
 	return slices.ContainsFunc(e.Catches, func(c *Element) bool { return c.Trigger.Kind == Signal })
+}
+
+func awaitsMessage(e *Element) bool {
+	return slices.ContainsFunc(e.Catches, func(c *Element) bool { return c.Trigger.Kind == Message })
 }
 
 // consequences reports what e's moments can lead to without anything from outside.

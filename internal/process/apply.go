@@ -43,10 +43,12 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		}
 		return inst.applyTrigger(e, e.variables)
 	case callReceived:
-		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries)}
+		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries), HasDeadline: e.dueAt != 0}
 		return inst.startedBy(e)
 	case signalWaitConfirmed, timerSkipped, waitClosed, childStarted, throwReturned:
 		return inst.applyToWait(inst.Wait(e.subject), e)
+	case messageMayHaveBeenMissed:
+		return inst.Wait(e.subject) != nil
 	case executionResumed:
 		return inst.applyToWait(inst.pause, e)
 	default:

@@ -16,6 +16,8 @@ type Caller struct {
 	Element uint64
 	// Depth counts the calls above the child, this one included.
 	Depth uint32
+	// HasDeadline says that a timer of the parent, or of an instance above it, would end the call.
+	HasDeadline bool
 }
 
 func (r *Runner) enterCall(t *token) *failure {
@@ -52,7 +54,7 @@ func (r *Runner) Call(inst *Instance, w *Wait) (_ Caller, process bpmn.Binding, 
 	if !opened {
 		panic(fmt.Sprintf("instance %d: the latest step has not opened the call %d", inst.Key, w.ID))
 	}
-	return Caller{inst.Key, w.ID, w.token.key, inst.Caller.Depth + 1}, w.element.Call.Process, variables
+	return Caller{inst.Key, w.ID, w.token.key, inst.Caller.Depth + 1, inst.HasDeadline(w)}, w.element.Call.Process, variables
 }
 
 // StartByCall runs an instance without history from its none start event, which it must have.
@@ -60,7 +62,10 @@ func (r *Runner) StartByCall(inst *Instance, definitionKey uint64, c Cause, call
 	start := inst.Model.NoneStart
 	r.begin(inst, &c)
 	r.emit(&event{kind: instanceStarted, element: start, number: definitionKey, text: businessID, variables: variables})
-	r.emit(&event{kind: callReceived, element: start, key: caller.Instance, number: caller.Wait, tokenKey: caller.Element, retries: int32(caller.Depth)})
+	r.emit(&event{
+		kind: callReceived, element: start, key: caller.Instance, number: caller.Wait, tokenKey: caller.Element,
+		retries: int32(caller.Depth), dueAt: int64(bit(caller.HasDeadline)),
+	})
 	r.complete(inst.newestToken())
 	return r.finish()
 }

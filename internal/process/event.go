@@ -76,6 +76,7 @@ const (
 	decisionEvaluated
 	decisionFailed
 	pathSkipped
+	messageMayHaveBeenMissed
 )
 
 var eventKinds = [...]struct {
@@ -150,6 +151,8 @@ var eventKinds = [...]struct {
 	decisionEvaluated:   {name: "DECISION_EVALUATED"},
 	decisionFailed:      {name: "DECISION_FAILED"},
 	pathSkipped:         {name: "PATH_SKIPPED"},
+
+	messageMayHaveBeenMissed: {name: "MESSAGE_MAY_HAVE_BEEN_MISSED", named: true},
 }
 
 // An event holds what a reader is shown without needing the state before it,
@@ -312,6 +315,7 @@ func (e *event) shown(at position, requestID []byte) *api.Event {
 	case instanceStarted, elementCompleted, jobCreated:
 	case callReceived:
 		shown.Retries = 0 // They stand for its depth.
+		shown.DueAt = 0   // It only says whether the call has a deadline.
 	case userTaskCreated, userTaskAssigned, userTaskUpdated, userTaskCompleted, userTaskCanceled:
 		shown.UserTask = describeTask(e.text, at.instanceKey, e.element, e.key)
 	default:

@@ -35,6 +35,7 @@ func (quietHost) WaitOpened(*Instance, *Wait)         {}
 func (quietHost) WaitClosed(*Instance, *Wait)         {}
 func (quietHost) Throw(*Instance, uint64, Thrown)     {}
 func (quietHost) Broadcast(*Instance, string, []byte) {}
+func (quietHost) Answered(*Instance, *Wait) bool      { return true }
 func (quietHost) TaskEnded(*api.UserTask)             {}
 
 // An input runs one step, on an instance or to make one.

@@ -34,6 +34,20 @@ func (r *Runner) Cancel(inst *Instance, c Cause) ([]byte, *Refusal) {
 // Terminate ends an instance, which must be active.
 func (r *Runner) Terminate(inst *Instance, c Cause) []byte {
 	r.begin(inst, &c)
+	return r.terminateInstance()
+}
+
+// TimeOut is Terminate for a child whose call was ended by a timer.
+func (r *Runner) TimeOut(inst *Instance, c Cause) []byte {
+	r.begin(inst, &c)
+	for w := range inst.Waits() {
+		r.reportIfUnanswered(w)
+	}
+	return r.terminateInstance()
+}
+
+func (r *Runner) terminateInstance() []byte {
+	inst := r.inst
 	r.empty(&inst.root, nil)
 	r.emitAbout(&inst.root, &event{kind: instanceTerminated})
 	return r.finish()

@@ -36,6 +36,13 @@ func (r *Runner) Correlate(inst *Instance, c Cause, waitID uint64, m Message) []
 	return r.finish()
 }
 
+// Returns reports whether, after a MessageWait has taken a message, its instance may open
+// another without anything having come from outside.
+func (w *Wait) Returns() bool { return w.Leads()&bpmn.ToMessage != 0 }
+
+// StaysOpen reports whether a wait goes on after its event has happened.
+func (w *Wait) StaysOpen() bool { return w.element.NonInterrupting }
+
 // Send delivers a message to the instance's oldest wait for its name, or leaves
 // it in the inbox for a later one.
 func (r *Runner) Send(inst *Instance, c Cause, req *api.SendMessage) ([]byte, *Refusal) {

@@ -107,6 +107,8 @@ func (rehearsal) Throw(*Instance, uint64, Thrown) {}
 
 func (rehearsal) Broadcast(*Instance, string, []byte) {}
 
+func (rehearsal) Answered(*Instance, *Wait) bool { return true }
+
 // subscribe opens the waits of a token that is not entered in the usual way.
 func (r *Runner) subscribe(t *token, catches []*bpmn.Element) *Refusal {
 	r.scope.reset(t)

@@ -56,6 +56,9 @@ type Host interface {
 	Throw(inst *Instance, waitID uint64, thrown Thrown)
 	// Broadcast sends the signal that the instance's latest event has thrown.
 	Broadcast(inst *Instance, name string, variables []byte)
+	// Answered reports whether a MessageWait with a deadline has heard from its key's shard that
+	// no acknowledged message is still on its way to it.
+	Answered(inst *Instance, w *Wait) bool
 	// TaskEnded is given a user task as it was left, since the instance forgets it.
 	TaskEnded(task *api.UserTask)
 }

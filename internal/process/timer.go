@@ -104,6 +104,9 @@ func (r *Runner) FireTimer(inst *Instance, c Cause, waitID uint64) []byte {
 	case w.element.NonInterrupting && w.Name != "":
 		r.fireCycle(w)
 	default:
+		if w.IsDeadline() {
+			r.reportMissable(w)
+		}
 		r.trigger(w, &event{kind: timerFired, dueAt: w.DueAt}, nil, 0)
 	}
 	return r.finish()

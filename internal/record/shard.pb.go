@@ -900,6 +900,8 @@ type Mail struct {
 	// With the opening of a wait: those of the instance's earlier waits at the same
 	// mailbox, if they are still under way. They are heard first.
 	Before []*WaitNews `protobuf:"bytes,11,rep,name=before,proto3" json:"before,omitempty"`
+	// The variables of each of Offer.following. They too are left out of the outbox row.
+	FollowingVariables [][]byte `protobuf:"bytes,12,rep,name=following_variables,json=followingVariables,proto3" json:"following_variables,omitempty"`
 	// Asks the node that sends the mail to look a resource up in the catalog, and to
 	// put its key, if there is one, in Command.definitions.
 	Binding *Binding   `protobuf:"bytes,30,opt,name=binding,proto3" json:"binding,omitempty"`
@@ -1026,6 +1028,13 @@ func (x *Mail) GetAnnouncement() *Announcement {
 func (x *Mail) GetBefore() []*WaitNews {
 	if x != nil {
 		return x.Before
+	}
+	return nil
+}
+
+func (x *Mail) GetFollowingVariables() [][]byte {
+	if x != nil {
+		return x.FollowingVariables
 	}
 	return nil
 }
@@ -1216,8 +1225,10 @@ type Caller struct {
 	Instance uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
 	Wait     uint64                 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	// The key of the element instance, and how many calls lie above the child.
-	Element       uint64 `protobuf:"fixed64,3,opt,name=element,proto3" json:"element,omitempty"`
-	Depth         uint32 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
+	Element uint64 `protobuf:"fixed64,3,opt,name=element,proto3" json:"element,omitempty"`
+	Depth   uint32 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
+	// A timer of the parent, or of an instance above it, would end the call.
+	HasDeadline   bool `protobuf:"varint,5,opt,name=has_deadline,json=hasDeadline,proto3" json:"has_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1280,13 +1291,22 @@ func (x *Caller) GetDepth() uint32 {
 	return 0
 }
 
+func (x *Caller) GetHasDeadline() bool {
+	if x != nil {
+		return x.HasDeadline
+	}
+	return false
+}
+
 // Call asks for a child instance, or says that its parent no longer waits for it.
 type Call struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Caller        *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	Cancelled     bool                   `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	BusinessId    string                 `protobuf:"bytes,3,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
-	Variables     []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Caller     *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Cancelled  bool                   `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	BusinessId string                 `protobuf:"bytes,3,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
+	Variables  []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
+	// It was cancelled by a timer.
+	TimedOut      bool `protobuf:"varint,6,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1347,6 +1367,13 @@ func (x *Call) GetVariables() []byte {
 		return x.Variables
 	}
 	return nil
+}
+
+func (x *Call) GetTimedOut() bool {
+	if x != nil {
+		return x.TimedOut
+	}
+	return false
 }
 
 // ChildNews tells a parent how its call stands.
@@ -1791,7 +1818,8 @@ type Receipt struct {
 	Unsent bool `protobuf:"varint,71,opt,name=unsent,proto3" json:"unsent,omitempty"`
 	// Answers a message without a correlation key: it is to be published in the slot of the empty key.
 	Referred bool `protobuf:"varint,3,opt,name=referred,proto3" json:"referred,omitempty"`
-	// Answers an impatient mail: it is logged, but is to be sent again, not confirmed.
+	// The mail is logged, but is to be sent again, not confirmed. It answers an impatient mail,
+	// and the news of a wait with a deadline that may still be owed an acknowledged message.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// Answers a throw whose reply could not be held, since its call still was.
 	Early bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
@@ -1972,7 +2000,13 @@ type Taker struct {
 	// Taking a message may open a wait for a signal.
 	Chained bool `protobuf:"varint,5,opt,name=chained,proto3" json:"chained,omitempty"`
 	// Those of Meta.relays that would make it so.
-	Relays        uint32 `protobuf:"varint,6,opt,name=relays,proto3" json:"relays,omitempty"`
+	Relays uint32 `protobuf:"varint,6,opt,name=relays,proto3" json:"relays,omitempty"`
+	// A timer would take the wait away.
+	HasDeadline bool `protobuf:"varint,7,opt,name=has_deadline,json=hasDeadline,proto3" json:"has_deadline,omitempty"`
+	// After taking a message, the instance may at once open another wait for one.
+	Returns bool `protobuf:"varint,8,opt,name=returns,proto3" json:"returns,omitempty"`
+	// It is a non-interrupting event, which takes any number of messages.
+	StaysOpen     bool `protobuf:"varint,9,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2049,6 +2083,27 @@ func (x *Taker) GetRelays() uint32 {
 	return 0
 }
 
+func (x *Taker) GetHasDeadline() bool {
+	if x != nil {
+		return x.HasDeadline
+	}
+	return false
+}
+
+func (x *Taker) GetReturns() bool {
+	if x != nil {
+		return x.Returns
+	}
+	return false
+}
+
+func (x *Taker) GetStaysOpen() bool {
+	if x != nil {
+		return x.StaysOpen
+	}
+	return false
+}
+
 // WaitNews tells a mailbox how a wait stands now.
 type WaitNews struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2057,8 +2112,16 @@ type WaitNews struct {
 	ProcessId      string                 `protobuf:"bytes,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	Taker          *Taker                 `protobuf:"bytes,4,opt,name=taker,proto3" json:"taker,omitempty"`
 	Closed         bool                   `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
-	// The last message that the wait took.
-	Took          uint64 `protobuf:"fixed64,6,opt,name=took,proto3" json:"took,omitempty"`
+	// The message of the last offer that the wait accepted, and those of Offer.following that its
+	// instance took as well.
+	Took          uint64   `protobuf:"fixed64,6,opt,name=took,proto3" json:"took,omitempty"`
+	TookFollowing []uint64 `protobuf:"fixed64,7,rep,packed,name=took_following,json=tookFollowing,proto3" json:"took_following,omitempty"`
+	// The position in the mailbox of the last of them.
+	TookThrough uint64 `protobuf:"varint,8,opt,name=took_through,json=tookThrough,proto3" json:"took_through,omitempty"`
+	// The wait with which the instance came back to this mailbox when it accepted that offer.
+	Successor *Taker `protobuf:"bytes,9,opt,name=successor,proto3" json:"successor,omitempty"`
+	// Only in the row that a wait which stays open keeps of its last answer: that offer's nothing_owed.
+	NothingOwed   bool `protobuf:"varint,10,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2135,6 +2198,34 @@ func (x *WaitNews) GetTook() uint64 {
 	return 0
 }
 
+func (x *WaitNews) GetTookFollowing() []uint64 {
+	if x != nil {
+		return x.TookFollowing
+	}
+	return nil
+}
+
+func (x *WaitNews) GetTookThrough() uint64 {
+	if x != nil {
+		return x.TookThrough
+	}
+	return 0
+}
+
+func (x *WaitNews) GetSuccessor() *Taker {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
+func (x *WaitNews) GetNothingOwed() bool {
+	if x != nil {
+		return x.NothingOwed
+	}
+	return false
+}
+
 // Offer asks a wait to take a message. The answer is a WaitNews. Without a
 // message, it only asks whether the wait has closed.
 type Offer struct {
@@ -2145,8 +2236,13 @@ type Offer struct {
 	Taker          *Taker                 `protobuf:"bytes,4,opt,name=taker,proto3" json:"taker,omitempty"`
 	Message        uint64                 `protobuf:"fixed64,5,opt,name=message,proto3" json:"message,omitempty"`
 	MessageId      string                 `protobuf:"bytes,6,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Position       uint64                 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
+	// The next messages in order, which the instance takes for as long as it comes straight back to wait.
+	Following []*FollowingMessage `protobuf:"bytes,8,rep,name=following,proto3" json:"following,omitempty"`
+	// The wait has a deadline, and no acknowledged message is owed to it. Those on offer are not acknowledged yet.
+	NothingOwed   bool `protobuf:"varint,9,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
@@ -2221,6 +2317,96 @@ func (x *Offer) GetMessageId() string {
 	return ""
 }
 
+func (x *Offer) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Offer) GetFollowing() []*FollowingMessage {
+	if x != nil {
+		return x.Following
+	}
+	return nil
+}
+
+func (x *Offer) GetNothingOwed() bool {
+	if x != nil {
+		return x.NothingOwed
+	}
+	return false
+}
+
+type FollowingMessage struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Message   uint64                 `protobuf:"fixed64,1,opt,name=message,proto3" json:"message,omitempty"`
+	MessageId string                 `protobuf:"bytes,2,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
+	Position  uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// A wait that opens later than this has no claim to the message.
+	ExpiresAt     int64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowingMessage) Reset() {
+	*x = FollowingMessage{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowingMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowingMessage) ProtoMessage() {}
+
+func (x *FollowingMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowingMessage.ProtoReflect.Descriptor instead.
+func (*FollowingMessage) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FollowingMessage) GetMessage() uint64 {
+	if x != nil {
+		return x.Message
+	}
+	return 0
+}
+
+func (x *FollowingMessage) GetMessageId() string {
+	if x != nil {
+		return x.MessageId
+	}
+	return ""
+}
+
+func (x *FollowingMessage) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *FollowingMessage) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
 // Vacancy tells a mailbox that the instance which it started has ended.
 type Vacancy struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2235,7 +2421,7 @@ type Vacancy struct {
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2433,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2446,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Vacancy) GetName() string {
@@ -2314,7 +2500,7 @@ type InterestNews struct {
 
 func (x *InterestNews) Reset() {
 	*x = InterestNews{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2512,7 @@ func (x *InterestNews) String() string {
 func (*InterestNews) ProtoMessage() {}
 
 func (x *InterestNews) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2525,7 @@ func (x *InterestNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestNews.ProtoReflect.Descriptor instead.
 func (*InterestNews) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *InterestNews) GetName() string {
@@ -2390,7 +2576,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2588,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2601,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -2463,7 +2649,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2661,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2674,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Announcement) GetName() string {
@@ -2548,7 +2734,7 @@ type Heard struct {
 
 func (x *Heard) Reset() {
 	*x = Heard{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2746,7 @@ func (x *Heard) String() string {
 func (*Heard) ProtoMessage() {}
 
 func (x *Heard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2759,7 @@ func (x *Heard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heard.ProtoReflect.Descriptor instead.
 func (*Heard) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Heard) GetKey() uint64 {
@@ -2621,7 +2807,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2819,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2832,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Reached) GetSignal() uint64 {
@@ -2740,7 +2926,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2938,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2951,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Meta) GetSetAside() []uint64 {
@@ -2915,7 +3101,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3113,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3126,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -2995,7 +3181,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3193,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3206,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Mailbox) GetStartsDue() bool {
@@ -3088,14 +3274,16 @@ type Letter struct {
 	MessageId   string                 `protobuf:"bytes,4,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
 	ExpiresAt   int64                  `protobuf:"varint,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// Mailbox.reach as it was with this letter. It never falls, so it can be searched.
-	Reach         int64 `protobuf:"varint,6,opt,name=reach,proto3" json:"reach,omitempty"`
+	Reach int64 `protobuf:"varint,6,opt,name=reach,proto3" json:"reach,omitempty"`
+	// The message has an earlier letter too, from before it was renewed.
+	Renewal       bool `protobuf:"varint,7,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Letter) Reset() {
 	*x = Letter{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3295,7 @@ func (x *Letter) String() string {
 func (*Letter) ProtoMessage() {}
 
 func (x *Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3308,7 @@ func (x *Letter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Letter.ProtoReflect.Descriptor instead.
 func (*Letter) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Letter) GetPosition() uint64 {
@@ -3165,6 +3353,13 @@ func (x *Letter) GetReach() int64 {
 	return 0
 }
 
+func (x *Letter) GetRenewal() bool {
+	if x != nil {
+		return x.Renewal
+	}
+	return false
+}
+
 // Lane is one process's progress through a mailbox.
 type Lane struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3185,15 +3380,22 @@ type Lane struct {
 	VacantSince int64  `protobuf:"varint,10,opt,name=vacant_since,json=vacantSince,proto3" json:"vacant_since,omitempty"`
 	// Whether any message here could start the process, and the last letter that
 	// is known not to.
-	Startable     bool   `protobuf:"varint,11,opt,name=startable,proto3" json:"startable,omitempty"`
-	StartCursor   uint64 `protobuf:"varint,12,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
+	Startable   bool   `protobuf:"varint,11,opt,name=startable,proto3" json:"startable,omitempty"`
+	StartCursor uint64 `protobuf:"varint,12,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
+	// How many of its waits have Taker.has_deadline, and how many have Taker.returns.
+	WithDeadline uint64 `protobuf:"varint,13,opt,name=with_deadline,json=withDeadline,proto3" json:"with_deadline,omitempty"`
+	Returning    uint64 `protobuf:"varint,14,opt,name=returning,proto3" json:"returning,omitempty"`
+	// From this position on, a publication is not acknowledged until the process has taken it. Zero for none.
+	HoldFrom uint64 `protobuf:"varint,15,opt,name=hold_from,json=holdFrom,proto3" json:"hold_from,omitempty"`
+	// How many of Offer.following the last accepted offer delivered.
+	LastFollowing uint32 `protobuf:"varint,16,opt,name=last_following,json=lastFollowing,proto3" json:"last_following,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3407,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3420,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Lane) GetProcessId() string {
@@ -3305,6 +3507,34 @@ func (x *Lane) GetStartCursor() uint64 {
 	return 0
 }
 
+func (x *Lane) GetWithDeadline() uint64 {
+	if x != nil {
+		return x.WithDeadline
+	}
+	return 0
+}
+
+func (x *Lane) GetReturning() uint64 {
+	if x != nil {
+		return x.Returning
+	}
+	return 0
+}
+
+func (x *Lane) GetHoldFrom() uint64 {
+	if x != nil {
+		return x.HoldFrom
+	}
+	return 0
+}
+
+func (x *Lane) GetLastFollowing() uint32 {
+	if x != nil {
+		return x.LastFollowing
+	}
+	return 0
+}
+
 // Skip says where a lane began to skip some letters, and when the last of them expired.
 type Skip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3316,7 +3546,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3558,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3571,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -3372,14 +3602,16 @@ type Message struct {
 	// The chained takers that have not confirmed an offer of it.
 	Unconfirmed []*Taker `protobuf:"bytes,10,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// It has no correlation key, and yet shares its mailbox with the waits for the empty one.
-	Referred      bool `protobuf:"varint,11,opt,name=referred,proto3" json:"referred,omitempty"`
+	Referred bool `protobuf:"varint,11,opt,name=referred,proto3" json:"referred,omitempty"`
+	// Set once the message has been renewed: the position of its first letter.
+	FirstPosition uint64 `protobuf:"varint,12,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3623,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3636,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Message) GetName() string {
@@ -3484,6 +3716,13 @@ func (x *Message) GetReferred() bool {
 	return false
 }
 
+func (x *Message) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
 // Interest is a shard's own record of having asked for a signal name.
 type Interest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3504,7 +3743,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3755,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3768,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -3603,7 +3842,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3854,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3867,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Broadcast) GetName() string {
@@ -3740,7 +3979,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3752,7 +3991,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +4004,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -3806,7 +4045,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +4057,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +4070,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Pass) GetSerial() uint64 {
@@ -3962,7 +4201,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\xd9\x06\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\x8a\a\n" +
 	"\x04Mail\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tlast_slot\x18F \x01(\rR\blastSlot\x12\x16\n" +
@@ -3976,7 +4215,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\avacancy\x18\t \x01(\v2\x1b.millrace.record.v1.VacancyR\avacancy\x12D\n" +
 	"\fannouncement\x18\n" +
 	" \x01(\v2 .millrace.record.v1.AnnouncementR\fannouncement\x124\n" +
-	"\x06before\x18\v \x03(\v2\x1c.millrace.record.v1.WaitNewsR\x06before\x125\n" +
+	"\x06before\x18\v \x03(\v2\x1c.millrace.record.v1.WaitNewsR\x06before\x12/\n" +
+	"\x13following_variables\x18\f \x03(\fR\x12followingVariables\x125\n" +
 	"\abinding\x18\x1e \x01(\v2\x1b.millrace.record.v1.BindingR\abinding\x12,\n" +
 	"\x04call\x18\x1f \x01(\v2\x18.millrace.record.v1.CallR\x04call\x123\n" +
 	"\x05child\x18  \x01(\v2\x1d.millrace.record.v1.ChildNewsR\x05child\x12/\n" +
@@ -4005,18 +4245,20 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rSIGNAL_STARTS\x10\x1e\"8\n" +
 	"\x06Decide\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\x04R\x04wait\"h\n" +
+	"\x04wait\x18\x02 \x01(\x04R\x04wait\"\x8b\x01\n" +
 	"\x06Caller\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x18\n" +
 	"\aelement\x18\x03 \x01(\x06R\aelement\x12\x14\n" +
-	"\x05depth\x18\x04 \x01(\rR\x05depth\"\x9d\x01\n" +
+	"\x05depth\x18\x04 \x01(\rR\x05depth\x12!\n" +
+	"\fhas_deadline\x18\x05 \x01(\bR\vhasDeadline\"\xba\x01\n" +
 	"\x04Call\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x1f\n" +
 	"\vbusiness_id\x18\x03 \x01(\tR\n" +
 	"businessId\x12\x1c\n" +
-	"\tvariables\x18\x04 \x01(\fR\tvariablesJ\x04\b\x05\x10\x06\"\xab\x01\n" +
+	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x1b\n" +
+	"\ttimed_out\x18\x06 \x01(\bR\btimedOutJ\x04\b\x05\x10\x06\"\xab\x01\n" +
 	"\tChildNews\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1c\n" +
@@ -4072,14 +4314,18 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05fence\x18= \x01(\v2\x19.millrace.record.v1.FenceR\x05fence\"?\n" +
 	"\x04Past\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
-	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\x9e\x01\n" +
+	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xfa\x01\n" +
 	"\x05Taker\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
 	"\topened_at\x18\x03 \x01(\x03R\bopenedAt\x12\x16\n" +
 	"\x06leeway\x18\x04 \x01(\x03R\x06leeway\x12\x18\n" +
 	"\achained\x18\x05 \x01(\bR\achained\x12\x16\n" +
-	"\x06relays\x18\x06 \x01(\rR\x06relays\"\xc3\x01\n" +
+	"\x06relays\x18\x06 \x01(\rR\x06relays\x12!\n" +
+	"\fhas_deadline\x18\a \x01(\bR\vhasDeadline\x12\x18\n" +
+	"\areturns\x18\b \x01(\bR\areturns\x12\x1d\n" +
+	"\n" +
+	"stays_open\x18\t \x01(\bR\tstaysOpen\"\xe9\x02\n" +
 	"\bWaitNews\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -4087,7 +4333,12 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"process_id\x18\x03 \x01(\tR\tprocessId\x12/\n" +
 	"\x05taker\x18\x04 \x01(\v2\x19.millrace.record.v1.TakerR\x05taker\x12\x16\n" +
 	"\x06closed\x18\x05 \x01(\bR\x06closed\x12\x12\n" +
-	"\x04took\x18\x06 \x01(\x06R\x04took\"\xcd\x01\n" +
+	"\x04took\x18\x06 \x01(\x06R\x04took\x12%\n" +
+	"\x0etook_following\x18\a \x03(\x06R\rtookFollowing\x12!\n" +
+	"\ftook_through\x18\b \x01(\x04R\vtookThrough\x127\n" +
+	"\tsuccessor\x18\t \x01(\v2\x19.millrace.record.v1.TakerR\tsuccessor\x12!\n" +
+	"\fnothing_owed\x18\n" +
+	" \x01(\bR\vnothingOwed\"\xd0\x02\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -4096,7 +4347,17 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05taker\x18\x04 \x01(\v2\x19.millrace.record.v1.TakerR\x05taker\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\x06R\amessage\x12\x1d\n" +
 	"\n" +
-	"message_id\x18\x06 \x01(\tR\tmessageId\"\x97\x01\n" +
+	"message_id\x18\x06 \x01(\tR\tmessageId\x12\x1a\n" +
+	"\bposition\x18\a \x01(\x04R\bposition\x12B\n" +
+	"\tfollowing\x18\b \x03(\v2$.millrace.record.v1.FollowingMessageR\tfollowing\x12!\n" +
+	"\fnothing_owed\x18\t \x01(\bR\vnothingOwed\"\x86\x01\n" +
+	"\x10FollowingMessage\x12\x18\n" +
+	"\amessage\x18\x01 \x01(\x06R\amessage\x12\x1d\n" +
+	"\n" +
+	"message_id\x18\x02 \x01(\tR\tmessageId\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x04 \x01(\x03R\texpiresAt\"\x97\x01\n" +
 	"\aVacancy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -4183,7 +4444,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05lanes\x18\x04 \x03(\v2\x18.millrace.record.v1.LaneR\x05lanes\x12\x14\n" +
 	"\x05reach\x18\x05 \x01(\x03R\x05reach\x12\x18\n" +
 	"\achained\x18\x06 \x01(\bR\achained\x12\x16\n" +
-	"\x06relays\x18\a \x01(\rR\x06relays\"\xb4\x01\n" +
+	"\x06relays\x18\a \x01(\rR\x06relays\"\xce\x01\n" +
 	"\x06Letter\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\x06R\amessage\x12 \n" +
@@ -4192,7 +4453,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"message_id\x18\x04 \x01(\tR\tmessageId\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x14\n" +
-	"\x05reach\x18\x06 \x01(\x03R\x05reach\"\xc2\x03\n" +
+	"\x05reach\x18\x06 \x01(\x03R\x05reach\x12\x18\n" +
+	"\arenewal\x18\a \x01(\bR\arenewal\"\xc9\x04\n" +
 	"\x04Lane\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12/\n" +
@@ -4208,10 +4470,14 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fvacant_since\x18\n" +
 	" \x01(\x03R\vvacantSince\x12\x1c\n" +
 	"\tstartable\x18\v \x01(\bR\tstartable\x12!\n" +
-	"\fstart_cursor\x18\f \x01(\x04R\vstartCursor\"2\n" +
+	"\fstart_cursor\x18\f \x01(\x04R\vstartCursor\x12#\n" +
+	"\rwith_deadline\x18\r \x01(\x04R\fwithDeadline\x12\x1c\n" +
+	"\treturning\x18\x0e \x01(\x04R\treturning\x12\x1b\n" +
+	"\thold_from\x18\x0f \x01(\x04R\bholdFrom\x12%\n" +
+	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\x89\x03\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb0\x03\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -4228,7 +4494,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"deliveries\x12;\n" +
 	"\vunconfirmed\x18\n" +
 	" \x03(\v2\x19.millrace.record.v1.TakerR\vunconfirmed\x12\x1a\n" +
-	"\breferred\x18\v \x01(\bR\breferred\"\xad\x01\n" +
+	"\breferred\x18\v \x01(\bR\breferred\x12%\n" +
+	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\xad\x01\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
@@ -4285,7 +4552,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),           // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),           // 1: millrace.record.v1.Binding.Kind
@@ -4314,31 +4581,32 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Taker)(nil),               // 24: millrace.record.v1.Taker
 	(*WaitNews)(nil),            // 25: millrace.record.v1.WaitNews
 	(*Offer)(nil),               // 26: millrace.record.v1.Offer
-	(*Vacancy)(nil),             // 27: millrace.record.v1.Vacancy
-	(*InterestNews)(nil),        // 28: millrace.record.v1.InterestNews
-	(*Signal)(nil),              // 29: millrace.record.v1.Signal
-	(*Announcement)(nil),        // 30: millrace.record.v1.Announcement
-	(*Heard)(nil),               // 31: millrace.record.v1.Heard
-	(*Reached)(nil),             // 32: millrace.record.v1.Reached
-	(*Meta)(nil),                // 33: millrace.record.v1.Meta
-	(*Answer)(nil),              // 34: millrace.record.v1.Answer
-	(*Mailbox)(nil),             // 35: millrace.record.v1.Mailbox
-	(*Letter)(nil),              // 36: millrace.record.v1.Letter
-	(*Lane)(nil),                // 37: millrace.record.v1.Lane
-	(*Skip)(nil),                // 38: millrace.record.v1.Skip
-	(*Message)(nil),             // 39: millrace.record.v1.Message
-	(*Interest)(nil),            // 40: millrace.record.v1.Interest
-	(*Broadcast)(nil),           // 41: millrace.record.v1.Broadcast
-	(*Span)(nil),                // 42: millrace.record.v1.Span
-	(*Pass)(nil),                // 43: millrace.record.v1.Pass
-	(*api.Request)(nil),         // 44: millrace.v1.Request
-	(*api.Definition)(nil),      // 45: millrace.v1.Definition
-	(*api.Requirements)(nil),    // 46: millrace.v1.Requirements
-	(*api.Decision)(nil),        // 47: millrace.v1.Decision
-	(*api.Delivery)(nil),        // 48: millrace.v1.Delivery
+	(*FollowingMessage)(nil),    // 27: millrace.record.v1.FollowingMessage
+	(*Vacancy)(nil),             // 28: millrace.record.v1.Vacancy
+	(*InterestNews)(nil),        // 29: millrace.record.v1.InterestNews
+	(*Signal)(nil),              // 30: millrace.record.v1.Signal
+	(*Announcement)(nil),        // 31: millrace.record.v1.Announcement
+	(*Heard)(nil),               // 32: millrace.record.v1.Heard
+	(*Reached)(nil),             // 33: millrace.record.v1.Reached
+	(*Meta)(nil),                // 34: millrace.record.v1.Meta
+	(*Answer)(nil),              // 35: millrace.record.v1.Answer
+	(*Mailbox)(nil),             // 36: millrace.record.v1.Mailbox
+	(*Letter)(nil),              // 37: millrace.record.v1.Letter
+	(*Lane)(nil),                // 38: millrace.record.v1.Lane
+	(*Skip)(nil),                // 39: millrace.record.v1.Skip
+	(*Message)(nil),             // 40: millrace.record.v1.Message
+	(*Interest)(nil),            // 41: millrace.record.v1.Interest
+	(*Broadcast)(nil),           // 42: millrace.record.v1.Broadcast
+	(*Span)(nil),                // 43: millrace.record.v1.Span
+	(*Pass)(nil),                // 44: millrace.record.v1.Pass
+	(*api.Request)(nil),         // 45: millrace.v1.Request
+	(*api.Definition)(nil),      // 46: millrace.v1.Definition
+	(*api.Requirements)(nil),    // 47: millrace.v1.Requirements
+	(*api.Decision)(nil),        // 48: millrace.v1.Decision
+	(*api.Delivery)(nil),        // 49: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	44, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	45, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	12, // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
 	21, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	9,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -4348,16 +4616,16 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	3,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
 	7,  // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	4,  // 9: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
-	45, // 10: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	46, // 11: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	47, // 12: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	46, // 10: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	47, // 11: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	48, // 12: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
 	25, // 13: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
 	26, // 14: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
-	28, // 15: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
-	29, // 16: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
-	32, // 17: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
-	27, // 18: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
-	30, // 19: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
+	29, // 15: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
+	30, // 16: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
+	33, // 17: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
+	28, // 18: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
+	31, // 19: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
 	25, // 20: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
 	13, // 21: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
 	16, // 22: millrace.record.v1.Mail.call:type_name -> millrace.record.v1.Call
@@ -4376,22 +4644,24 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	5,  // 35: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
 	6,  // 36: millrace.record.v1.Receipt.fence:type_name -> millrace.record.v1.Fence
 	24, // 37: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
-	24, // 38: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
-	11, // 39: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	36, // 40: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
-	37, // 41: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
-	24, // 42: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
-	38, // 43: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
-	24, // 44: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
-	48, // 45: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	24, // 46: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
-	42, // 47: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	29, // 48: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	24, // 38: millrace.record.v1.WaitNews.successor:type_name -> millrace.record.v1.Taker
+	24, // 39: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
+	27, // 40: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
+	11, // 41: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	37, // 42: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
+	38, // 43: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
+	24, // 44: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
+	39, // 45: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
+	24, // 46: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
+	49, // 47: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	24, // 48: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
+	43, // 49: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	30, // 50: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -4405,7 +4675,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

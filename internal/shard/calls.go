@@ -31,7 +31,7 @@ func callKey(slot uint32, c *record.Caller) rowKey {
 }
 
 func callerRecord(c process.Caller) *record.Caller {
-	return &record.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth}
+	return &record.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline}
 }
 
 func (s *Shard) callMail(call *record.Call) *record.Mail {
@@ -55,7 +55,7 @@ func bindingOf(inst *process.Instance, kind record.Binding_Kind, id string, b bp
 // callOff goes by the outbox even to this shard, to replace a call that is still there.
 func (s *Shard) callOff(inst *process.Instance, w *process.Wait) {
 	if c := s.returning; c.GetInstance() != inst.Key || c.Wait != w.ID {
-		s.file(s.callMail(&record.Call{Caller: &record.Caller{Instance: inst.Key, Wait: w.ID}, Cancelled: true}))
+		s.file(s.callMail(&record.Call{Caller: &record.Caller{Instance: inst.Key, Wait: w.ID}, Cancelled: true, TimedOut: s.timingOut}))
 	}
 }
 
@@ -70,7 +70,9 @@ func (s *Shard) hearCall(slot uint32, call *record.Call, definitions []uint64) (
 		child = s.startChild(slot, call, definitions)
 		s.rows.Insert(key, numberValue(child))
 	case call.Cancelled:
-		if i := s.awake(number(row)); i != nil {
+		if i := s.awake(number(row)); i != nil && call.TimedOut {
+			s.timeOut(i)
+		} else if i != nil {
 			s.record(i, s.runner.Terminate(i.Instance, process.Cause{Time: s.meta.Now}))
 		}
 	default:
@@ -107,7 +109,7 @@ func (s *Shard) startChild(slot uint32, call *record.Call, definitions []uint64)
 	c := call.Caller
 	child := s.newInstance(slot, m)
 	s.createUnasked(child, s.runner.StartByCall(child.Instance, m.definition.Key, process.Cause{Time: s.meta.Now},
-		process.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth}, call.BusinessId, call.Variables))
+		process.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline}, call.BusinessId, call.Variables))
 	if child.State == api.State_ACTIVE {
 		s.tellParent(&record.ChildNews{Caller: c, Child: child.Key}, 0)
 	}

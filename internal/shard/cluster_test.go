@@ -270,7 +270,7 @@ func (c *cluster) deliver(m *record.Mail) *record.Command {
 }
 
 func (r *replica) confirmation(m *record.Mail, result Result) *record.Command {
-	if result.Provisional || result.Hold != 0 && r.Holds(result.Hold) {
+	if result.Provisional || result.Receipt.GetHeld() || result.Hold != 0 && r.Holds(result.Hold) {
 		return nil
 	}
 	return &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, result.Receipt)}}
@@ -301,8 +301,11 @@ func (c *cluster) workOff() (worked bool) {
 
 // settle is a healthy network: it goes on until all mail is confirmed and nothing is due.
 func (c *cluster) settle() {
-	for busy := true; busy; {
+	for busy, rounds := true, 0; busy; rounds++ {
 		busy = false
+		if rounds == 10_000 {
+			c.t.Fatalf("mail is never confirmed: %v, %v, %v", c.shards[0].outbox(), c.shards[1].outbox(), c.shards[2].outbox())
+		}
 		for _, r := range c.shards {
 			for _, m := range r.outbox() {
 				if confirmation := c.deliver(m); confirmation != nil {

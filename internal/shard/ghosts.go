@@ -17,6 +17,9 @@ const reviewAfter = 60 * second
 
 // suspectGhost sees the news that has come by way of an outbox.
 func (s *Shard) suspectGhost(news *record.WaitNews) {
+	if news.Successor != nil {
+		s.suspectGhost(openingOfSuccessor(news))
+	}
 	switch t := news.Taker; {
 	case news.Closed:
 		s.meta.ClosedThrough = max(s.meta.ClosedThrough, t.OpenedAt)

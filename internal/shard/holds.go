@@ -206,12 +206,16 @@ func (s *Shard) published(cmd *record.Command, b *mailbox, key uint64) Result {
 		return putOff
 	}
 	if !b.Chained && len(cmd.Definitions) == 0 {
+		if b.holdsPublications() {
+			return Result{Key: key, Hold: key}
+		}
 		return Result{Key: key}
 	}
 	s.deliverLocalMail()
 	msg := s.message(key)
-	hold := s.mailboxOf(key, msg).chainedOffer(msg.Position)
-	if len(msg.Unconfirmed) > 0 {
+	b = s.mailboxOf(key, msg)
+	hold := b.chainedOffer(msg.Position)
+	if len(msg.Unconfirmed) > 0 || b.holdsPublication(msg) {
 		hold = key
 	}
 	for _, d := range msg.Deliveries {
@@ -234,7 +238,12 @@ func (b *mailbox) chainedOffer(position uint64) uint64 {
 
 func (s *Shard) messageHeld(key uint64) bool {
 	msg := s.message(key)
-	return msg != nil && (len(msg.Unconfirmed) > 0 || slices.ContainsFunc(s.mailboxOf(key, msg).Lanes, func(l *record.Lane) bool { return l.OfferedMessage == key }))
+	if msg == nil {
+		return false
+	}
+	b := s.mailboxOf(key, msg)
+	onChainedOffer := b.Chained && slices.ContainsFunc(b.Lanes, func(l *record.Lane) bool { return l.OfferedMessage == key })
+	return len(msg.Unconfirmed) > 0 || onChainedOffer || b.holdsPublication(msg)
 }
 
 func (s *Shard) awaitConfirmation(key uint64, msg *record.Message, t *record.Taker) {

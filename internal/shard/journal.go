@@ -34,7 +34,7 @@ const (
 	annexSnapshot = 's'
 	annexAlias    = 'x' // block of keys
 	annexReceipt  = 'y' // target, request id → fingerprint
-	annexTook     = 't' // wait → the last message that it took, while it stays open
+	annexTook     = 't' // wait → its answer to the last offer that it accepted, while it stays open
 	annexThrow    = 'e' // thrower, wait
 	annexHolds    = 'h' // → how much mail in the outbox holds it
 	annexEchoes   = 'o' // → the same of the echoes of throws

@@ -28,13 +28,24 @@ func (s *Shard) addLetter(b *mailbox, letter *record.Letter) {
 	if older := b.Newest; older != nil {
 		value := s.encode(older)
 		s.rows.Insert(letterKey(b, older.Position), value)
-		s.rows.Insert(messageIDKey(b, older.MessageId), value)
+		if !older.Renewal { // The id goes on naming the message's first letter.
+			s.rows.Insert(messageIDKey(b, older.MessageId), value)
+		}
 		b.Filed++
 	}
 	b.Last++
 	b.Reach = max(b.Reach, letter.ExpiresAt)
 	letter.Position, letter.Reach = b.Last, b.Reach
 	b.Newest = letter
+}
+
+func (s *Shard) removeLetter(b *mailbox, position uint64) {
+	if b.Newest.GetPosition() == position {
+		b.Newest = nil
+		return
+	}
+	s.rows.Delete(letterKey(b, position))
+	b.Filed--
 }
 
 // letters visits the letters after a position, in order.
@@ -61,16 +72,38 @@ func (s *Shard) letterAfter(b *mailbox, position uint64) (first *record.Letter) 
 	return first
 }
 
+// A claim says which letters a wait or a start may have.
+type claim struct {
+	// since is when it began. It has no claim to what had expired by then.
+	since int64
+	// holdFrom is Lane.hold_from. Those letters are not acknowledged yet, and so do not expire.
+	holdFrom uint64
+}
+
+func (c claim) expiry(letter *record.Letter) int64 {
+	if c.holdFrom != 0 && letter.Position >= c.holdFrom {
+		return Never
+	}
+	return letter.ExpiresAt
+}
+
+func claimOf(l *record.Lane, t *record.Taker) claim {
+	return claim{since: t.OpenedAt - t.Leeway, holdFrom: l.HoldFrom}
+}
+
 // skipExpired leaps from a position over letters that had all expired before
-// since. It returns the new position, and the latest expiry among those passed.
-func (s *Shard) skipExpired(b *mailbox, position uint64, since int64) (uint64, int64) {
-	expired := int64(0)
-	if b.Last <= position+shortWalk || s.letterAfter(b, position).GetReach() >= since {
+// the claim began. It returns the new position, and the latest expiry among those passed.
+func (s *Shard) skipExpired(b *mailbox, position uint64, c claim) (uint64, int64) {
+	expired, last := int64(0), b.Last
+	if c.holdFrom != 0 {
+		last = c.holdFrom - 1
+	}
+	if last <= position+shortWalk || s.letterAfter(b, position).GetReach() >= c.since {
 		return position, expired
 	}
-	for high := b.Last; high > position+shortWalk; {
+	for high := last; high > position+shortWalk; {
 		middle := position + (high-position)/2
-		if probe := s.letterAfter(b, middle); probe != nil && probe.Reach < since {
+		if probe := s.letterAfter(b, middle); probe != nil && probe.Position <= last && probe.Reach < c.since {
 			position, expired = probe.Position, probe.Reach
 		} else {
 			high = middle
@@ -82,10 +115,10 @@ func (s *Shard) skipExpired(b *mailbox, position uint64, since int64) (uint64, i
 // nextForWait returns the oldest message that the lane's process has not taken
 // and that had not expired when a wait opened. It moves the cursor over the
 // letters before that, so that a deep buffer is walked only once.
-func (s *Shard) nextForWait(b *mailbox, l *record.Lane, since int64) (*record.Letter, *record.Message) {
+func (s *Shard) nextForWait(b *mailbox, l *record.Lane, c claim) (*record.Letter, *record.Message) {
 	// A wait that was slow to arrive may have a claim to letters that a later one skipped.
-	l.Cursor, l.Skips = rewound(l, since)
-	return s.walk(b, l.Cursor, since,
+	l.Cursor, l.Skips = rewound(l, c.since)
+	return s.walk(b, l.Cursor, c,
 		func(msg *record.Message) bool { return !takenBy(msg, l.ProcessId) },
 		func(position uint64, expiredAt int64) {
 			if expiredAt != 0 {
@@ -123,23 +156,23 @@ func rewound(l *record.Lane, since int64) (uint64, []*record.Skip) {
 func (s *Shard) nextForStart(b *mailbox, l *record.Lane) (*record.Letter, *record.Message) {
 	settled, _ := rewound(l, l.VacantSince)
 	l.StartCursor = max(l.StartCursor, settled)
-	return s.walk(b, l.StartCursor, l.VacantSince,
+	return s.walk(b, l.StartCursor, claim{since: l.VacantSince},
 		func(msg *record.Message) bool {
 			return !takenBy(msg, l.ProcessId) && s.startedBy(msg, l.ProcessId) != nil
 		},
 		func(position uint64, _ int64) { l.StartCursor = position })
 }
 
-// walk finds the first letter after a position that is alive at since and wanted.
+// walk finds the first letter after a position that is claimed and wanted.
 // It reports how far it has passed, and the expiry of what it passed as expired.
-func (s *Shard) walk(b *mailbox, position uint64, since int64, want func(*record.Message) bool,
+func (s *Shard) walk(b *mailbox, position uint64, c claim, want func(*record.Message) bool,
 	passed func(position uint64, expiredAt int64)) (found *record.Letter, msg *record.Message) {
-	if to, expiredAt := s.skipExpired(b, position, since); to > position {
+	if to, expiredAt := s.skipExpired(b, position, c); to > position {
 		passed(to, expiredAt)
 		position = to
 	}
 	s.letters(b, position, func(letter *record.Letter) bool {
-		if letter.ExpiresAt < since {
+		if c.expiry(letter) < c.since {
 			passed(letter.Position, letter.ExpiresAt)
 		} else if msg = s.messageOf(b, letter); want(msg) {
 			found = letter
@@ -170,20 +203,25 @@ func (b *mailbox) offering(msg *record.Message) bool {
 	return false
 }
 
-// forgetMessage deletes a message and its id, unless it may yet be taken.
+// forgetMessage deletes a message and its id, unless it may yet be taken. It reports false
+// if it is to be tried again soon.
 func (s *Shard) forgetMessage(key uint64) bool {
 	msg := s.message(key)
+	if keptUntil := msg.ExpiresAt + s.meta.Settings.DedupWindow; msg.FirstPosition != 0 && keptUntil > s.meta.Passed {
+		s.sweepAt(keptUntil, sweepMessage, numberValue(key)) // It was renewed after this sweep was listed.
+		return true
+	}
 	b := s.mailboxOf(key, msg)
 	if b.offering(msg) || b.StartsDue {
 		return false
 	}
-	if b.Newest.GetMessage() == key {
-		b.Newest = nil
-	} else {
-		s.rows.Delete(letterKey(b, msg.Position))
+	if msg.FirstPosition != 0 || b.Newest.GetMessage() != key {
 		s.rows.Delete(messageIDKey(b, msg.MessageId))
-		b.Filed--
 	}
+	if msg.FirstPosition != 0 {
+		s.removeLetter(b, msg.FirstPosition)
+	}
+	s.removeLetter(b, msg.Position)
 	s.rows.Delete(in(tableMessage).key(key))
 	s.saveMailbox(b)
 	return true

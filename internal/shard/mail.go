@@ -65,8 +65,9 @@ func (s *Shard) post(m *record.Mail) {
 }
 
 func (s *Shard) file(m *record.Mail) {
-	variables := m.Variables
-	m.Serial, m.Variables = s.nextSerial(), nil
+	variables, following := m.Variables, m.FollowingVariables
+	m.Variables, m.FollowingVariables = nil, nil
+	m.Serial = s.nextSerial()
 	m.Relays = s.meta.Relays
 	s.countHolding(m, true)
 	key := outboxKey(in(tableOutbox), m)
@@ -76,13 +77,14 @@ func (s *Shard) file(m *record.Mail) {
 		s.countHolding(replaced, false)
 		s.rows.Put(key, s.encode(m))
 	}
-	m.Variables = variables
+	m.Variables, m.FollowingVariables = variables, following
 	s.effects.Mail = append(s.effects.Mail, m)
 }
 
 // deliverLocalMail runs between commands, when no instance or mailbox is half changed.
 func (s *Shard) deliverLocalMail() {
 	since := s.runner.Work()
+	var unanswered []*record.Mail
 	for next := 0; next < len(s.localMail); next++ {
 		m := s.localMail[next]
 		// A signal costs little until it is delivered, and must arrive before the instances that it starts.
@@ -90,14 +92,19 @@ func (s *Shard) deliverLocalMail() {
 			s.file(m)
 			continue
 		}
-		s.localQuota--
+		s.localQuota = max(0, s.localQuota-1-len(m.FollowingVariables))
 		// What a wait's news is held for is local too, and done within this commit.
 		if result := s.receive(m, nil); result.PutOff || result.Hold != 0 && m.Wait == nil {
 			s.file(m)
+		} else if result.Receipt.GetHeld() {
+			unanswered = append(unanswered, m)
 		} else {
 			s.confirmed(m, result.Receipt)
 		}
 		s.instances.release()
+	}
+	for _, m := range unanswered {
+		s.fileIfUnanswered(m)
 	}
 	clear(s.localMail)
 	s.localMail = s.localMail[:0]
@@ -115,10 +122,10 @@ func (s *Shard) receive(m *record.Mail, cmd *record.Command) (result Result) {
 			s.suspectGhost(earlier)
 			s.hearOfWait(m.Slot, earlier)
 		}
-		result.Hold = s.hearOfWait(m.Slot, m.Wait)
-		result.Provisional = result.Hold != 0
+		result = s.hearOfWait(m.Slot, m.Wait)
 	case m.Offer != nil:
-		if s.considerOffer(m.Offer, m.Variables); m.Offer.Taker.Chained && m.Offer.Message != 0 {
+		s.considerOffer(m)
+		if m.Offer.Taker.Chained && m.Offer.Message != 0 {
 			result.Hold = s.hold(s.instance(m.Offer.Taker.Instance))
 		}
 	case m.Vacancy != nil:
@@ -252,6 +259,9 @@ func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Mai
 		// A message or signal is only swept once this mail has had its effect.
 		if m.Offer != nil {
 			m.Variables = s.message(m.Offer.Message).GetVariables()
+			for _, next := range m.Offer.Following {
+				m.FollowingVariables = append(m.FollowingVariables, s.message(next.Message).GetVariables())
+			}
 		} else if m.Signal != nil {
 			m.Variables = s.broadcastRow(m.Signal.Key).GetVariables()
 		}

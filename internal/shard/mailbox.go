@@ -15,7 +15,7 @@ import (
 //
 // A lane makes one offer at a time and waits for the answer. With more under way,
 // a message whose taker had left could pass to an instance that has already taken
-// a later one.
+// a later one. An offer can carry many messages instead; see offers.go.
 type mailbox struct {
 	record.Mailbox
 	key                  rowKey
@@ -111,81 +111,135 @@ func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 		if first.Fingerprint != cmd.Fingerprint {
 			return reused(id)
 		}
+		s.renewIfExpired(cmd, b, first)
 		return s.published(cmd, b, first.Message)
 	}
 	if op.CorrelationKey == "" && !cmd.Referred && s.refer(cmd, op, b) {
 		return Result{Receipt: &record.Receipt{Referred: true}}
 	}
-
-	key, expiresAt := s.newKey(cmd.Slot), s.meta.Now+op.TimeToLive
-	s.addLetter(b, &record.Letter{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id, ExpiresAt: expiresAt})
-	b.published = &record.Message{
-		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
-		PublishedAt: s.meta.Now, ExpiresAt: expiresAt, Position: b.Last, Starts: cmd.Definitions, Referred: cmd.Referred,
+	if l := b.congestedLane(); l != nil {
+		return refuse(api.Code_RESOURCE_EXHAUSTED,
+			"%d messages of this name and correlation key are already waiting to be taken by process %q; nothing was stored, try again later", maxHeldPublications, l.ProcessId)
 	}
-	s.rows.Insert(in(tableMessage).key(key), s.encode(b.published))
-	s.sweepAt(expiresAt+s.meta.Settings.DedupWindow, sweepMessage, numberValue(key))
 
-	for _, definition := range cmd.Definitions {
+	key := s.newKey(cmd.Slot)
+	msg := &record.Message{
+		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
+		PublishedAt: s.meta.Now, ExpiresAt: s.meta.Now + op.TimeToLive, Position: b.Last + 1, Starts: cmd.Definitions, Referred: cmd.Referred,
+	}
+	s.rows.Insert(in(tableMessage).key(key), s.encode(msg))
+	s.sweepAt(msg.ExpiresAt+s.meta.Settings.DedupWindow, sweepMessage, numberValue(key))
+	s.enqueue(b, &record.Letter{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id, ExpiresAt: msg.ExpiresAt}, msg)
+	return s.published(cmd, b, key)
+}
+
+// renewIfExpired gives a repeated message that has expired with no taker a new time to live.
+//
+// The lanes may have passed its letter, so it gets another at the end of the mailbox. It keeps its first
+// letter too, so that a wait which opened in time but is heard of late gets it in its first place. Whichever
+// letter a process comes to second is passed over, because the message says who has taken it.
+func (s *Shard) renewIfExpired(cmd *record.Command, b *mailbox, known *record.Letter) {
+	if known.ExpiresAt >= s.meta.Now {
+		return
+	}
+	msg := s.message(known.Message)
+	if msg.ExpiresAt >= s.meta.Now || len(msg.Deliveries) > 0 {
+		return
+	}
+	if msg.FirstPosition == 0 {
+		msg.FirstPosition = msg.Position
+	} else {
+		s.removeLetter(b, msg.Position)
+	}
+	msg.Position = b.Last + 1
+	msg.ExpiresAt = s.meta.Now + cmd.Request.GetPublish().TimeToLive
+	msg.Starts = cmd.Definitions
+	s.rows.Put(in(tableMessage).key(known.Message), s.encode(msg))
+	s.enqueue(b, &record.Letter{
+		Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, ExpiresAt: msg.ExpiresAt, Renewal: true,
+	}, msg)
+}
+
+// enqueue puts a stored message at the end of its mailbox, and lets each lane act on it.
+func (s *Shard) enqueue(b *mailbox, letter *record.Letter, msg *record.Message) {
+	s.addLetter(b, letter)
+	b.published = msg
+	for _, definition := range msg.Starts {
 		if l := b.lane(s.model(definition).ID); !l.Startable {
 			l.Startable, l.StartCursor = true, b.Last-1
 		}
 	}
-	s.advanceLanes(b, key)
+	for _, l := range b.Lanes {
+		if l.HoldFrom == 0 && mustHoldPublication(l) {
+			l.HoldFrom = letter.Position
+		}
+	}
+	s.advanceLanes(b, letter.Message)
 	s.saveMailbox(b)
-	return s.published(cmd, b, key)
 }
 
-// hearOfWait returns the hold of a chained wait that is offered a message as it opens.
-func (s *Shard) hearOfWait(slot uint32, news *record.WaitNews) (hold uint64) {
+// hearOfWait takes in how a wait stands, which may be its answer to an offer. The reply is held for a
+// chained wait that is offered a message as it opens.
+func (s *Shard) hearOfWait(slot uint32, news *record.WaitNews) (result Result) {
 	b := s.mailbox(slot, news.Name, news.CorrelationKey, "")
 	l := b.lane(news.ProcessId)
-	if sameWait(l.OfferedTo, news.Taker) && (news.Closed || news.Took == l.OfferedMessage) {
-		if news.Took == l.OfferedMessage {
-			s.taken(l, l.OfferedPosition, l.OfferedMessage, news.Taker.Instance)
-		}
-		if b.Chained {
-			s.effects.Released = append(s.effects.Released, l.OfferedMessage)
-		}
-		l.OfferedTo, l.OfferedMessage, l.OfferedPosition = nil, 0, 0
+	answersOffer := sameWait(l.OfferedTo, news.Taker) && (news.Closed || news.Took == l.OfferedMessage)
+	if answersOffer {
+		s.endOffer(b, l, news)
 	}
-	switch {
-	case news.Closed:
+	// An answer says nothing new about a wait that is not queued: its closing has overtaken that answer.
+	if news.Closed {
 		s.removeTaker(b, l, news.Taker)
-	case news.Took == 0:
-		// However the two shards' clocks differ, the wait is open by now.
-		taker := &record.Taker{Instance: news.Taker.Instance, Wait: news.Taker.Wait, OpenedAt: news.Taker.OpenedAt, Chained: news.Taker.Chained, Relays: news.Taker.Relays}
-		taker.Leeway = max(news.Taker.Leeway, taker.OpenedAt-s.meta.Now)
-		s.addTaker(b, l, taker)
-		b.Chained, b.Relays = b.Chained || taker.Chained, b.Relays|taker.Relays
+	} else if news.Took == 0 || s.queued(b, l, news.Taker) {
+		s.addTaker(b, l, news.Taker)
+	}
+	if answersOffer && news.Successor != nil {
+		s.addTaker(b, l, news.Successor)
 	}
 	s.advance(b, l)
 	s.saveMailbox(b)
+
 	if news.Taker.Chained && opens(news) && sameWait(l.OfferedTo, news.Taker) {
-		return l.OfferedMessage
+		return Result{Hold: l.OfferedMessage, Provisional: true}
 	}
-	return 0
+	if news.Taker.HasDeadline && !news.Closed && mayOweAcknowledged(l) {
+		return Result{Receipt: &record.Receipt{Held: true}}
+	}
+	return Result{}
+}
+
+// endOffer notes which messages of the lane's offer were taken, if any.
+func (s *Shard) endOffer(b *mailbox, l *record.Lane, answer *record.WaitNews) {
+	if answer.Took == l.OfferedMessage {
+		s.taken(l, l.OfferedPosition, l.OfferedMessage, answer.Taker.Instance)
+		for _, key := range answer.TookFollowing {
+			s.noteDelivery(l, key, answer.Taker.Instance)
+		}
+		s.effects.Released = append(s.effects.Released, answer.TookFollowing...)
+		l.LastFollowing = uint32(len(answer.TookFollowing))
+	}
+	if b.Chained || l.HoldFrom != 0 {
+		s.effects.Released = append(s.effects.Released, l.OfferedMessage)
+	}
+	l.OfferedTo, l.OfferedMessage, l.OfferedPosition = nil, 0, 0
 }
 
 // advance offers the lane's next message to its first wait. Failing that, it
 // lets a message start an instance, if none that it started is active.
 func (s *Shard) advance(b *mailbox, l *record.Lane) {
+	if l.HoldFrom != 0 && l.WithDeadline == 0 && l.Returning == 0 {
+		s.releasePublications(b, l)
+	}
 	if l.OfferedTo != nil {
 		return
 	}
-	if t := l.First; t != nil {
-		if letter, msg := s.nextForWait(b, l, t.OpenedAt-t.Leeway); letter != nil {
-			l.OfferedTo, l.OfferedMessage, l.OfferedPosition = t, letter.Message, letter.Position
-			if t.Chained = t.Chained || s.relayed(t.Relays); t.Chained {
-				s.awaitConfirmation(letter.Message, msg, t)
-			}
-			s.post(&record.Mail{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
-				Name: b.name, CorrelationKey: b.correlationKey, ProcessId: l.ProcessId,
-				Taker: t, Message: letter.Message, MessageId: msg.MessageId,
-			}})
+	if l.First != nil {
+		if letter, msg := s.nextForWait(b, l, claimOf(l, l.First)); letter != nil {
+			s.offer(b, l, letter, msg)
 			return
 		}
 	}
+	l.HoldFrom = 0 // The process has taken all the messages that were held.
 	if !l.Startable || l.Started != 0 {
 		return
 	}
@@ -210,15 +264,19 @@ func (s *Shard) startedBy(msg *record.Message, processID string) *model {
 }
 
 func (s *Shard) taken(l *record.Lane, position, key, instance uint64) {
+	s.noteDelivery(l, key, instance)
+	if position == l.Cursor+1 {
+		l.Cursor = position
+	}
+}
+
+func (s *Shard) noteDelivery(l *record.Lane, key, instance uint64) {
 	// Two encoded messages, one after the other, decode as one.
 	delivery, err := (&record.Message{Deliveries: []*api.Delivery{{ProcessId: l.ProcessId, InstanceKey: instance}}}).MarshalVT()
 	check(err)
 	row := in(tableMessage).key(key)
 	s.encoded = append(append(s.encoded[:0], s.rows.Get(row)...), delivery...)
 	s.rows.Put(row, s.encoded)
-	if position == l.Cursor+1 {
-		l.Cursor = position
-	}
 }
 
 // vacate tells the mailbox that started an instance that it has ended. It goes
@@ -256,17 +314,38 @@ func takerKey(b *mailbox, l *record.Lane, t *record.Taker) rowKey {
 }
 
 func (s *Shard) queued(b *mailbox, l *record.Lane, t *record.Taker) bool {
-	return sameWait(l.First, t) || l.Queued > 0 && s.rows.Get(takerKey(b, l, t)) != nil
+	return s.queuedTaker(b, l, t) != nil
+}
+
+// queuedTaker returns a wait as the lane knows it, or nil.
+func (s *Shard) queuedTaker(b *mailbox, l *record.Lane, t *record.Taker) *record.Taker {
+	if sameWait(l.First, t) {
+		return l.First
+	}
+	if l.Queued == 0 {
+		return nil
+	}
+	return load[record.Taker](s.rows, takerKey(b, l, t))
 }
 
 // addTaker queues a wait by the time it opened. The first in the queue then has
 // a claim to every message that a later one has.
-func (s *Shard) addTaker(b *mailbox, l *record.Lane, t *record.Taker) {
-	if l.First == nil {
-		l.First = t
+func (s *Shard) addTaker(b *mailbox, l *record.Lane, heard *record.Taker) {
+	t := &record.Taker{
+		Instance: heard.Instance, Wait: heard.Wait, OpenedAt: heard.OpenedAt, Chained: heard.Chained, Relays: heard.Relays,
+		HasDeadline: heard.HasDeadline, Returns: heard.Returns, StaysOpen: heard.StaysOpen,
+	}
+	// However the two shards' clocks differ, the wait is open by now.
+	t.Leeway = max(heard.Leeway, t.OpenedAt-s.meta.Now)
+	b.Chained = b.Chained || t.Chained
+	b.Relays |= t.Relays
+	if known := s.queuedTaker(b, l, t); known != nil {
+		s.updateTaker(b, l, known, t)
 		return
 	}
-	if s.queued(b, l, t) {
+	countTaker(l, t)
+	if l.First == nil {
+		l.First = t
 		return
 	}
 	key := takerKey(b, l, t)
@@ -277,20 +356,35 @@ func (s *Shard) addTaker(b *mailbox, l *record.Lane, t *record.Taker) {
 	l.Queued++
 }
 
-func (s *Shard) removeTaker(b *mailbox, l *record.Lane, t *record.Taker) {
-	first := sameWait(l.First, t)
-	if first {
-		l.First = nil
+// updateTaker adds to a queued wait what a migration has given it. It takes nothing away, since
+// older news can come after newer.
+func (s *Shard) updateTaker(b *mailbox, l *record.Lane, known, heard *record.Taker) {
+	gained := &record.Taker{HasDeadline: heard.HasDeadline && !known.HasDeadline, Returns: heard.Returns && !known.Returns}
+	if !gained.HasDeadline && !gained.Returns {
+		return
 	}
-	if l.Queued == 0 {
+	countTaker(l, gained)
+	known.HasDeadline = known.HasDeadline || gained.HasDeadline
+	known.Returns = known.Returns || gained.Returns
+	if known != l.First {
+		s.rows.Put(takerKey(b, l, known), s.encode(known))
+	}
+}
+
+func (s *Shard) removeTaker(b *mailbox, l *record.Lane, t *record.Taker) {
+	known := s.queuedTaker(b, l, t)
+	if known == nil {
+		return
+	}
+	uncountTaker(l, known)
+	if known == l.First && l.Queued == 0 {
+		l.First = nil
 		return
 	}
 	key := takerKey(b, l, t)
-	if first {
+	if known == l.First {
 		key = s.firstKeys(key, b.key.under(tableTaker).text(l.ProcessId).end(), 1)[0]
 		l.First = load[record.Taker](s.rows, key)
-	} else if s.rows.Get(key) == nil {
-		return
 	}
 	s.rows.Delete(key)
 	l.Queued--

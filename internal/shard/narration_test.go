@@ -106,7 +106,14 @@ func (s *script) gist(m *record.Mail) string {
 	case m.Wait != nil:
 		text := s.names[m.Wait.Taker.Instance]
 		if m.Wait.Took != 0 {
-			text += " took " + s.names[m.Wait.Took] + " and"
+			text += " took " + s.names[m.Wait.Took]
+			for _, key := range m.Wait.TookFollowing {
+				text += ", " + s.names[key]
+			}
+			text += " and"
+		}
+		if m.Wait.Successor != nil {
+			return text + " has come back"
 		}
 		if m.Wait.Closed {
 			return text + " has left"
@@ -115,7 +122,11 @@ func (s *script) gist(m *record.Mail) string {
 	case m.Offer != nil && m.Offer.Message == 0:
 		return "does " + s.names[m.Offer.Taker.Instance] + " still wait?"
 	case m.Offer != nil:
-		return "offer of " + s.names[m.Offer.Message] + " to " + s.names[m.Offer.Taker.Instance]
+		text := "offer of " + s.names[m.Offer.Message]
+		for _, next := range m.Offer.Following {
+			text += ", " + s.names[next.Message]
+		}
+		return text + " to " + s.names[m.Offer.Taker.Instance]
 	case m.Interest != nil && m.Interest.Withdrawn:
 		return "no more interest in " + m.Interest.Name
 	case m.Interest != nil:

@@ -32,6 +32,7 @@ type observer struct {
 	holds      map[holdOn]bool
 	queuedJobs map[JobChange]bool
 	signals    map[string]*seenSignal
+	messages   map[uint64]*seenMessage
 }
 
 type logged struct {
@@ -69,7 +70,7 @@ func newObserver(t testing.TB) *observer {
 	o := &observer{
 		cluster: newCluster(t), judging: true, logs: map[*replica][]logged{},
 		processOf: map[uint64]string{}, journals: map[uint64][]seenEvent{}, sentAt: map[string]int{}, accepted: map[string]acceptance{},
-		holds: map[holdOn]bool{}, queuedJobs: map[JobChange]bool{}, signals: map[string]*seenSignal{},
+		holds: map[holdOn]bool{}, queuedJobs: map[JobChange]bool{}, signals: map[string]*seenSignal{}, messages: map[uint64]*seenMessage{},
 	}
 	o.committed = o.observe
 	return o
@@ -133,8 +134,12 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 		var cmd record.Command
 		if decode(command, &cmd); cmd.Request != nil && r.Settings().DedupWindow > 0 {
 			o.answered(cmd.Request, results[n])
+			if cmd.Request.GetPublish() != nil && results[n].Key != 0 {
+				o.sawPublication(r, results[n])
+			}
 		}
 	}
+	o.sawCommit(r, r.meta.Now)
 	for _, result := range results {
 		if result.Hold != 0 && r.Holds(result.Hold) {
 			o.holds[holdOn{r, result.Hold}] = true
@@ -164,6 +169,9 @@ func (o *observer) readOn(r *replica, key uint64, earliest int64) {
 		}
 		if e.Type == "TIMER_FIRED" {
 			require.LessOrEqual(o.t, e.DueAt, earliest, "a timer of %d fired early", key)
+		}
+		if e.Type == "TIMER_FIRED" && e.ElementId == "quit" {
+			o.checkDeadline(key)
 		}
 		o.journals[key] = append(o.journals[key], seenEvent{e, o.tick})
 		require.Len(o.t, o.journals[key], int(e.Version))

@@ -104,9 +104,13 @@ func (o *observer) checkReceipts(key uint64) {
 		case e.Type == "MESSAGE_WAIT_OPENED" || e.Type == "SIGNAL_WAIT_OPENED":
 			opened[e.ElementId] = append(opened[e.ElementId], e)
 		case e.Type == "MESSAGE_RECEIVED" && e.Key != 0 && e.Version > 2:
-			require.Greater(o.t, e.Key, lastMessage[e.CorrelationKey], "%d took a message out of order at %d", key, e.Version)
+			m := o.messages[e.Key]
+			if last := lastMessage[e.CorrelationKey]; last != 0 {
+				require.True(o.t, m.mayFollow(o.messages[last]), "%d took a message out of order at %d", key, e.Version)
+			}
 			lastMessage[e.CorrelationKey] = e.Key
-			require.Less(o.t, wait().Time-maxDoubt, o.messageStatus(e.Key).ExpiresAt, "%d took an expired message", key)
+			// A message does not expire before it has been acknowledged.
+			require.Less(o.t, wait().Time-maxDoubt, max(o.messageStatus(e.Key).ExpiresAt, m.pendingUntil), "%d took an expired message", key)
 		case e.Type == "SIGNAL_RECEIVED":
 			ackedAt, catch := o.signals[e.RequestId].ackedAt, e.RequestId+" at "+e.ElementId
 			if _, caught := catchesLeft[catch]; !caught {

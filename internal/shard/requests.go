@@ -61,7 +61,7 @@ func (s *Shard) run(inst *process.Instance, req *api.Request, cause process.Caus
 	case *api.Request_Modify:
 		return s.runner.Modify(inst, cause, op.Modify)
 	case *api.Request_Migrate:
-		return s.runner.Migrate(inst, cause, op.Migrate)
+		return s.migrate(inst, cause, op.Migrate)
 	case *api.Request_CompleteUserTask:
 		return s.runner.CompleteUserTask(inst, cause, op.CompleteUserTask)
 	case *api.Request_AssignUserTask:

@@ -111,8 +111,10 @@ type Shard struct {
 	lastUsed uint64
 	// reviews has the instances whose holds may have ended.
 	reviews []uint64
-	// answering is the offer whose wait is being run.
-	answering *record.Offer
+	// answering is the offer whose messages an instance is taking.
+	answering *offerTaking
+	// timingOut is set while a step runs that a deadline has caused.
+	timingOut bool
 	// returning is the call whose end is being run.
 	returning *record.Caller
 }

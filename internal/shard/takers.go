@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/record"
@@ -25,16 +26,54 @@ func (s *Shard) waitNews(inst *process.Instance, w *process.Wait) *record.Mail {
 	}
 }
 
-func (s *Shard) awaitMessage(inst *process.Instance, w *process.Wait) {
+// openWaitNews is waitNews for a wait that is open.
+func (s *Shard) openWaitNews(inst *process.Instance, w *process.Wait) *record.Mail {
 	news := s.waitNews(inst, w)
-	news.Wait.Taker.Leeway = s.meta.Now - s.meta.Passed
+	taker := news.Wait.Taker
+	taker.Leeway = s.meta.Now - s.meta.Passed
+	taker.HasDeadline = inst.HasDeadline(w)
+	taker.Returns = w.Returns()
+	taker.StaysOpen = w.StaysOpen()
+	return news
+}
+
+func (s *Shard) awaitMessage(inst *process.Instance, w *process.Wait) {
+	if !s.answering.putsOffOpening(inst, w) {
+		s.post(s.opening(inst, w))
+	}
+}
+
+func (s *Shard) opening(inst *process.Instance, w *process.Wait) *record.Mail {
+	news := s.openWaitNews(inst, w)
 	if news.Wait.Taker.Chained {
 		news.Holds = inst.Key
 	}
 	if hasOtherMessageWait(inst, w) {
 		news.Before = s.earlierNews(news)
 	}
-	s.post(news)
+	return news
+}
+
+// migrate tells their mailboxes of the waits that stay open through a migration, since the new
+// model may give them a deadline or bring them back.
+func (s *Shard) migrate(inst *process.Instance, cause process.Cause, op *api.Migrate) ([]byte, *process.Refusal) {
+	before := inst.Version
+	step, refusal := s.runner.Migrate(inst, cause, op)
+	if refusal != nil {
+		return nil, refusal
+	}
+	for w := range inst.Waits() {
+		if w.Kind != process.MessageWait || w.ID > before || !inst.HasDeadline(w) && !w.Returns() {
+			continue
+		}
+		// This replaces the wait's last news in the outbox, and so must say all that that did.
+		news := s.opening(inst, w)
+		if copyTook(news.Wait, s.took(inst.Key, w.ID)) {
+			news.Holds = 0
+		}
+		s.post(news)
+	}
+	return step, nil
 }
 
 func hasOtherMessageWait(inst *process.Instance, w *process.Wait) bool {
@@ -68,59 +107,31 @@ func (s *Shard) earlierNews(m *record.Mail) (earlier []*record.WaitNews) {
 func opens(news *record.WaitNews) bool { return news != nil && !news.Closed && news.Took == 0 }
 
 func (s *Shard) stopAwaitingMessage(inst *process.Instance, w *process.Wait) {
-	if o := s.answering; o != nil && o.Taker.Instance == inst.Key && o.Taker.Wait == w.ID {
-		return // considerOffer has more to say.
+	if s.answering.coversClosing(inst, w) {
+		return
 	}
 	news := s.waitNews(inst, w)
 	news.Wait.Closed = true
-	if news.Wait.Took = s.took(inst.Key, w.ID); news.Wait.Took != 0 {
-		s.rows.Delete(annex(inst.Key, annexTook).number(w.ID))
+	if copyTook(news.Wait, s.took(inst.Key, w.ID)) {
+		s.rows.Delete(tookKey(inst.Key, w.ID))
 	}
 	s.post(news)
 }
 
-// took returns the last message taken by a wait that stayed open, or zero.
-func (s *Shard) took(instance, wait uint64) uint64 {
-	if value := s.rows.Get(annex(instance, annexTook).number(wait)); value != nil {
-		return number(value)
-	}
-	return 0
+func tookKey(instance, wait uint64) rowKey { return annex(instance, annexTook).number(wait) }
+
+// took returns what a wait that stayed open took from the last offer that it accepted, or nil.
+func (s *Shard) took(instance, wait uint64) *record.WaitNews {
+	return load[record.WaitNews](s.rows, tookKey(instance, wait))
 }
 
-func (s *Shard) considerOffer(o *record.Offer, variables []byte) {
-	news := &record.WaitNews{Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Taker: o.Taker}
-	answer := &record.Mail{Slot: keys.SlotOf(s.Salt, o.CorrelationKey), Wait: news}
-	if o.Taker.Chained && o.Message != 0 {
-		s.stopHolding(OutboxKey(answer)) // The reply to the opening waits for the reply to this.
+// copyTook reports whether there was anything to copy.
+func copyTook(to, from *record.WaitNews) bool {
+	if from == nil {
+		return false
 	}
-	i := s.instance(o.Taker.Instance)
-	if i != nil {
-		s.deliverOwed(i)
-	}
-	if i == nil || i.Wait(o.Taker.Wait) == nil {
-		s.answerForClosedWait(answer)
-		return
-	}
-	// A mailbox's messages have rising keys, and an open wait is offered them in order.
-	// An offer of nothing ends here too.
-	earlier := s.took(i.Key, o.Taker.Wait)
-	if o.Message <= earlier {
-		return
-	}
-
-	s.answering = o
-	step := s.runner.Correlate(i.Instance, process.Cause{Time: s.meta.Now, RequestID: o.MessageId}, o.Taker.Wait,
-		process.Message{Key: o.Message, Name: o.Name, CorrelationKey: o.CorrelationKey, Variables: variables})
-	s.answering = nil
-
-	news.Took, news.Closed = o.Message, i.Wait(o.Taker.Wait) == nil
-	if !news.Closed {
-		s.rows.Put(annex(i.Key, annexTook).number(o.Taker.Wait), numberValue(o.Message))
-	} else if earlier != 0 {
-		s.rows.Delete(annex(i.Key, annexTook).number(o.Taker.Wait))
-	}
-	s.post(answer)
-	s.record(i, step)
+	to.Took, to.TookFollowing, to.TookThrough = from.Took, from.TookFollowing, from.TookThrough
+	return true
 }
 
 // answerForClosedWait says that a wait is gone. The news of its closing says what it
@@ -134,8 +145,14 @@ func (s *Shard) answerForClosedWait(answer *record.Mail) {
 		}
 	}
 	answer.Wait.Closed = true
-	if pending := load[record.Mail](s.rows, OutboxKey(answer)).GetWait(); pending.GetClosed() {
-		answer.Wait = pending
+	key := OutboxKey(answer)
+	if pending := load[record.Mail](s.rows, key); pending.GetWait().GetClosed() {
+		answer.Wait = pending.Wait
+	} else if pending != nil {
+		// The closing went to a mailbox on this shard, past the outbox. The older news
+		// that it left there would queue the wait again each time that it is sent.
+		s.rows.Delete(key)
+		s.countHolding(pending, false)
 	}
 	s.post(answer)
 }

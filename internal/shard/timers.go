@@ -82,7 +82,9 @@ func (s *Shard) fireTimer(row rowKey, postponeStarts bool) bool {
 	case w == nil: // An earlier timer or a signal has cancelled it.
 	case caughtUp:
 		s.effects.Tally.fired(late)
+		s.timingOut = w.IsDeadline()
 		s.record(i, s.runner.FireTimer(i.Instance, process.Cause{Time: s.meta.Now}, waitID))
+		s.timingOut = false
 	case w.Resumes() && late >= second:
 		// The instance only pauses again. A timer that stayed due would make the shard look late, and refuse starts.
 		s.record(i, s.runner.FireTimer(i.Instance, process.Cause{Time: s.meta.Now, Brief: true}, waitID))

@@ -27,6 +27,7 @@ const (
 var stories = []func(*world){
 	(*world).deliverParcel, (*world).deliverParcel, (*world).contend, (*world).correspond, (*world).correspond,
 	(*world).writeDirectly, (*world).summon, (*world).alert, (*world).redeploy, (*world).repeatOne,
+	(*world).raceDeadline,
 }
 
 // open deploys the models, and starts the workers and the watch on the layout.

@@ -36,5 +36,6 @@ func (w *world) judge() verdict {
 			}
 		}
 	}
+	v.details += w.judgeDeadlines()
 	return v
 }

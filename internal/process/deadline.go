@@ -1,0 +1,75 @@
+package process
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/bpmn"
+)
+
+// A deadline is a timer that takes other waits away when it fires: an interrupting boundary timer
+// on an activity or a scope, a timer after an event-based gateway, or the timer of an interrupting
+// event subprocess. A deadline on a call activity holds for all the waits of the child as well.
+
+// IsDeadline reports whether w is a timer event that ends the other waits of its token, and all
+// that runs inside that token.
+func (w *Wait) IsDeadline() bool {
+	// A timer on the token's own element is a plain catch, a job's back-off or a pause.
+	return w.Kind == TimerWait && w.element != w.token.element && !w.element.NonInterrupting
+}
+
+// spares reports whether a deadline leaves open a wait of its own token or of one inside it. An
+// event subprocess takes its scope over, so the boundary events of that scope go on waiting.
+func (deadline *Wait) spares(w *Wait) bool {
+	return deadline.element.Kind == bpmn.StartEvent && w.token == deadline.token && w.element.Kind != bpmn.StartEvent
+}
+
+// HasDeadline reports whether some timer would take a wait away.
+func (inst *Instance) HasDeadline(w *Wait) bool {
+	if inst.Caller.HasDeadline {
+		return true
+	}
+	if !inst.Awaits(TimerWait) {
+		return false
+	}
+	for t := w.token; t != nil; t = t.parent {
+		for timer := t.waits; timer != nil; timer = timer.next {
+			if timer.IsDeadline() && !timer.spares(w) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// reportMissable runs just before a deadline fires. It writes into the journal which of the waits
+// that are about to be taken away may be missing a message.
+func (r *Runner) reportMissable(deadline *Wait) {
+	if !r.inst.Awaits(MessageWait) {
+		return
+	}
+	waits := slices.DeleteFunc(deadline.token.appendMessageWaits(nil), deadline.spares)
+	slices.SortFunc(waits, func(a, b *Wait) int { return cmp.Compare(a.ID, b.ID) })
+	for _, w := range waits {
+		r.reportIfUnanswered(w)
+	}
+}
+
+func (r *Runner) reportIfUnanswered(w *Wait) {
+	if w.Kind == MessageWait && !r.host.Answered(r.inst, w) {
+		r.emit(&event{kind: messageMayHaveBeenMissed, element: w.element, subject: w.ID, name: w.Name, correlationKey: w.CorrelationKey})
+	}
+}
+
+// appendMessageWaits appends the message waits of t and of all the tokens inside it.
+func (t *token) appendMessageWaits(waits []*Wait) []*Wait {
+	for w := t.waits; w != nil; w = w.next {
+		if w.Kind == MessageWait {
+			waits = append(waits, w)
+		}
+	}
+	for child := t.newestChild; child != nil; child = child.older {
+		waits = child.appendMessageWaits(waits)
+	}
+	return waits
+}

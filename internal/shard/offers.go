@@ -1,0 +1,204 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/record"
+)
+
+// An instance that loops on one correlation key must not pay a round trip between two shards for
+// each message. It must also take the messages in order, which several offers under way at once
+// could not ensure. So one offer carries a run of messages:
+//
+//  1. The mailbox offers its next message to its first wait. If that wait stays open, or may be
+//     followed at once by another, the offer also carries the next messages, in order.
+//  2. The wait takes the first. For as long as the instance is then waiting at the same mailbox again,
+//     it takes the next, in a step of its own. The mailbox never hears of the waits in between.
+//  3. The answer lists what was taken, which is always the beginning of the run, and names the wait
+//     with which the instance has come back. The rest of the run is offered again.
+//
+// The length of a run follows what the last one delivered, so that little is sent in vain to an
+// instance that could come back but does not.
+const (
+	maxFollowing      = 511
+	maxFollowingBytes = 256 << 10
+	followingGrowth   = 4
+	// maxRunWork leaves most of a batch to the other commands of the commit.
+	maxRunWork = process.BatchWork / 6
+)
+
+// offer sends a letter, and perhaps those after it, to the lane's first wait.
+func (s *Shard) offer(b *mailbox, l *record.Lane, letter *record.Letter, msg *record.Message) {
+	t := l.First
+	l.OfferedTo, l.OfferedMessage, l.OfferedPosition = t, letter.Message, letter.Position
+	m := &record.Mail{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
+		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: l.ProcessId,
+		Taker: t, Message: letter.Message, MessageId: msg.MessageId, Position: letter.Position,
+	}}
+	m.Offer.NothingOwed = t.HasDeadline && !mayOweAcknowledged(l)
+	t.Chained = t.Chained || s.relayed(t.Relays)
+	if t.Chained {
+		// Its publications are each acknowledged only after a confirmation of their own.
+		s.awaitConfirmation(letter.Message, msg, t)
+	} else if t.Returns || t.StaysOpen {
+		s.addFollowing(b, l, m)
+	}
+	s.post(m)
+}
+
+// addFollowing adds to an offer the letters after its first. It leaves one for each other wait in the queue.
+func (s *Shard) addFollowing(b *mailbox, l *record.Lane, m *record.Mail) {
+	o := m.Offer
+	behind := b.Last - o.Position
+	if behind <= l.Queued {
+		return
+	}
+	limit := int(min(behind-l.Queued, maxFollowing, followingGrowth*uint64(l.LastFollowing+1)))
+	c, size := claimOf(l, o.Taker), 0
+	s.letters(b, o.Position, func(letter *record.Letter) bool {
+		if c.expiry(letter) < c.since || letter.Renewal && carries(o, letter.Message) {
+			return false
+		}
+		msg := s.messageOf(b, letter)
+		size += len(msg.Variables)
+		if takenBy(msg, l.ProcessId) || size > maxFollowingBytes {
+			return false
+		}
+		o.Following = append(o.Following, &record.FollowingMessage{
+			Message: letter.Message, MessageId: msg.MessageId, Position: letter.Position, ExpiresAt: c.expiry(letter),
+		})
+		m.FollowingVariables = append(m.FollowingVariables, msg.Variables)
+		return len(o.Following) < limit
+	})
+}
+
+func carries(o *record.Offer, message uint64) bool {
+	return o.Message == message || slices.ContainsFunc(o.Following, func(f *record.FollowingMessage) bool { return f.Message == message })
+}
+
+// considerOffer lets an instance take what it can of an offer, and answers.
+func (s *Shard) considerOffer(m *record.Mail) {
+	o := m.Offer
+	news := &record.WaitNews{Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Taker: o.Taker}
+	answer := &record.Mail{Slot: keys.SlotOf(s.Salt, o.CorrelationKey), Wait: news}
+	if o.Taker.Chained && o.Message != 0 {
+		s.stopHolding(OutboxKey(answer)) // The reply to the opening waits for the reply to this.
+	}
+	i := s.instance(o.Taker.Instance)
+	if i != nil {
+		s.deliverOwed(i)
+	}
+	if i == nil || i.Wait(o.Taker.Wait) == nil {
+		s.answerForClosedWait(answer)
+		return
+	}
+	// An open wait is offered a mailbox's letters in order, so this finds a repeat. An offer of nothing ends here too.
+	earlier := s.took(i.Key, o.Taker.Wait)
+	if o.Position <= earlier.GetTookThrough() {
+		return
+	}
+
+	a := &offerTaking{shard: s, instance: i, offer: o}
+	s.answering = a
+	lastStep := a.takeRun(m)
+	s.answering = nil
+
+	for n, w := range a.opened {
+		opening := s.opening(i.Instance, w)
+		if n == 0 && len(opening.Before) == 0 {
+			news.Successor = opening.Wait.Taker
+		}
+		s.post(opening)
+	}
+	copyTook(news, &a.took)
+	if w := i.Wait(o.Taker.Wait); w != nil {
+		news.Taker = s.openWaitNews(i.Instance, w).Wait.Taker // A migration may have changed it since the mailbox heard.
+		a.took.NothingOwed = o.NothingOwed
+		s.rows.Put(tookKey(i.Key, w.ID), s.encode(&a.took))
+	} else {
+		news.Closed = true
+		if earlier != nil {
+			s.rows.Delete(tookKey(i.Key, o.Taker.Wait))
+		}
+	}
+	s.post(answer)
+	s.record(i, lastStep)
+}
+
+// openingOfSuccessor returns the news that an answer's successor has opened.
+func openingOfSuccessor(answer *record.WaitNews) *record.WaitNews {
+	return &record.WaitNews{Name: answer.Name, CorrelationKey: answer.CorrelationKey, ProcessId: answer.ProcessId, Taker: answer.Successor}
+}
+
+// An offerTaking is an instance taking the messages of one offer.
+type offerTaking struct {
+	shard    *Shard
+	instance *instance
+	offer    *record.Offer
+	// opened has the waits at the offer's mailbox that its steps have opened, and that are still open,
+	// oldest first. The mailbox has not been told of them.
+	opened []*process.Wait
+	// took has the fields of the answer that say what was taken.
+	took record.WaitNews
+}
+
+// takeRun records all its steps but the last, which it returns.
+func (a *offerTaking) takeRun(m *record.Mail) (lastStep []byte) {
+	s, o := a.shard, a.offer
+	since := s.runner.Work()
+	step := a.take(o.Taker.Wait, o.Message, o.MessageId, m.Variables)
+	a.took.Took, a.took.TookThrough = o.Message, o.Position
+	for n, next := range o.Following {
+		w := a.waitFor(next)
+		if w == nil || s.runner.Work()-since >= maxRunWork || s.meter.exhausted() {
+			break
+		}
+		s.record(a.instance, step)
+		step = a.take(w.ID, next.Message, next.MessageId, m.FollowingVariables[n])
+		a.took.TookFollowing = append(a.took.TookFollowing, next.Message)
+		a.took.TookThrough = next.Position
+	}
+	return step
+}
+
+func (a *offerTaking) take(waitID, message uint64, messageID string, variables []byte) (step []byte) {
+	cause := process.Cause{Time: a.shard.meta.Now, RequestID: messageID}
+	return a.shard.runner.Correlate(a.instance.Instance, cause, waitID,
+		process.Message{Key: message, Name: a.offer.Name, CorrelationKey: a.offer.CorrelationKey, Variables: variables})
+}
+
+// waitFor returns the wait that can take the next message of the run, or nil.
+func (a *offerTaking) waitFor(next *record.FollowingMessage) *process.Wait {
+	if w := a.instance.Wait(a.offer.Taker.Wait); w != nil {
+		return w // The mailbox has judged its claim.
+	}
+	// A wait that has just opened did so no earlier than the time that has surely passed.
+	if len(a.opened) == 0 || next.ExpiresAt < a.shard.meta.Passed || a.shard.chained(a.instance.Instance, a.opened[0]) {
+		return nil
+	}
+	return a.opened[0]
+}
+
+// putsOffOpening keeps back the news of a wait that may yet take a message of the run. a may be nil.
+func (a *offerTaking) putsOffOpening(inst *process.Instance, w *process.Wait) bool {
+	if a == nil || inst.Key != a.instance.Key || w.Name != a.offer.Name || w.CorrelationKey != a.offer.CorrelationKey {
+		return false
+	}
+	a.opened = append(a.opened, w)
+	return true
+}
+
+// coversClosing reports whether a wait's closing needs no news of its own, because the answer will tell
+// of it or because its opening was kept back. a may be nil.
+func (a *offerTaking) coversClosing(inst *process.Instance, w *process.Wait) bool {
+	if a == nil || inst.Key != a.instance.Key {
+		return false
+	}
+	if n := slices.Index(a.opened, w); n >= 0 {
+		a.opened = slices.Delete(a.opened, n, n+1)
+		return true
+	}
+	return w.ID == a.offer.Taker.Wait
+}

@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/api"
+)
+
+// A seenMessage is what the sender of a message can know of it.
+type seenMessage struct {
+	key uint64
+	// publishedAt has the ticks at which it was stored or renewed, and expiresAt its expiry after the last.
+	publishedAt []int
+	expiresAt   int64
+	// pending says that a reply to it is held, and pendingUntil is the last time at which one was.
+	pending      bool
+	pendingUntil int64
+	// acknowledgedUntil is the expiry that it had when it was last acknowledged, or zero.
+	acknowledgedUntil int64
+}
+
+func (o *observer) sawPublication(r *replica, result Result) {
+	m := o.messages[result.Key]
+	if m == nil {
+		m = &seenMessage{key: result.Key}
+		o.messages[result.Key] = m
+	}
+	if expiresAt := r.message(m.key).ExpiresAt; expiresAt != m.expiresAt {
+		m.expiresAt = expiresAt
+		m.publishedAt = append(m.publishedAt, o.tick)
+	}
+	m.pending = true
+}
+
+// sawCommit acknowledges the publications of a shard that no longer wait for a taker. That is no later
+// than their senders hear of it, so it binds the shard at least as much.
+func (o *observer) sawCommit(r *replica, now int64) {
+	for _, m := range o.messages {
+		if !m.pending || o.home(m.key) != r {
+			continue
+		}
+		m.pendingUntil = now
+		if msg := r.message(m.key); msg == nil || !r.mailboxOf(m.key, msg).holdsPublication(msg) {
+			m.pending = false
+			m.acknowledgedUntil = m.expiresAt
+		}
+	}
+}
+
+// mayFollow reports whether m was published, or renewed, no earlier than another message first was.
+func (m *seenMessage) mayFollow(earlier *seenMessage) bool {
+	if len(m.publishedAt) == 1 && len(earlier.publishedAt) == 1 {
+		return m.key > earlier.key
+	}
+	return m != earlier && slices.Max(m.publishedAt) >= earlier.publishedAt[0]
+}
+
+// checkDeadline is P2 at the moment that a deadline fires. Unless the journal has just said that a message may have
+// been missed, the process has had every acknowledged message to which the wait had a claim.
+func (o *observer) checkDeadline(key uint64) {
+	journal := o.journals[key]
+	if journal[len(journal)-1].Type == "MESSAGE_MAY_HAVE_BEEN_MISSED" {
+		return
+	}
+	var wait seenEvent
+	for _, e := range journal {
+		if e.Type == "MESSAGE_WAIT_OPENED" {
+			wait = e
+		} else if e.Type == "ELEMENT_COMPLETED" && e.ElementId == "take" {
+			wait = seenEvent{}
+		}
+	}
+	if wait.Event == nil {
+		return
+	}
+	for _, m := range o.messages {
+		status := o.messageStatus(m.key)
+		if status.GetCorrelationKey() != wait.CorrelationKey || m.acknowledgedUntil < wait.Time {
+			continue
+		}
+		reached := slices.ContainsFunc(status.Deliveries, func(d *api.Delivery) bool { return d.ProcessId == o.processOf[key] })
+		require.True(o.t, reached, "the deadline of %d beat %v", key, status)
+	}
+}
+
+const loopingModel = "tick: receiveTask; message tick k2\nstart -> tick -> tick"
+
+// carryOnce delivers the mail that each shard has now, and none that this causes.
+func (c *cluster) carryOnce() {
+	for _, r := range c.shards {
+		for _, m := range r.outbox() {
+			if confirmation := c.deliver(m); confirmation != nil {
+				c.commit(r, confirmation)
+			}
+		}
+	}
+}
+
+func (c *cluster) messagesTakenBy(instance uint64) (taken []uint64) {
+	for _, e := range c.journal(instance, 1) {
+		if e.Type == "MESSAGE_RECEIVED" {
+			taken = append(taken, e.Key)
+		}
+	}
+	return taken
+}
+
+func TestABusyKeyDeliversManyMessagesInEachRoundTrip(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", loopingModel)
+	key := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	var sent []uint64
+	for range 20 {
+		for range 200 {
+			sent = append(sent, c.must(fmt.Sprint(len(sent)), "", publish("tick", "k2", second, nil)))
+		}
+		c.now += second
+		c.carryOnce()
+	}
+	for range 3 {
+		c.carryOnce()
+	}
+	require.Equal(t, sent, c.messagesTakenBy(key))
+	c.mustLeaveNothing()
+}
+
+func TestAKeyWhoseTakerIsCutOffRefusesPublicationsAndLosesNone(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", loopingModel)
+	key := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	var sent []uint64
+	for n := range 1 + maxHeldPublications {
+		sent = append(sent, c.must(fmt.Sprint(n), "", publish("tick", "k2", second, nil)))
+	}
+	refused := c.submit(c.command("one too many", "", publish("tick", "k2", second, nil)))
+	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, refused.Code)
+	require.Equal(t, sent[1], c.must("1", "", publish("tick", "k2", second, nil)), "a repeat is not refused")
+
+	c.now += minute
+	c.settle()
+	sent = append(sent, c.must("one too many", "", publish("tick", "k2", second, nil)))
+	c.settle()
+	require.Equal(t, sent, c.messagesTakenBy(key))
+	c.mustLeaveNothing()
+}
