@@ -105,7 +105,7 @@ func expiredMessagesReachNoLaterWait(h *history, t *tally) {
 			for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
 				for _, m := range box.messages {
 					if w.opened.after > m.acked.Add(m.TTL+drift+h.slack) {
-						t.expect(w.took() != m, m.acked, "%s had expired before %s, yet reached it", m, w.opened)
+						t.expect(w.took() != m || h.mayHaveRenewedFor(m, w), m.acked, "%s had expired before %s and was not renewed, yet reached it", m, w.opened)
 					}
 				}
 			}
@@ -120,7 +120,7 @@ func messagesKeepTheirOrder(h *history, t *tally) {
 			for _, later := range taken[i+1:] {
 				a, b := earlier.cause, later.cause
 				if a.Op == b.Op && (a.acked < b.sent || b.acked < a.sent) {
-					t.expect(a.acked < b.sent, a.sent, "instance %d took %s at v%d, before %s at v%d", in.Key, a, earlier.Version, b, later.Version)
+					t.expect(a.acked < b.sent || h.mayHaveRenewedAfter(b, a.sent), a.sent, "instance %d took %s at v%d, before %s at v%d", in.Key, a, earlier.Version, b, later.Version)
 				}
 			}
 		}
@@ -177,7 +177,7 @@ func messageStatusesAreTrue(h *history, t *tally) {
 		case "DELIVERED":
 			ok = len(takers) > 0
 		case "BUFFERED":
-			ok = len(takers) == 0 && status.Sent < m.acked.Add(m.TTL+deadline)
+			ok = len(takers) == 0 && status.Sent < h.lastAcknowledgedLife(m).Add(m.TTL+deadline)
 		case "EXPIRED":
 			ok = len(takers) == 0 && status.Done.Add(h.slack) >= m.offered.Add(m.TTL)
 		}
