@@ -43,6 +43,12 @@ Extending the expiry in place would break the binary search over expired letters
 opened in time and is heard of late. So a renewed message has two letters, its first and its latest. Its key no longer says where it stands, so a wait that stays open
 now recognises a repeated offer by position.
 
+## Messages without a correlation key
+
+One whose name started a process never reached a wait for the empty key, since it stayed on the shard of its id so that the starts would spread. Each shard's table of
+start events now also says whether any deployed model catches the name, and such a message goes to the shard of the empty key. A deployment that adds such a catch waits for
+all shards, like one that adds a start event. Catches whose name is an expression are not counted, because one of them would end the spreading for every name.
+
 ## What went wrong
 
 News that a mailbox on the same shard did not confirm goes to the outbox. The wait's closing then went past the outbox, so the old news queued the wait again on each

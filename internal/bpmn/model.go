@@ -2,7 +2,11 @@
 // model. What the engine cannot run is refused here, never skipped later.
 package bpmn
 
-import "github.com/millrace-io/millrace/internal/feel"
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/feel"
+)
 
 // A Process is an executable process. It never changes once parsed, so
 // goroutines may share it.
@@ -32,6 +36,19 @@ type Process struct {
 // Element returns the element with an id, or nil. Of a multi-instance activity it
 // returns the body.
 func (p *Process) Element(id string) *Element { return p.elements[id] }
+
+// MessageCatches returns the fixed names of the messages that an instance can wait for, in order.
+func (p *Process) MessageCatches() (names []string) {
+	for _, e := range p.Elements {
+		for _, catch := range e.Catches {
+			if catch.Trigger.Kind == Message && catch.Trigger.Name.Static != "" {
+				names = append(names, catch.Trigger.Name.Static)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
 
 // StartFor returns the start event for a message's or a signal's name, or nil.
 func (p *Process) StartFor(kind TriggerKind, name string) *Element {

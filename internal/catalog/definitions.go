@@ -76,6 +76,8 @@ func (m *Map) binds(b *record.Binding, deployment *record.Change, tag string) bo
 // starts indexes the start events of each process's latest version.
 type starts struct {
 	byMessage, bySignal map[string][]uint64
+	// caught has the names of the messages that an instance of any version can wait for.
+	caught map[string]bool
 	// timed has the ids of the processes of which any version has a timer start event.
 	timed  []string
 	relays uint32
@@ -83,7 +85,11 @@ type starts struct {
 
 func (m *Map) indexStarts() {
 	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses(), relays: m.findRelays()}
+	m.caught = map[string]bool{}
 	for _, d := range m.definitions {
+		for _, name := range d.MessageCatches {
+			m.caught[name] = true
+		}
 		if m.latest(d.Definition.GetProcessId()) != d {
 			continue
 		}
@@ -124,6 +130,9 @@ func (m *Map) Relays() uint32 { return m.relays }
 
 // StartedBy returns the keys of the definitions that a message name starts.
 func (m *Map) StartedBy(name string) []uint64 { return m.byMessage[name] }
+
+// Caught reports whether an instance of some deployed process can wait for a message name.
+func (m *Map) Caught(name string) bool { return m.caught[name] }
 
 // StartedBySignal returns the keys of the definitions that a signal name starts.
 func (m *Map) StartedBySignal(name string) []uint64 { return m.bySignal[name] }

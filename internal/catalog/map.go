@@ -39,7 +39,9 @@ type Map struct {
 	deleted map[uint64]bool
 	starts
 	startEventsVersion uint64
-	resources          resources
+	// everStarting has the names of the messages that start any version of any process.
+	everStarting map[string]bool
+	resources    resources
 }
 
 // A Definition is one version of a process.
@@ -60,12 +62,15 @@ func (m *Map) With(changes ...*record.Change) *Map {
 	next.Members, next.definitions = slices.Clone(m.Members), slices.Clip(m.definitions)
 	next.versions = map[string][]*Definition{}
 	maps.Copy(next.versions, m.versions)
+	next.everStarting = map[string]bool{}
+	maps.Copy(next.everStarting, m.everStarting)
 	if slices.ContainsFunc(changes, movesGroups) {
 		next.unshare()
 	}
 	for i, c := range changes {
 		version := m.Version() + uint64(i) + 1
 		next.apply(c)
+		next.noteMessageStarts(c.Sources)
 		if c.Backup {
 			next.LastBackup = version
 		}

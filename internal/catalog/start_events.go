@@ -20,7 +20,7 @@ func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 func (m *Map) StartEvents(slots keys.Range) *record.StartEvents {
 	all := &record.StartEvents{CatalogVersion: m.startEventsVersion, Relays: m.relays}
 	for _, name := range slices.Sorted(maps.Keys(m.byMessage)) {
-		all.Events = append(all.Events, &record.StartEvent{Name: name, Definitions: m.byMessage[name]})
+		all.Events = append(all.Events, &record.StartEvent{Name: name, Definitions: m.byMessage[name], Caught: m.caught[name]})
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.bySignal)) {
 		if slots.Contains(keys.SlotOf(m.Salt, name)) {
@@ -39,7 +39,8 @@ func (m *Map) fenceFor(processIDs []string) *record.Fence {
 	fence := &record.Fence{CatalogVersion: m.startEventsVersion}
 	for _, id := range processIDs {
 		for _, d := range m.versions[id] {
-			if len(d.MessageStarts) > 0 {
+			catchesStartingName := slices.ContainsFunc(d.MessageCatches, func(name string) bool { return m.everStarting[name] })
+			if len(d.MessageStarts) > 0 || catchesStartingName {
 				return &record.Fence{CatalogVersion: m.startEventsVersion, AllSlots: true}
 			}
 			for _, name := range d.SignalStarts {
@@ -53,6 +54,16 @@ func (m *Map) fenceFor(processIDs []string) *record.Fence {
 	slices.Sort(fence.Slots)
 	fence.Slots = slices.Compact(fence.Slots)
 	return fence
+}
+
+func (m *Map) noteMessageStarts(sources []*record.Source) {
+	for _, source := range sources {
+		for _, p := range source.Processes {
+			for _, name := range p.MessageStarts {
+				m.everStarting[name] = true
+			}
+		}
+	}
 }
 
 // processesIn returns the ids of the processes that some sources deploy, and that of the

@@ -97,6 +97,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		deployed := &record.Deployed{
 			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, VersionTag: process.VersionTag,
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
+			MessageCatches:        process.MessageCatches(),
 			ListensAtStart:        process.ListensAtStart(),
 			ListensAtMessageStart: process.ListensAtMessageStart(),
 			ListensAfterCall:      process.ListensAfterCall(),

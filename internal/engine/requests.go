@@ -138,7 +138,7 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 	case *api.Request_Publish:
 		// The shard decides what a message starts. This node's copy of the catalog only decides how it is admitted.
 		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Publish.CorrelationKey, req.RequestId))
-		if op.Publish.CorrelationKey == "" && len(m.StartedBy(op.Publish.Name)) > 0 {
+		if op.Publish.CorrelationKey == "" && len(m.StartedBy(op.Publish.Name)) > 0 && !m.Caught(op.Publish.Name) {
 			kind = wire.Call_START // No live instance gets it.
 		}
 	case *api.Request_Broadcast:

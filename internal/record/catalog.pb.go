@@ -595,8 +595,10 @@ type Deployed struct {
 	// It may wait for a signal as a message starts it, or as a child ends or throws.
 	ListensAtMessageStart bool `protobuf:"varint,35,opt,name=listens_at_message_start,json=listensAtMessageStart,proto3" json:"listens_at_message_start,omitempty"`
 	ListensAfterCall      bool `protobuf:"varint,36,opt,name=listens_after_call,json=listensAfterCall,proto3" json:"listens_after_call,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The fixed names of the messages that its instances can wait for.
+	MessageCatches []string `protobuf:"bytes,37,rep,name=message_catches,json=messageCatches,proto3" json:"message_catches,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Deployed) Reset() {
@@ -690,6 +692,13 @@ func (x *Deployed) GetListensAfterCall() bool {
 		return x.ListensAfterCall
 	}
 	return false
+}
+
+func (x *Deployed) GetMessageCatches() []string {
+	if x != nil {
+		return x.MessageCatches
+	}
+	return nil
 }
 
 // CatalogCommand asks for a change. Ids, keys and versions are left for the
@@ -1025,7 +1034,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\frequirements\x18\n" +
 	" \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
-	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\x81\x03\n" +
+	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\xaa\x03\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -1038,7 +1047,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x10listens_at_start\x18! \x01(\bR\x0elistensAtStart\x12\x14\n" +
 	"\x05calls\x18\" \x03(\tR\x05calls\x127\n" +
 	"\x18listens_at_message_start\x18# \x01(\bR\x15listensAtMessageStart\x12,\n" +
-	"\x12listens_after_call\x18$ \x01(\bR\x10listensAfterCall\"\x99\x03\n" +
+	"\x12listens_after_call\x18$ \x01(\bR\x10listensAfterCall\x12'\n" +
+	"\x0fmessage_catches\x18% \x03(\tR\x0emessageCatches\"\x99\x03\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +

@@ -614,6 +614,17 @@ func (m *Deployed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MessageCatches) > 0 {
+		for iNdEx := len(m.MessageCatches) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MessageCatches[iNdEx])
+			copy(dAtA[i:], m.MessageCatches[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MessageCatches[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if m.ListensAfterCall {
 		i--
 		if m.ListensAfterCall {
@@ -1257,6 +1268,12 @@ func (m *Deployed) SizeVT() (n int) {
 	}
 	if m.ListensAfterCall {
 		n += 3
+	}
+	if len(m.MessageCatches) > 0 {
+		for _, s := range m.MessageCatches {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3112,6 +3129,38 @@ func (m *Deployed) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListensAfterCall = bool(v != 0)
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MessageCatches", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MessageCatches = append(m.MessageCatches, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -389,10 +389,12 @@ func (x *StartEvents) GetRelays() uint32 {
 
 // StartEvent says which definitions a message name or a signal name starts. With none it deletes the row.
 type StartEvent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signal        bool                   `protobuf:"varint,1,opt,name=signal,proto3" json:"signal,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Definitions   []uint64               `protobuf:"varint,3,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Signal      bool                   `protobuf:"varint,1,opt,name=signal,proto3" json:"signal,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Definitions []uint64               `protobuf:"varint,3,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
+	// Instances of some deployed process can also wait for a message of this name.
+	Caught        bool `protobuf:"varint,4,opt,name=caught,proto3" json:"caught,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +448,13 @@ func (x *StartEvent) GetDefinitions() []uint64 {
 		return x.Definitions
 	}
 	return nil
+}
+
+func (x *StartEvent) GetCaught() bool {
+	if x != nil {
+		return x.Caught
+	}
+	return false
 }
 
 // StartEventsProgress says that a shard, whose slots end at last_slot, has all the start events of a version of the catalog.
@@ -4163,12 +4172,13 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x126\n" +
 	"\x06events\x18\x02 \x03(\v2\x1e.millrace.record.v1.StartEventR\x06events\x12\x18\n" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12\x16\n" +
-	"\x06relays\x18\x04 \x01(\rR\x06relays\"Z\n" +
+	"\x06relays\x18\x04 \x01(\rR\x06relays\"r\n" +
 	"\n" +
 	"StartEvent\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\bR\x06signal\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
-	"\vdefinitions\x18\x03 \x03(\x04R\vdefinitions\"[\n" +
+	"\vdefinitions\x18\x03 \x03(\x04R\vdefinitions\x12\x16\n" +
+	"\x06caught\x18\x04 \x01(\bR\x06caught\"[\n" +
 	"\x13StartEventsProgress\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\"c\n" +

@@ -126,6 +126,8 @@ type cluster struct {
 
 	definitions map[string]uint64
 	deployments uint64
+	// caught has the names of the messages that some process waits for.
+	caught map[string]bool
 	// relays takes any process for one that is called.
 	relays    uint32
 	dmnFiles  []*record.Model
@@ -136,7 +138,7 @@ type cluster struct {
 }
 
 func newCluster(t testing.TB) *cluster {
-	c := &cluster{t: t, now: epoch, definitions: map[string]uint64{}}
+	c := &cluster{t: t, now: epoch, caught: map[string]bool{}, definitions: map[string]uint64{}}
 	for n := range shardCount {
 		c.shards = append(c.shards, newReplica(t, slotsOf(n), 64<<20))
 	}
@@ -185,6 +187,12 @@ func (c *cluster) deploy(processID, sketch string) {
 	if c.everywhere(&record.Command{Model: model}); len(processes[0].TimerStarts) > 0 {
 		c.schedule(&record.Schedule{ProcessId: processID, CatalogVersion: key, Definition: key, Model: model, LatestSince: c.now})
 	}
+	for _, name := range processes[0].MessageCatches() {
+		c.caught[name] = true
+		if c.shards[0].startEvents().lookUp(false, name) != nil {
+			c.addStartEvent(false, name)
+		}
+	}
 	for _, name := range processes[0].MessageStarts {
 		c.addStartEvent(false, name, key)
 	}
@@ -193,10 +201,11 @@ func (c *cluster) deploy(processID, sketch string) {
 	}
 }
 
-// addStartEvent is what the leaders log when a deployment has a name start one more definition.
-func (c *cluster) addStartEvent(signal bool, name string, definition uint64) {
+// addStartEvent is what the leaders log when a deployment has a name start more definitions, or catches it.
+func (c *cluster) addStartEvent(signal bool, name string, definitions ...uint64) {
 	for _, r := range c.shards {
-		event := &record.StartEvent{Signal: signal, Name: name, Definitions: append(r.startEvents().lookUp(signal, name), definition)}
+		event := &record.StartEvent{Signal: signal, Name: name, Definitions: append(r.startEvents().lookUp(signal, name), definitions...)}
+		event.Caught = !signal && c.caught[name]
 		c.commit(r, &record.Command{StartEvents: &record.StartEvents{CatalogVersion: r.StartEventsNewerThan() + 1, Events: []*record.StartEvent{event}}})
 	}
 }

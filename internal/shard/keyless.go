@@ -7,8 +7,9 @@ import (
 )
 
 // A message without a correlation key goes to the slot of its id, so that the instances
-// which such messages start spread over all shards. One that starts nothing is referred
-// from there to the slot of the empty key, where the waits for that key are.
+// which such messages start spread over all shards. One that starts nothing, or whose name
+// some deployed process also waits for, is referred from there to the slot of the empty key.
+// The waits for that key are there, and so it starts its processes there too.
 //
 // A deployment can change which of the two a repeat would be. So every attempt begins
 // at the slot of the id, which remembers what the first one did.
@@ -20,7 +21,7 @@ const referralSlack = 60 * second
 func (s *Shard) refer(cmd *record.Command, op *api.Publish, own *mailbox) bool {
 	key := messageIDKey(own, cmd.Request.RequestId)
 	row := s.rows.Get(key)
-	if row == nil && len(cmd.Definitions) > 0 {
+	if row == nil && len(cmd.Definitions) > 0 && !s.startEvents().caught(op.Name) {
 		return false
 	}
 	until := s.meta.Now + op.TimeToLive + s.meta.Settings.DedupWindow + referralSlack

@@ -132,7 +132,7 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 	}
 	for n, command := range e.commands {
 		var cmd record.Command
-		if decode(command, &cmd); cmd.Request != nil && r.Settings().DedupWindow > 0 {
+		if decode(command, &cmd); cmd.Request != nil && r.Settings().DedupWindow > 0 && !results[n].Receipt.GetReferred() {
 			o.answered(cmd.Request, results[n])
 			if cmd.Request.GetPublish() != nil && results[n].Key != 0 {
 				o.sawPublication(r, results[n])

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/record"
 )
 
@@ -137,6 +138,9 @@ func (s *storm) flush(r *replica) {
 	s.queues[r], s.doubt = nil, s.Int64N(maxDoubt)
 	for n, result := range s.commit(r, commands...) {
 		cmd := commands[n]
+		if result.Receipt.GetReferred() {
+			s.dispatch(parcel{nil, s.owner(keys.SlotOf(testSalt, "")), Referred(cmd, testSalt)})
+		}
 		if cmd.Mail == nil {
 			continue
 		}

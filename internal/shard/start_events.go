@@ -49,6 +49,11 @@ func (t startEventTable) lookUp(signal bool, name string) []uint64 {
 	return load[record.StartEvent](t.rows, startEventKey(signal, name)).GetDefinitions()
 }
 
+// caught reports whether instances can wait for a message name that also starts a process.
+func (t startEventTable) caught(name string) bool {
+	return load[record.StartEvent](t.rows, startEventKey(false, name)).GetCaught()
+}
+
 // resolve returns the definitions that a command uses. For a message or a signal they come from
 // the table, and for anything else from the node that sent it.
 func (t startEventTable) resolve(cmd *record.Command) []uint64 {
@@ -102,7 +107,7 @@ func (t startEventTable) difference(wanted []*record.StartEvent) (updates []*rec
 	isWanted := map[string]bool{}
 	for _, event := range wanted {
 		isWanted[string(startEventKey(event.Signal, event.Name))] = true
-		if !slices.Equal(t.lookUp(event.Signal, event.Name), event.Definitions) {
+		if !slices.Equal(t.lookUp(event.Signal, event.Name), event.Definitions) || !event.Signal && t.caught(event.Name) != event.Caught {
 			updates = append(updates, event)
 		}
 	}

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/verify/record"
 )
 
@@ -77,4 +80,34 @@ func TestAnInstanceThatLoopsTakesEveryAcknowledgedMessageAcrossShards(t *testing
 			})
 		})
 	}
+}
+
+const keylessModel = `<definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL" xmlns:zeebe="http://camunda.org/schema/zeebe/1.0" id="d" targetNamespace="urn:millrace:sim">
+  <process id="keyless" isExecutable="true">
+    <startEvent id="start"/>
+    <receiveTask id="read" messageRef="summons"/>
+    <sequenceFlow id="start-read" sourceRef="start" targetRef="read"/>
+  </process>
+  <message id="summons" name="summons"><extensionElements><zeebe:subscription correlationKey="=&#34;&#34;"/></extensionElements></message>
+</definitions>`
+
+// The name already starts a process when the one that waits for it is deployed.
+func TestAMessageWithoutAKeyBothStartsAndMeetsWaits(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "keyless", func(t *testing.T, seed uint64) {
+		w := simulate(t, plainPlan(seed, 5), logs(), func(w *world) {
+			w.open()
+			w.awaitReady()
+			e, _ := w.ask(&api.Request{Op: deployment([]byte(keylessModel))})
+			w.must(e.OK(), "the deployment got %s", e)
+			for range 8 {
+				w.ask(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "keyless"}}})
+				_, published := w.ask(&api.Request{Op: &api.Request_Publish{Publish: &api.Publish{Name: record.StartMessage}}})
+				w.sleep(time.Second)
+				_, status := w.ask(&api.Request{Op: &api.Request_GetMessage{GetMessage: &api.GetMessage{MessageKey: published.GetKey()}}})
+				w.must(len(status.GetMessage().GetDeliveries()) == 2, "a message has the status %v", status)
+			}
+		})
+		require.Empty(t, w.failures)
+	})
 }
