@@ -110,7 +110,7 @@ func (r *Runner) complete(t *token) {
 // depart leaves an element, and the scopes that end with it.
 func (r *Runner) depart(t *token) {
 	scope := t.parent
-	if f := r.leave(t); f != nil {
+	if f := r.endLoan(t, r.leave(t)); f != nil {
 		r.emitAbout(t, r.withKeys(t, r.raised(f, true)))
 	} else {
 		r.settle(scope)

@@ -14,7 +14,9 @@ type expressionScope struct {
 	token *token
 	// mapped holds the results of the mappings so far.
 	mapped store
-	seed   feel.Seed
+	// lent holds variables that stand in for the token's own; see loan.
+	lent store
+	seed feel.Seed
 	// result is what the token is about to add to its body's output collection.
 	result []byte
 }
@@ -24,6 +26,9 @@ func (s *expressionScope) reset(t *token) { *s = expressionScope{token: t} }
 // Variable implements feel.Scope.
 func (s *expressionScope) Variable(name string) ([]byte, bool) {
 	value := s.mapped.get(name)
+	if value == nil {
+		value = s.lent.get(name)
+	}
 	switch t := s.token; {
 	case s.result != nil && t.parent.collects(name):
 		value = t.parent.loop.collection(t.item, s.result)

@@ -34,6 +34,9 @@ func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 		return nil, tooMuchWork()
 	}
 	r.scope.reset(t)
+	if t.element == r.loan.catch {
+		r.scope.lent.set(r.loan.doc)
+	}
 	from, doc := t.parent, t.held
 	var f *failure
 	switch {

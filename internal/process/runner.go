@@ -96,6 +96,7 @@ type Runner struct {
 	scope  expressionScope
 	staged []event
 	writes []write
+	loan   loan
 	// passedDown has the variables of the calls that this step has opened, by wait.
 	passedDown map[uint64][]byte
 }

@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 
+	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/bpmn"
 	"github.com/millrace-io/millrace/internal/variables"
 )
@@ -34,11 +35,43 @@ func (r *Runner) OpenSignalWait(inst *Instance, c Cause, waitID uint64) []byte {
 func (r *Runner) Signal(inst *Instance, c Cause, waitID, signalKey uint64, variables []byte) []byte {
 	w := inst.Wait(waitID)
 	r.begin(inst, &c)
-	if c.Repeat && len(variables) >= minOmitted && r.changesNothing(w, variables) {
+	switch catch := w.element; {
+	case !c.Repeat || len(variables) < minOmitted:
+	case len(catch.Outputs) > 0 && catch.Kind != bpmn.StartEvent:
+		r.loan = loan{catch, variables}
+		r.earlierWork += len(variables) / bytesPerWork
+		variables = nil
+	case r.changesNothing(w, variables):
 		variables = nil
 	}
 	r.trigger(w, &event{kind: signalReceived, key: signalKey, name: w.Name, variables: variables}, variables, 0)
+	r.loan = loan{}
 	return r.finish()
+}
+
+// A loan shows a signal's variables to the output mappings of its catch event, without journalling
+// them. They would only last until the mappings have picked from them, which is in the same step.
+type loan struct {
+	catch *bpmn.Element
+	doc   []byte
+}
+
+// endLoan follows an attempt to leave t. If that has failed, resolving the incident will need the
+// variables, so they are written after all. It returns the failure to raise, if any.
+func (r *Runner) endLoan(t *token, f *failure) *failure {
+	if t.element != r.loan.catch {
+		return f
+	}
+	doc := r.loan.doc
+	r.loan = loan{}
+	if f == nil {
+		return nil
+	}
+	if r.inst.kept+len(doc) > api.MaxInstanceVariables {
+		return resultDropped()
+	}
+	r.write([]write{{t, doc}})
+	return f
 }
 
 // minOmitted is the size from which a signal's variables are left out of an event that would only repeat them.

@@ -123,7 +123,7 @@ start -> each -> end`)
 
 func TestALargeSignalForManyWaitsOfOneInstanceIsSpreadOverEntries(t *testing.T) {
 	const waits = 200
-	for name, mapping := range map[string]string{"plain": "", "mapped": "; output n =1"} {
+	for name, mapping := range map[string]string{"plain": "", "mapped": "; output n =1", "copied": "; output copy =notice"} {
 		t.Run(name, func(t *testing.T) {
 			c := newBoundedCluster(t)
 			c.deploy("bystander", "nap: intermediateCatchEvent; duration PT2S\nstart -> nap -> end")
@@ -145,17 +145,37 @@ func TestALargeSignalForManyWaitsOfOneInstanceIsSpreadOverEntries(t *testing.T) 
 }
 
 func TestASignalForManyWaitsIsNotJournalledForEach(t *testing.T) {
-	c := newBoundedCluster(t)
-	key := c.awaitingPort(200, "")
 	doc := padded("notice", 100_000)
-	c.must("g", "", broadcast("s1", doc))
-	c.settle()
-	journalled := 0
-	for _, e := range c.journal(key, 1) {
-		journalled += len(e.Variables)
+	for name, test := range map[string]struct{ mapping, want string }{
+		"plain":  {"", string(doc[1 : len(doc)-1])},
+		"mapped": {"; output total =get or else(total, 0) + string length(notice)", `"total":20000000`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newBoundedCluster(t)
+			key := c.awaitingPort(200, test.mapping)
+			c.must("g", "", broadcast("s1", doc))
+			c.settle()
+			journalled := 0
+			for _, e := range c.journal(key, 1) {
+				journalled += len(e.Variables)
+			}
+			require.Less(t, journalled, 5*len(doc))
+			require.Contains(t, string(c.describe(key).Variables), test.want)
+		})
 	}
-	require.Less(t, journalled, 5*len(doc))
-	require.Contains(t, string(c.describe(key).Variables), string(doc[1:len(doc)-1]))
+}
+
+func TestAMappingThatFailsKeepsTheVariablesOfARepeatedSignal(t *testing.T) {
+	c := newBoundedCluster(t)
+	key := c.awaitingPort(3, "; output total =assert(total, total != null) + string length(notice)")
+	c.must("g", "", broadcast("s1", padded("notice", 2000)))
+	c.must("set", "", set(key, []byte(`{"total":0}`)))
+	for _, e := range c.journal(key, 1) {
+		if e.Type == "INCIDENT_RAISED" {
+			c.must(fmt.Sprint(e.Key), "", resolve(e.Key))
+		}
+	}
+	require.Contains(t, string(c.describe(key).Variables), `"total":6000`)
 }
 
 func TestOneMessageOrSignalStartsManyProcessesOverSeveralEntries(t *testing.T) {
