@@ -181,3 +181,17 @@ func TestAFenceLetsAReplicaRecoverWithOnePeer(t *testing.T) {
 		require.Equal(t, fenced, healed)
 	}
 }
+
+func TestAnOldAnswerIsNoCauseForAlarm(t *testing.T) {
+	m := New(Config{Peers: []uint64{2, 3}, Durable: Durable{Disk: Founded}})
+	answer := func(from, index uint64, disk Disk) {
+		end := Position{Index: index, Term: 1}
+		m.OnReport(from, Report{Purpose: Recover, Disk: disk, Log: Log{Term: 1, Last: end, Committed: end}}, Log{Term: 1})
+	}
+	answer(2, 5, Founded)
+	answer(3, 1, Founded)
+	answer(2, 4, Founded)
+	require.Equal(t, Wait{AwaitsAnswers, []uint64{2, 3}}, m.Wait())
+	answer(2, 0, Lost)
+	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait())
+}

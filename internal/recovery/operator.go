@@ -36,12 +36,22 @@ func (m *Machine) Wait() Wait {
 	case m.phase == Blocked:
 		return Wait{TooManyLost, m.peersWithoutTestimony()}
 	case m.phase == CatchingUp && len(m.peersWhere(func(p peer) bool { return !p.last.Before(m.Floor()) })) == 0:
-		return Wait{EntriesMissing, m.peersWhere(func(p peer) bool { return p.disk != Founded || p.last.Before(p.testimony) })}
+		return m.waitForEntries()
 	case m.releasing:
 		return Wait{AwaitsRelease, []uint64{m.third(m.durable.Fenced).id}}
 	default:
 		return Wait{}
 	}
+}
+
+// waitForEntries explains a floor that no peer's latest answer reaches. Unless some disk is known
+// to be bad, the answers are merely older than the news of a commit, which is no cause for alarm.
+func (m *Machine) waitForEntries() Wait {
+	suspects := m.peersWhere(func(p peer) bool { return p.answered && p.disk != Founded })
+	if len(suspects) == 0 {
+		return Wait{AwaitsAnswers, m.peersWhere(func(p peer) bool { return !p.excused })}
+	}
+	return Wait{EntriesMissing, suspects}
 }
 
 // AcceptLoss is an operator's order to stop waiting. The replica makes do with the logs
