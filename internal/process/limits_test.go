@@ -238,9 +238,12 @@ func TestWaitsFollowsStepsRunMeanwhile(t *testing.T) {
 
 func TestTheMessagesOfManyIncidentsCannotSwellAnInstance(t *testing.T) {
 	const items = 2000
-	doc := fmt.Sprintf(`{"why":%q,"items":[0%s]}`, strings.Repeat("x", maxErrorMessage), strings.Repeat(",0", items-1))
-	h, _ := started(t, "check: scriptTask; script n =assert(1, false, why); each item =items\nstart -> check", doc)
+	h, _ := started(t, "work: serviceTask; job work; each item =items\nstart -> work", `{"items":[0`+strings.Repeat(",0", items-1)+"]}")
 	h.hurry(func() {})
+	for w := range h.live.Waits() {
+		_, refusal := h.runner.FailJob(h.live, Cause{Time: h.now}, &api.FailJob{JobKey: w.JobKey, ErrorMessage: strings.Repeat("x", maxErrorMessage)})
+		require.Nil(t, refusal)
+	}
 	require.Equal(t, items, h.live.incidents)
 	require.Less(t, len(h.live.Snapshot()), maxIncidentBytes+items*2*shortErrorMessage)
 }
