@@ -21,9 +21,10 @@ func init() { root.AddCommand(verifyCommand()) }
 
 type verifyOptions struct {
 	verify.Config
-	faultKinds        []string
-	recheck, faultLog string
-	json, recordOnly  bool
+	faultKinds, episodes []string
+	schedule             string
+	recheck, faultLog    string
+	json, recordOnly     bool
 }
 
 func verifyCommand() *cobra.Command {
@@ -36,6 +37,7 @@ many clients against it while nodes crash, links break, disks go bad and clocks
 jump. It then checks what the clients saw against each promise of the contract.
 docs/verify.md lists the checks.`,
 		Example: `  millrace verify --duration 5m --seed 7
+  millrace verify --schedule aimed
   millrace verify --address a:8080,b:8080,c:8080 --data run --record-only
   millrace verify --check run/record.jsonl --fault-log faults.jsonl`,
 		Args: cobra.NoArgs,
@@ -51,6 +53,9 @@ docs/verify.md lists the checks.`,
 	flags.Float64Var(&o.Rate, "rate", 30, "stories begun each second; a story is about two instances and eight writes")
 	flags.Uint64Var(&o.Seed, "seed", 0, "fixes the faults and the clients' choices (default: a random one)")
 	flags.StringSliceVar(&o.faultKinds, "faults", o.faultKinds, "the kinds of fault to inject into the nodes started")
+	flags.StringVar(&o.schedule, "schedule", "random", "random deals rounds of --faults; aimed plays each of --episodes, and again while --duration lasts")
+	flags.StringSliceVar(&o.episodes, "episodes", faults.Episodes(), "the episodes of the aimed schedule")
+	flags.StringVar(&o.Binary, "node-binary", "", "the millrace `file` that the nodes run (default: this one)")
 	flags.StringVar(&o.Dir, "data", "", "a new folder for the record and the nodes' logs and data (default: a temporary one, kept only after a failure)")
 	flags.DurationVar(&o.Skew, "clock-skew", 0, "how far the clocks of the nodes at --address may be from this machine's")
 	flags.BoolVar(&o.recordOnly, "record-only", false, "leave the record in --data, to be checked once the fault log is at hand")
@@ -104,10 +109,35 @@ func (o *verifyOptions) complete(cmd *cobra.Command) error {
 		}
 		o.Faults = append(o.Faults, record.Kind(kind))
 	}
+	if err := o.chooseSchedule(cmd); err != nil {
+		return err
+	}
 	if !cmd.Flags().Changed("seed") {
 		o.Seed = uint64(rand.Uint32())
 	}
 	o.Progress = cmd.ErrOrStderr()
+	return nil
+}
+
+func (o *verifyOptions) chooseSchedule(cmd *cobra.Command) error {
+	switch {
+	case o.schedule == "random" && cmd.Flags().Changed("episodes"):
+		return errors.New("--episodes needs --schedule aimed")
+	case o.schedule == "random":
+		return nil
+	case o.schedule != "aimed":
+		return fmt.Errorf("--schedule is random or aimed, not %q", o.schedule)
+	case len(o.Addresses) > 0:
+		return errors.New("the aimed schedule must own its nodes: leave out --address")
+	case len(o.episodes) == 0:
+		return fmt.Errorf("--episodes: name some of %v", faults.Episodes())
+	}
+	for _, name := range o.episodes {
+		if !slices.Contains(faults.Episodes(), name) {
+			return fmt.Errorf("--episodes: %q is not one of %v", name, faults.Episodes())
+		}
+	}
+	o.Episodes = o.episodes
 	return nil
 }
 

@@ -36,6 +36,9 @@ type Config struct {
 	Nodes     int
 	Binary    string
 	Faults    []record.Kind
+	// Episodes names aimed episodes, which then take the place of the random Faults.
+	// Each is played at least once, even if that takes longer than Duration.
+	Episodes []string
 	// Skew is how far the nodes' right clocks may be from this machine's.
 	Skew time.Duration
 
@@ -88,13 +91,25 @@ func drive(ctx context.Context, cfg Config, log *record.Writer, injector *faults
 		return err
 	}
 	fmt.Fprintf(cfg.Progress, "%s running for %s against %v with seed %d, recording in %s\n", record.Now(), cfg.Duration, cfg.Addresses, cfg.Seed, cfg.Dir)
-	running, stop := context.WithTimeout(ctx, cfg.Duration)
+	aimed := injector != nil && len(cfg.Episodes) > 0
+	until := time.Now().Add(cfg.Duration)
+	running, stop := context.WithCancel(ctx)
 	defer stop()
+	if !aimed {
+		defer time.AfterFunc(cfg.Duration, stop).Stop()
+	}
+	progress := func(f *record.Fault) { fmt.Fprintln(cfg.Progress, f) }
 	var injecting sync.WaitGroup
-	if injector != nil && len(cfg.Faults) > 0 {
+	switch {
+	case aimed:
 		injecting.Go(func() {
 			defer stop()
-			err = injector.Run(running, cfg.Seed, cfg.Faults, load, func(f *record.Fault) { fmt.Fprintln(cfg.Progress, f) })
+			err = injector.Aim(running, until, cfg.Seed, cfg.Episodes, load.Aim(running), progress)
+		})
+	case injector != nil && len(cfg.Faults) > 0:
+		injecting.Go(func() {
+			defer stop()
+			err = injector.Run(running, cfg.Seed, cfg.Faults, load, progress)
 		})
 	}
 	load.Run(running, cfg.Rate)

@@ -42,7 +42,7 @@ func Check(r *record.Record) *Report {
 	}
 	report.measure(h)
 	_ = group.Wait() // Rules have no errors, only violations.
-	report.conclude(len(h.forgetful()) > 0)
+	report.conclude(len(h.forgetful()) > 0, len(h.Probes) > 0)
 	return report
 }
 

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -209,11 +210,13 @@ func TestCleanRecordPassesWithACaseForEveryRule(t *testing.T) {
 }
 
 func TestEveryRuleCatchesAPlantedViolation(t *testing.T) {
+	allPlants := maps.Clone(plants)
+	maps.Copy(allPlants, aimedPlants)
 	for i, p := range promises {
 		for _, rule := range p.rules {
 			t.Run(p.id+"/"+rule.name, func(t *testing.T) {
 				s := clean()
-				plants[rule.name](s)
+				allPlants[rule.name](s)
 				require.Contains(t, broken(s), rule.name)
 				report := Check(s.Record)
 				require.Equal(t, Violated, report.Promises[i].Verdict)

@@ -21,6 +21,10 @@ type history struct {
 	byToken   map[string]*request
 	instances []*instance
 	byKey     map[record.Key]*instance
+	// published has the messages of each name and correlation key.
+	published map[pair][]*request
+	// startedByName has, for the name of a message or signal, the deployments of processes that it starts.
+	startedByName map[string][]*request
 	// strays are the events that claim to be caused by a request nobody made.
 	strays []*step
 	live   *liveness
@@ -61,6 +65,7 @@ func newHistory(r *record.Record) *history {
 		live: newLiveness(r), slack: r.Run.Skew + rounding,
 	}
 	h.groupCalls()
+	h.indexNames()
 	byID := map[string]*request{}
 	for _, r := range h.requests {
 		if r.Op == record.Cancel || r.Op == record.Fail {
@@ -115,6 +120,20 @@ func (h *history) groupCalls() {
 		}
 		if c.OK() && c.Done < r.acked {
 			r.ack, r.acked = c, c.Done
+		}
+	}
+}
+
+func (h *history) indexNames() {
+	h.published = map[pair][]*request{}
+	for _, m := range h.requestsOf(record.Publish) {
+		key := pair{m.Name, m.Box}
+		h.published[key] = append(h.published[key], m)
+	}
+	h.startedByName = map[string][]*request{}
+	for _, d := range h.requestsOf(record.Deploy) {
+		if name := cmp.Or(d.Name, d.Message); name != "" {
+			h.startedByName[name] = append(h.startedByName[name], d)
 		}
 	}
 }

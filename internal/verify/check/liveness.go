@@ -257,6 +257,16 @@ func (l *liveness) anySlowed(from, until record.Time) bool {
 	return slices.ContainsFunc(l.nodes, func(n string) bool { return slices.Contains(l.during(l.slowed[n], from, until), true) })
 }
 
+// connected reports whether, from one time to another, every shard had a live majority and no link was cut or slow.
+func (l *liveness) connected(from, until record.Time) bool {
+	for _, cut := range l.cut {
+		if slices.Contains(l.during(cut, from, until), true) {
+			return false
+		}
+	}
+	return l.everyUp(from, until) && !l.anySlowed(from, until)
+}
+
 // keptMajority reports whether leader and the same fellows made a majority of
 // key's shard, all unharmed and linked with it, from one time to another.
 func (l *liveness) keptMajority(leader string, key record.Key, from, until record.Time) bool {

@@ -8,8 +8,13 @@ type rule struct {
 	apply func(*history, *tally)
 }
 
-// disks is the one promise that a run without certain faults cannot examine.
-const disks = "P8"
+// These are the promises that not every run can examine.
+const (
+	// disks needs a disk or a machine to be harmed.
+	disks = "P8"
+	// readiness needs /readyz to be watched, which only the aimed schedule does.
+	readiness = "Readiness"
+)
 
 var promises = []struct {
 	id, title string
@@ -34,6 +39,8 @@ var promises = []struct {
 		{"listing-exact", listingsAreExact},
 		{"first-result-wins", firstResultWins},
 		{"business-id-exclusive", businessIDsAreExclusive},
+		{"stored-start-not-hidden", overloadHidesNoStoredStart},
+		{"repeat-renews-message", repeatsRenewExpiredMessages},
 	}},
 	{"P2", "Messages", []rule{
 		{"message-meets-wait", prompted(record.MessageReceived)},
@@ -46,6 +53,9 @@ var promises = []struct {
 		{"direct-waits-for-catch", directMessagesWaitForTheirCatch},
 		{"ended-refuses-message", endedInstancesRefuseMessages},
 		{"message-status", messageStatusesAreTrue},
+		{"message-beats-deadline", messagesBeatDeadlines},
+		{"missed-only-if-unanswered", onlyUnansweredWaitsMayMiss},
+		{"busy-key-loses-nothing", loopsTakeEveryMessage},
 	}},
 	{"P3", "Signals", []rule{
 		{"signal-meets-wait", prompted(record.SignalReceived)},
@@ -96,6 +106,8 @@ var promises = []struct {
 		{"every-shard-answers", everyShardAnswersInTheEnd},
 		{"feed-once-in-order", feedGivesEachEventOnce},
 		{"feed-complete", feedIsComplete},
+		{"definitions-never-go-back", definitionsNeverGoBack},
+		{"definitions-name-position", definitionSearchesNameAPosition},
 	}},
 	{"P7", "Overload", []rule{
 		{"accepted-start-kept", acceptedStartsAreKept},
@@ -107,10 +119,17 @@ var promises = []struct {
 		{"node-keeps-running", nodesKeepRunning},
 		{"writes-outlive-disks", writesOutliveDisks},
 		{"returned-node-answers-truly", returnedNodesAnswerTruly},
+		{"waiting-says-why", waitingShardsSayWhy},
+		{"disks-back-end-wait", disksPutBackEndTheWait},
+		{"reboot-beside-dead-goes-on", rebootsGoOnBesideADeadNode},
 	}},
 	{"P9", "Placement", []rule{
 		{"replicas-apart", replicasAreApart},
 		{"ids-spread", sequentialIDsSpread},
+	}},
+	{readiness, "What /readyz says", []rule{
+		{"no-false-alarm", noFalseAlarmOfLoss},
+		{"ready-does-not-blink", readinessDoesNotBlink},
 	}},
 	{"Jobs", "Handing out", []rule{
 		{"job-handed-out", jobsAreHandedOut},
@@ -132,5 +151,7 @@ var promises = []struct {
 		{"start-gets-latest", startsGetTheLatestVersion},
 		{"deployed-never-404", deployedProcessesAreFound},
 		{"instance-keeps-version", instancesKeepTheirVersion},
+		{"message-starts-deployed", startsWhatIsDeployed(record.Publish)},
+		{"signal-starts-deployed", startsWhatIsDeployed(record.Signal)},
 	}},
 }

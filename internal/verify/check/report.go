@@ -17,7 +17,8 @@ const (
 	Held        Verdict = "held"
 	Violated    Verdict = "VIOLATED"
 	NotExamined Verdict = "NOT EXAMINED"
-	// NotAttempted is for P8 in a run where no disk or machine was harmed.
+	// NotAttempted is for P8 in a run where no disk or machine was harmed, and for
+	// readiness in one that did not watch /readyz.
 	NotAttempted Verdict = "not attempted"
 )
 
@@ -77,7 +78,7 @@ type FaultCount struct {
 	Bit      int         `json:"bit"`
 }
 
-func (r *Report) conclude(disksHarmed bool) {
+func (r *Report) conclude(disksHarmed, readinessWatched bool) {
 	for i := range r.Promises {
 		p := &r.Promises[i]
 		for _, rule := range p.Rules {
@@ -88,7 +89,7 @@ func (r *Report) conclude(disksHarmed bool) {
 			p.Verdict = Violated
 		case p.Cases > 0:
 			p.Verdict = Held
-		case p.ID == disks && !disksHarmed:
+		case p.ID == disks && !disksHarmed, p.ID == readiness && !readinessWatched:
 			p.Verdict = NotAttempted
 		default:
 			p.Verdict = NotExamined

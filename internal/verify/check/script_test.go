@@ -155,6 +155,7 @@ func clean() script {
 	s.fault(100_000, 101_000, record.Wipe, "a")
 	s.read(102_000, 10, record.FromJournal, 6)
 	s.Recoveries = []*record.Recovery{{Exchange: exchange(110_000, 200), Since: at(109_000)}}
+	s.aimed()
 	s.feed()
 	return s.finish()
 }

@@ -29,6 +29,10 @@ type Entry struct {
 	Instance *Instance `json:",omitempty"`
 	Status   *Status   `json:",omitempty"`
 	Audit    *Audit    `json:",omitempty"`
+
+	Probe        *Probe            `json:",omitempty"`
+	Definitions  *DefinitionSearch `json:",omitempty"`
+	Intervention *Intervention     `json:",omitempty"`
 }
 
 // A Writer appends entries to a record, from any goroutine.
@@ -76,6 +80,10 @@ type Record struct {
 	Instances  []*Instance
 	Statuses   []*Status
 	Audit      Audit
+
+	Probes        []*Probe
+	Definitions   []*DefinitionSearch
+	Interventions []*Intervention
 }
 
 const (
@@ -161,6 +169,13 @@ func (r *Record) add(e Entry) {
 		r.Instances = append(r.Instances, e.Instance)
 	case e.Status != nil:
 		r.Statuses = append(r.Statuses, e.Status)
+	case e.Probe != nil:
+		share(&e.Probe.Node, &e.Probe.Detail)
+		r.Probes = append(r.Probes, e.Probe)
+	case e.Definitions != nil:
+		r.Definitions = append(r.Definitions, e.Definitions)
+	case e.Intervention != nil:
+		r.Interventions = append(r.Interventions, e.Intervention)
 	case e.Audit != nil:
 		r.Audit = *e.Audit
 	}

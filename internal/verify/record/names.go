@@ -18,6 +18,7 @@ const (
 	MessageWaitOpened  = "MESSAGE_WAIT_OPENED"
 	MessageReceived    = "MESSAGE_RECEIVED"
 	MessageConsumed    = "MESSAGE_CONSUMED"
+	MessageMayBeMissed = "MESSAGE_MAY_HAVE_BEEN_MISSED"
 	SignalWaitOpened   = "SIGNAL_WAIT_OPENED"
 	SignalReceived     = "SIGNAL_RECEIVED"
 	SignalThrown       = "SIGNAL_THROWN"

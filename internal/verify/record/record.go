@@ -131,6 +131,8 @@ type Request struct {
 	// Name is the name of a message or signal, or the signal or job type that a
 	// started instance will use, or the signal that starts a deployed process.
 	Name string `json:",omitempty"`
+	// Message is the name of the message that starts a deployed process.
+	Message string `json:",omitempty"`
 	// Box is the correlation key of a message, or of a started instance's catches.
 	Box string `json:",omitempty"`
 	// Target is the instance, job or incident addressed.

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -26,6 +27,7 @@ const (
 	herald    = "herald"
 	relay     = "relay"
 	revised   = "revised"
+	announced = "announced"
 
 	patron      = "patron"
 	grandPatron = "grand-patron"
@@ -151,7 +153,8 @@ var newcomerBody = startOn(`<messageEventDefinition messageRef="own-message"/>`)
 	`<startEvent id="signalled"><signalEventDefinition signalRef="own-signal"/></startEvent>` + end + path("start", "end") + path("signalled", "end")
 
 // revisedBody waits before it shows its revision, which gives a later
-// deployment the chance to take the instance over. One that has turns starts by a cycle instead.
+// deployment the chance to take the instance over. One that has turns starts by a cycle instead,
+// and one that names a message or a signal starts by that.
 func revisedBody(r record.Request) string {
 	id := fmt.Sprint(record.RevisionElement, r.Revision)
 	script := fmt.Sprintf(`<scriptTask id=%q><extensionElements><zeebe:script expression="=%d" resultVariable="revision"/></extensionElements></scriptTask>`,
@@ -160,6 +163,12 @@ func revisedBody(r record.Request) string {
 		cycle := fmt.Sprintf(`<timerEventDefinition><timeCycle xsi:type="tFormalExpression">R%d/%s/PT%.3fS</timeCycle></timerEventDefinition>`,
 			r.Turns, r.Due.UTC().Format(time.RFC3339Nano), r.Delay.Seconds())
 		return startOn(cycle) + script + end + path("start", id, "end")
+	}
+	switch {
+	case r.Message != "":
+		return startOn(`<messageEventDefinition messageRef="summons"/>`) + script + end + path("start", id, "end")
+	case r.Name != "":
+		return startOn(`<signalEventDefinition signalRef="own-signal"/>`) + script + end + path("start", id, "end")
 	}
 	return start + catch("delay", afterDelay) + script + end + path("start", "delay", id, "end")
 }
@@ -172,6 +181,9 @@ func model(prefix string, request record.Request) string {
 	case fixed:
 	case request.Name != "":
 		body = newcomerBody
+		if request.Revision > 0 {
+			body = revisedBody(request)
+		}
 		roots = fmt.Sprintf(`<message id="own-message" name=%q/><signal id="own-signal" name=%q/>`, request.Name+summons, request.Name)
 	default:
 		body = revisedBody(request)
@@ -187,5 +199,5 @@ func model(prefix string, request record.Request) string {
 <signal id="reveille" name=%q/>
 <signal id="fanfare" name=%q/>
 <error id="blunder" errorCode="blunder"/>%s
-</definitions>`, request.Process, body, prefix+mail, prefix+summons, prefix+reveille, prefix+fanfare, roots)
+</definitions>`, request.Process, body, prefix+mail, cmp.Or(request.Message, prefix+summons), prefix+reveille, prefix+fanfare, roots)
 }
