@@ -3,6 +3,7 @@ package check
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/verify/record"
@@ -69,6 +70,7 @@ func readinessDoesNotBlink(h *history, t *tally) {
 				harmedSinceReady := slices.Contains(f.Nodes, node) && record.At(f.From) <= p.Done && record.At(f.Until) >= lastReady
 				return harmedSinceReady || recent(f.From) || recent(f.Until)
 			})
+			excused = excused || h.lagsUnderFlood(p)
 			if lastReady != 0 && p.Sent >= established && !excused && h.live.throughout(h.live.served[node], since, p.Done) {
 				t.expect(p.OK(), p.Sent, "a healthy node, last ready at %s, answered %s", lastReady, &p.Exchange)
 			}
@@ -77,6 +79,15 @@ func readinessDoesNotBlink(h *history, t *tally) {
 			}
 		}
 	}
+}
+
+// lagsUnderFlood reports whether a node says that it is catching up during a flood or just after one.
+// That can be the truth, and /readyz is promised to tell it. No other reason is excused by load.
+func (h *history) lagsUnderFlood(p *record.Probe) bool {
+	if !strings.Contains(p.Detail, "catching up") {
+		return false
+	}
+	return slices.ContainsFunc(h.faultsBetween(p.Sent.Add(-deadline), p.Done), func(f *record.Fault) bool { return f.Kind == record.Flood })
 }
 
 // waitingShardsSayWhy holds that the operator had been told of the disks before having to act.

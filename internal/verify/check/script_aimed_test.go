@@ -150,7 +150,10 @@ func (s script) readiness() {
 	s.probe(158_000, "b", "")
 }
 
-func blink(s script) { s.probeAt(16_000).Status = 503 }
+func blink(s script) {
+	s.probeAt(16_000).Status = 503
+	s.probeAt(16_000).Detail = "catching up"
+}
 
 func waitBesideDead(s script) { s.probeAt(158_000).Status = 503 }
 
@@ -212,6 +215,8 @@ func TestTheEdgesOfTheAimedRules(t *testing.T) {
 		{"an older definition, with a shard named as missing", "definitions-never-go-back", findOlderDefinition, func(s script) { s.Definitions[1].Missing = []int{0} }, true},
 		{"a blink, just after a kill", "ready-does-not-blink", blink, func(s script) { s.fault(14_000, 30_000, record.Kill, "e") }, true},
 		{"a blink, beside a node long dead", "ready-does-not-blink", blink, func(s script) { s.fault(9000, 30_000, record.Kill, "e") }, false},
+		{"catching up, during a flood", "ready-does-not-blink", blink, func(s script) { s.fault(15_500, 17_000, record.Flood) }, true},
+		{"no leader, during a flood", "ready-does-not-blink", func(s script) { s.probe(80_500, "c", "has no leader") }, asItIs, false},
 		{"a blink, during a move", "ready-does-not-blink", blink, func(s script) { s.fault(15_500, 17_000, record.Drain, "e") }, false},
 		{"a wait after a reboot, beside a node that has just died", "reboot-beside-dead-goes-on", waitBesideDead, func(s script) {
 			find(s.Faults, func(f *record.Fault) bool { return record.At(f.From) == at(142_000) }).From = at(150_000).UTC()
