@@ -34,7 +34,9 @@ func Check(r *record.Record) *Report {
 		for j, rule := range p.rules {
 			group.Go(func() error {
 				t := tally{h: h, Rule: Rule{Name: rule.name}}
-				rule.apply(h, &t)
+				if r.Audit.Abandoned == "" || slices.Contains(needNoJournals, rule.name) {
+					rule.apply(h, &t)
+				}
 				report.Promises[i].Rules[j] = t.Rule
 				return nil
 			})

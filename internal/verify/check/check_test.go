@@ -77,6 +77,7 @@ var plants = map[string]func(script){
 	"only-starts-shed":        shedMessage,
 	"answer-within-7s":        func(s script) { s.call("in the dark").Done = at(71_000) },
 	"comes-to-rest":           func(s script) { s.Recoveries[0].Done = at(auditAt - 120_000) },
+	"can-be-read-back":        func(s script) { s.Audit.Abandoned = "shard 2 does not list its instances" },
 
 	"acknowledged-durable":  func(s script) { s.truncate(20, 2) },
 	"never-twice":           func(s script) { s.create(1105, 90, "errand", "start10") },
@@ -243,6 +244,13 @@ func TestAPromiseWithoutCasesIsNoPass(t *testing.T) {
 	report := Check(s.finish().Record)
 	require.False(t, report.Passed)
 	require.ErrorContains(t, report.Err(), "no cases for P2, P3, P7")
+}
+
+func TestAnAbandonedAuditAccusesNobodyOfLosingWrites(t *testing.T) {
+	s := clean()
+	s.Instances = nil
+	s.Audit.Abandoned = "no node was ready"
+	require.Equal(t, []string{"can-be-read-back"}, broken(s))
 }
 
 // The checker must be no stricter than the contract either.

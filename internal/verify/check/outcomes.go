@@ -107,6 +107,10 @@ func workComesToRest(h *history, t *tally) {
 	}
 }
 
+func clusterCanBeReadBack(h *history, t *tally) {
+	t.expect(h.Audit.Abandoned == "", h.Audit.Began, "the audit was abandoned: %s", h.Audit.Abandoned)
+}
+
 // nodesGiveUpInTime is the figure of docs/guarantees.md, with a second for the answer to travel.
 func nodesGiveUpInTime(h *history, t *tally) {
 	const limit = 7*time.Second + time.Second

@@ -16,6 +16,14 @@ const (
 	readiness = "Readiness"
 )
 
+// needNoJournals lists the rules that can judge a record whose audit was abandoned.
+// The others would take every write for lost.
+var needNoJournals = []string{
+	"outcome-well-formed", "failover-ridden-out", "answer-within-7s", "comes-to-rest", "can-be-read-back",
+	"recovers-unaided", "node-keeps-running", "waiting-says-why", "disks-back-end-wait", "reboot-beside-dead-goes-on",
+	"no-false-alarm", "ready-does-not-blink",
+}
+
 var promises = []struct {
 	id, title string
 	rules     []rule
@@ -29,6 +37,7 @@ var promises = []struct {
 		{"only-starts-shed", onlyStartsAreShed},
 		{"answer-within-7s", nodesGiveUpInTime},
 		{"comes-to-rest", workComesToRest},
+		{"can-be-read-back", clusterCanBeReadBack},
 	}},
 	{"P1", "Exactly once", []rule{
 		{"acknowledged-durable", acknowledgedIsDurable},

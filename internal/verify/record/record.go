@@ -341,4 +341,6 @@ type Audit struct {
 	Began, Ended Time
 	// FeedRead says that the change feed was followed to its end, after the journals were read.
 	FeedRead bool `json:",omitempty"`
+	// Abandoned says why the cluster could not be read back. The record then has no final journals.
+	Abandoned string `json:",omitempty"`
 }

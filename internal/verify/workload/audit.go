@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"context"
 	"fmt"
 	"iter"
 	"maps"
@@ -78,7 +79,7 @@ func (a *actor) audit() error {
 	began := record.Now()
 	listed, err := a.list()
 	if err != nil {
-		return err
+		return a.abandonAudit(err)
 	}
 	subjects := maps.Clone(a.acknowledged)
 	for key := range listed {
@@ -100,6 +101,17 @@ func (a *actor) audit() error {
 		return err
 	}
 	a.log.Write(record.Entry{Audit: &record.Audit{Began: began, Ended: record.Now(), FeedRead: true}})
+	return nil
+}
+
+// abandonAudit ends the record of a cluster that cannot be read back, so that the run
+// ends in a verdict against it. A run that was interrupted gets no verdict.
+func (w *Workload) abandonAudit(reason error) error {
+	if err := context.Cause(w.ctx); err != nil {
+		return err
+	}
+	now := record.Now()
+	w.log.Write(record.Entry{Audit: &record.Audit{Began: now, Ended: now, Abandoned: reason.Error()}})
 	return nil
 }
 

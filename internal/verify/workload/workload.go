@@ -182,7 +182,7 @@ func (w *Workload) Finish() error {
 	w.giveUp()
 	w.working.Wait()
 	if len(ready) == 0 {
-		return cmp.Or(context.Cause(w.ctx), fmt.Errorf("no node was ready %s after the last fault: see their logs", recoveryLimit))
+		return w.abandonAudit(fmt.Errorf("no node was ready %s after the last fault: see their logs", recoveryLimit))
 	}
 	// A sick node must not make data look lost that the others can read.
 	a.ctx = w.ctx
