@@ -12,7 +12,7 @@ In the simulation, all 24 runs of `TestAPausedNodeStartsWhatWasDeployedMeanwhile
 events and deletions alike, and so did 14 of the first 20 seeds of `TestSeedsWithStartEvents`.
 
 The seeds had not found it before because an amendment excused messages sent through unreached nodes. That amendment is gone.
-`millrace verify` had not, because it deployed such start events only before the faults began. It now does so throughout. With that, 80 s of pauses
+`millrace verify` had not, because it deployed such start events only before the faults began. Its aimed schedule now does so throughout. While that story was part of the random schedule, 80 s of pauses
 and partitions on three nodes (seed 7) broke `message-starts` and `signal-starts-once` three times each before the change, and never after it.
 
 ## What is possible at all

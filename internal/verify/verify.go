@@ -64,7 +64,11 @@ func Record(ctx context.Context, cfg Config) (err error) {
 		return drive(ctx, cfg, log, nil)
 	}
 
-	injector, err := faults.Start(localcluster.Config{Nodes: cfg.Nodes, Binary: cfg.Binary, Dir: cfg.Dir}, log)
+	cluster := localcluster.Config{Nodes: cfg.Nodes, Binary: cfg.Binary, Dir: cfg.Dir}
+	if len(cfg.Episodes) > 0 {
+		cluster.Env = []string{faults.AimedFenceAfter}
+	}
+	injector, err := faults.Start(cluster, log)
 	if err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func overloadHidesNoStoredStart(h *history, t *tally) {
 	for _, r := range where(h.requestsOf(record.Start), func(r *request) bool { return r.ID != "" }) {
 		for _, c := range r.calls {
 			if c.Sent > r.acked && (c.Title == exhausted || flooded[c]) {
-				t.expect(c.Title != exhausted || strings.Contains(c.Detail, "earlier attempt"), c.Done,
+				t.expect(c.Title != exhausted || strings.Contains(c.Detail, "not looked for"), c.Done,
 					"%s was repeated, and its refusal does not say that an earlier attempt was not looked for: %s", r, &c.Exchange)
 			}
 		}

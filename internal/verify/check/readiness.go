@@ -22,7 +22,7 @@ const (
 	// settlingIn is how long after it joined a node counts as established.
 	settlingIn = time.Minute
 	// longDead is how long a node must have been silent before the others can go on without its word.
-	// The documents say about 10 s.
+	// It is the aimed schedule's --fence-after, and 3 s to agree on the fence.
 	longDead = 13 * time.Second
 )
 

@@ -164,7 +164,7 @@ func shed(token string) func(script) {
 // aimedPlants holds a violation for each rule that the aimed episodes are for.
 var aimedPlants = map[string]func(script){
 	"stored-start-not-hidden": func(s script) {
-		find(s.Calls, func(c *record.Call) bool { return c.Sent == at(80_500) }).Detail = "too much work, so nothing was stored"
+		find(s.Calls, func(c *record.Call) bool { return c.Sent == at(80_500) }).Detail = "too much work; no earlier attempt has been stored"
 	},
 	"repeat-renews-message":      ignoreRenewal,
 	"message-beats-deadline":     loseToTimer,

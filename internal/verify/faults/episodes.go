@@ -76,6 +76,10 @@ const (
 	calm = 6 * time.Second
 )
 
+// AimedFenceAfter has the nodes fence a silent replica off before they replace it. It is a
+// variable and not a flag, so that a build which lacks the setting can be judged too.
+const AimedFenceAfter = "MILLRACE_FENCE_AFTER=10s"
+
 // Aim plays the named episodes once each, and again for as long as the time until is not over.
 // It returns with all healed, and early if a node fails to recover.
 func (in *Injector) Aim(ctx context.Context, until time.Time, seed uint64, names []string, clients Clients, progress func(*record.Fault)) error {

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/localcluster"
@@ -180,27 +179,28 @@ func discardCopies(disks ...doomedDisk) {
 	}
 }
 
-// recoverAll runs the engine's own command for every replica of a node that is not ready.
-// It fails for the replicas that do not wait, which does no harm.
+// recoverAll has the engine's own command end every wait. A build whose command cannot
+// do that at once is asked for each replica, which fails harmlessly for those that do not wait.
 func (s *scene) recoverAll(lastResort bool) {
 	act := record.Intervention{At: record.Now(), Remedy: record.Recover, LastResort: lastResort}
-	layout := s.clients.Layout()
-	var output strings.Builder
-	for _, n := range s.nodes {
-		if s.clients.Readiness(s.ctx, n.HTTP).OK() {
-			continue
-		}
-		act.Nodes = append(act.Nodes, n.HTTP)
-		for _, group := range layout.Groups() {
-			if !slices.Contains(group.Replicas, layout.ID(n.HTTP)) {
-				continue
+	waiting := slices.DeleteFunc(slices.Clone(s.nodes), func(n *localcluster.Node) bool { return s.clients.Readiness(s.ctx, n.HTTP).OK() })
+	act.Nodes = addresses(waiting)
+	run := func(n *localcluster.Node, flags ...string) error {
+		flags = append([]string{"recover", "--accept-data-loss", "--timeout", "5s", "--address", n.HTTP}, flags...)
+		printed, err := exec.CommandContext(s.ctx, n.Binary, flags...).CombinedOutput()
+		act.Output += fmt.Sprintf("%v: %s", flags, printed)
+		return err
+	}
+	if run(s.nodes[0]) != nil {
+		layout := s.clients.Layout()
+		for _, n := range waiting {
+			for _, group := range layout.Groups() {
+				if slices.Contains(group.Replicas, layout.ID(n.HTTP)) {
+					_ = run(n, "--shard", strconv.Itoa(group.ID)) // What it printed says how it went.
+				}
 			}
-			command := exec.CommandContext(s.ctx, n.Binary, "recover", "--address", n.HTTP, "--shard", strconv.Itoa(group.ID), "--accept-data-loss", "--timeout", "5s")
-			printed, _ := command.CombinedOutput() // What it printed says how it went.
-			fmt.Fprintf(&output, "%s, shard %d: %s", n.HTTP, group.ID, printed)
 		}
 	}
-	act.Output = output.String()
 	s.log.Write(record.Entry{Intervention: &act})
 }
 

@@ -23,12 +23,13 @@ type AimedClients struct {
 	watching context.Context
 }
 
-// Aim returns the aimed clients, which probe every node's /readyz until ctx ends.
+// Aim returns the aimed clients, which probe every node's /readyz and deploy new start events until ctx ends.
 func (w *Workload) Aim(ctx context.Context) *AimedClients {
 	c := &AimedClients{w.troupe(aimedStream), ctx}
 	for _, n := range w.nodes {
 		c.probe(n)
 	}
+	w.running.Go(func() { w.troupe(20).tell(ctx, newStartEventRate, []func(*actor){(*actor).useNewStartEvents}) })
 	return c
 }
 

@@ -148,7 +148,6 @@ func (w *Workload) Run(ctx context.Context, rate float64) {
 	w.running.Go(func() { w.troupe(5).tell(ctx, surveyRate, surveys) })
 	w.running.Go(func() { w.troupe(6).meddleWithViews(ctx) })
 	w.working.Go(func() { w.troupe(7).consume(&w.feed) })
-	w.running.Go(func() { w.troupe(20).tell(ctx, newStartEventRate, []func(*actor){(*actor).useNewStartEvents}) })
 	w.director.tell(ctx, rate, stories)
 }
 
