@@ -279,8 +279,10 @@ func (w *Workload) shardOf(key record.Key) int {
 }
 
 // RepeatStartsUnderOverload stores some starts, and repeats them for as long as a flood lasts.
+// Other starts are sent several times at once. They open a signal wait, so one copy can be shed
+// while another is stored but not yet acknowledged.
 func (c *AimedClients) RepeatStartsUnderOverload() {
-	const stored = 40
+	const stored, twinSenders = 40, 10
 	flooding, floodOver := context.WithCancel(c.ctx)
 	var ready, repeaters sync.WaitGroup
 	ready.Add(stored)
@@ -296,6 +298,15 @@ func (c *AimedClients) RepeatStartsUnderOverload() {
 		})
 	}
 	ready.Wait()
+	for range twinSenders {
+		a := c.fork()
+		repeaters.Go(func() {
+			for nap.For(flooding, a.between(5*time.Millisecond, 30*time.Millisecond)) {
+				r := a.withID(record.Request{Op: record.Start, Process: a.prefix + relay, Name: a.fresh("signal")})
+				a.times(len(*a.doors.Load()), func(a *actor) { a.call(a.anyNode(), r) })
+			}
+		})
+	}
 	fault := record.Fault{From: record.Now().UTC(), Kind: record.Flood, Note: fmt.Sprint("with ", stored, " stored starts repeated")}
 	fault.Effect = c.flood()
 	floodOver()
