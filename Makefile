@@ -82,6 +82,8 @@ generate:
 
 soak: build
 	bin/millrace verify --nodes 5 --duration 1h
+	bin/millrace verify --nodes 5 --duration 20m --schedule aimed
+	bin/millrace verify --nodes 3 --duration 20m --schedule aimed
 	go test ./internal/recovery -timeout 0 -deep
 	go test ./internal/sim -timeout 0 -seeds 5000 -nodes 1000
 	go test ./internal/sim -timeout 0 -run Backup -backup-seeds 2000

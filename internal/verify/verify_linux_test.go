@@ -29,7 +29,9 @@ func TestTheEngineKeepsItsPromisesUnderFaults(t *testing.T) {
 	report := run(t, "", Config{Nodes: 5, Faults: faults.Kinds(), Duration: 30 * time.Second})
 	t.Log(report)
 	for _, p := range report.Promises {
-		require.Equal(t, check.Held, p.Verdict, p.ID)
+		if p.ID != "Readiness" { // Only the aimed schedule watches /readyz.
+			require.Equal(t, check.Held, p.Verdict, p.ID)
+		}
 	}
 }
 
