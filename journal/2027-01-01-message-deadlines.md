@@ -49,13 +49,18 @@ One whose name started a process never reached a wait for the empty key, since i
 start events now also says whether any deployed model catches the name, and such a message goes to the shard of the empty key. A deployment that adds such a catch waits for
 all shards, like one that adds a start event. Catches whose name is an expression are not counted, because one of them would end the spreading for every name.
 
+## What it costs the main job
+
+`BenchmarkShipment` in `shard` shows 5.1 commands and 2 mails for each shipment, as before, and 1,234 bytes of log against 1,232. Allocations rose by 0.8% and allocated bytes by 4.7%.
+It took 44.1 and 44.0 µs for a shipment, against 50.5, 43.0 and 41.7 before, on a shared machine, so any difference in time is within the noise. `bench shipments` was not run.
+
 ## What went wrong
 
 News that a mailbox on the same shard did not confirm goes to the outbox. The wait's closing then went past the outbox, so the old news queued the wait again on each
 sending, and was never confirmed. `FuzzStorm` found it as a hang, in 2 of 12 seeds. The answer for a closed wait now deletes such news.
 
 The rules of `FuzzStorm` for order and expiry had to follow the contract. A renewed message may come after younger ones, and a message does not expire while its
-acknowledgement is held. For all other messages they are unchanged.
+acknowledgement is held. For all other messages they are unchanged. Its messages without a key are now referred, since its models catch their name, so it follows referrals.
 
 ## What is left
 
