@@ -18,18 +18,22 @@ const (
 // clock bounds a peer's wall clock, as an offset from our monotonic one.
 type clock struct {
 	low, high time.Duration
-	at        time.Duration
-	known     bool
+	// at is when the bounds were worked out. The latest reading in them was taken no earlier than readAt.
+	at, readAt time.Duration
+	known      bool
 }
 
 // sample takes in that the peer's clock showed wall at some moment between from
 // and to. Earlier samples narrow the bounds, unless the clock has jumped.
+//
+// A frame that was long delayed says nothing about the clock as it is now. So it must not make
+// older and sharper bounds look fresh, since the clock may have been wrong when those were taken.
 func (c *clock) sample(wall, from, to time.Duration) {
 	low, high := wall-to, wall-min(from, to)
 	if oldLow, oldHigh := c.offsets(to); c.known && oldLow <= high && low <= oldHigh {
 		low, high = max(low, oldLow), min(high, oldHigh)
 	}
-	*c = clock{low, high, to, true}
+	*c = clock{low: low, high: high, at: to, readAt: max(c.readAt, min(from, to)), known: true}
 }
 
 func (c *clock) offsets(now time.Duration) (low, high time.Duration) {
@@ -48,7 +52,7 @@ func (m *Mesh) Time(nodes []uint64) (earliest, latest int64, ok bool) {
 		if id == m.Self {
 			wall := time.Duration(m.Runtime.Wall().UnixNano())
 			lows, highs = append(lows, wall), append(highs, wall)
-		} else if p := m.peers[id]; p != nil && p.clock.known && now-p.clock.at < readingLife {
+		} else if p := m.peers[id]; p != nil && p.clock.known && now-p.clock.readAt < readingLife {
 			if low, high := p.clock.offsets(now); high-low < maxDoubt {
 				lows, highs = append(lows, now+low), append(highs, now+high)
 			}

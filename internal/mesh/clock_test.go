@@ -71,3 +71,18 @@ func TestALoneNodeGoesByItsOwnClock(t *testing.T) {
 	earliest, latest, ok := r.nodes[1].Time([]uint64{1})
 	require.Equal(t, []any{r.Wall().UnixMilli(), r.Wall().UnixMilli(), true}, []any{earliest, latest, ok})
 }
+
+func TestALateFrameDoesNotRenewAnOldReading(t *testing.T) {
+	r := newRig(time.Millisecond)
+	r.chat(time.Second)
+	node := r.nodes[1]
+	now := r.Now()
+	longAgo := now - 15*time.Second
+	wrongThen := time.Duration(r.Wall().UnixNano()) - 15*time.Second - 200*time.Millisecond
+	old := &node.peers[3].clock
+	*old = clock{readAt: longAgo}
+	old.sample(wrongThen, longAgo, longAgo)
+	old.sample(wrongThen, longAgo, now)
+	_, _, ok := node.Time([]uint64{1, 3})
+	require.False(t, ok)
+}
