@@ -40,6 +40,9 @@ type disk struct {
 	lock        *pebble.Lock
 	db          *pebble.DB
 	compactions scheduler
+	// tornManifest is what was wrong with the manifest when Pebble opened it and went on from its
+	// last whole record. A loss of power leaves such an end, which stays until the next checkpoint.
+	tornManifest string
 
 	failed atomic.Pointer[error] // the first failure, or ErrClosed
 	urgent atomic.Bool           // see Store.Fork
@@ -104,6 +107,9 @@ func (d *disk) open(cache *Cache) error {
 	case err != nil:
 		return err
 	case exists:
+		if err := d.checkCurrentManifest(); err != nil {
+			d.tornManifest = err.Error()
+		}
 		return d.checkSequence()
 	}
 	return writeFormat(d.fs, d.dir)

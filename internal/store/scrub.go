@@ -79,6 +79,13 @@ func (s *Scrub) checkMetadata() error {
 	if _, err := checkFormat(d.fs, d.dir); err != nil {
 		return err
 	}
+	if err := d.checkCurrentManifest(); err != nil && err.Error() != d.tornManifest {
+		return err
+	}
+	return nil
+}
+
+func (d *disk) checkCurrentManifest() error {
 	description, err := pebble.Peek(d.dir, d.fs)
 	if err != nil {
 		return err

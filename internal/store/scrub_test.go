@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
@@ -86,5 +87,27 @@ func TestAScrubPassesOverFilesThatACompactionHasReplaced(t *testing.T) {
 		}
 		require.NotContains(t, names(t, fs, testDir, ".sst"), first)
 		require.NoError(t, finishScrub(scrub))
+	})
+}
+
+func TestAScrubAcceptsAManifestThatALossOfPowerHasTorn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := generation("a", 300, 100)
+		fs := storeWith(t, m)
+		description, err := pebble.Peek(testDir, fs)
+		require.NoError(t, err)
+		manifest, err := fs.OpenReadWrite(description.ManifestFilename, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		info, err := manifest.Stat()
+		require.NoError(t, err)
+		// This is the header of a record of 100 bytes, and the first of them.
+		_, err = manifest.WriteAt([]byte{1, 2, 3, 4, 100, 0, 1, 9}, info.Size())
+		require.NoError(t, err)
+		require.NoError(t, manifest.Close())
+
+		s := open(t, fs)
+		synctest.Wait()
+		require.NoError(t, finishScrub(s.Scrub()))
+		require.Equal(t, m, contents(s))
 	})
 }
