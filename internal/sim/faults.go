@@ -97,10 +97,12 @@ func (w *world) keepDown(kind record.Kind, note string, n *node, d time.Duration
 }
 
 func (n *node) losePower() {
-	n.disk.losePower("", n.world.rand.Uint64())
-	if !n.keepsMark {
-		n.disk.replace(markDir, nil)
+	var marks *inode
+	if kept := n.disk.entries[markDir]; kept != nil && n.keepsMark {
+		marks = kept.clone()
 	}
+	n.disk.losePower("", n.world.rand.Uint64())
+	n.disk.replace(markDir, marks)
 }
 
 // blackout cuts the power of all the machines in one instant.
