@@ -62,20 +62,20 @@ type possibleRepeat struct {
 	engine *Engine
 	done   func(*api.Response)
 
-	probablyNew                      bool
-	slot                             uint32
-	fingerprint                      uint64
-	requestID, processID, businessID string
+	command     *record.Command
+	deadline    time.Duration
+	probablyNew bool
+	processID   string
 }
 
 // unlessRepeat wraps the callback of a start, so that a refusal for overload gives way to the first answer.
-func (e *Engine) unlessRepeat(m *catalog.Map, req *api.Request, cmd *record.Command, done func(*api.Response)) func(*api.Response) {
+func (e *Engine) unlessRepeat(m *catalog.Map, req *api.Request, cmd *record.Command, deadline time.Duration, done func(*api.Response)) func(*api.Response) {
 	if strings.HasPrefix(req.RequestId, e.idPrefix) {
 		return done // This node has just made the id up.
 	}
 	start := &possibleRepeat{
-		engine: e, done: done, probablyNew: req.ProbablyNew, slot: cmd.Slot, fingerprint: cmd.Fingerprint,
-		requestID: req.RequestId, processID: m.Definition(cmd.Definitions[0]).Definition.ProcessId, businessID: req.GetStart().BusinessId,
+		engine: e, done: done, probablyNew: req.ProbablyNew, command: cmd, deadline: deadline,
+		processID: m.Definition(cmd.Definitions[0]).Definition.ProcessId,
 	}
 	return start.answered
 }
@@ -87,25 +87,30 @@ func (p *possibleRepeat) answered(response *api.Response) {
 		p.done(response)
 		return
 	}
-	start := &api.Request_Start{Start: &api.Start{ProcessId: p.processID, BusinessId: p.businessID}}
+	cmd := p.command
+	start := &api.Request_Start{Start: &api.Start{ProcessId: p.processID, BusinessId: cmd.Request.GetStart().BusinessId}}
 	lookUp := &router.Request{
-		To:       router.Slot(p.slot),
+		To:       router.Slot(cmd.Slot),
 		Kind:     wire.Call_FIRST_ANSWER,
-		Body:     marshal(&record.Command{Slot: p.slot, Fingerprint: p.fingerprint, Request: &api.Request{RequestId: p.requestID, Op: start}}),
+		Body:     marshal(&record.Command{Slot: cmd.Slot, Fingerprint: cmd.Fingerprint, Request: &api.Request{RequestId: cmd.Request.RequestId, Op: start}}),
 		Deadline: e.Runtime.Now() + lookUpTimeout,
-		Done:     func(reply *wire.Reply) { p.done(afterLookUp(response, reply.GetResponse())) },
+		Done:     func(reply *wire.Reply) { p.lookedUp(response, reply.GetResponse()) },
 	}
 	e.loop.Post(func() { e.router.Send(lookUp) })
 }
 
-// afterLookUp returns what the client is told. found is nil if the leader did not answer.
-func afterLookUp(refusal, found *api.Response) *api.Response {
+// lookedUp tells the client what was found, which is nil if the leader did not answer.
+func (p *possibleRepeat) lookedUp(refusal, found *api.Response) {
 	switch {
 	case found == nil:
-		return refusal
+		p.done(refusal)
 	case found.Code == api.Code_NOT_FOUND:
-		return api.NoEarlierAttempt(refusal)
+		p.done(api.NoEarlierAttempt(refusal))
+	case found.Code == api.Code_UNKNOWN:
+		// The start is stored, and its answer waits for its signal waits to open. So the repeat
+		// brings no new work, and can wait for that like any write to a live instance.
+		p.engine.send(router.Slot(p.command.Slot), wire.Call_WRITE, marshal(p.command), p.deadline, p.done)
 	default:
-		return found
+		p.done(found)
 	}
 }

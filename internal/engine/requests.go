@@ -128,7 +128,7 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 			return
 		}
 		kind, cmd.Slot = wire.Call_START, keys.SlotOf(m.Salt, cmp.Or(op.Start.BusinessId, req.RequestId))
-		done = e.unlessRepeat(m, req, cmd, done)
+		done = e.unlessRepeat(m, req, cmd, deadline, done)
 	case *api.Request_Migrate:
 		if !bind(cmd, m, wanted(req), fresh) {
 			e.park(req, deadline, done)
