@@ -41,6 +41,13 @@ That is 1.5 million states, and 30 million with `-deep`. The model leaves out wh
 
 The first run of that new fault failed in 1 of 480 seeds, through a mistake of the fault: it put an old disk back under `--trust-disks`, which declares that nobody does so.
 
+Ten thousand runs and the aimed episodes of `verify` then found more:
+
+- **A disk that was put back counted as lost,** because the mark described the empty log that had stood in for it. The mark now remembers the logs that it has displaced,
+  and which groups have gone on since. A returning disk is an older copy only for those.
+- **A late answer raised a false alarm** of lost writes. The alarm now needs a disk that is known to be bad.
+- **The new fault let a loss of power erase the marks,** which it meant to spare. Five runs in 5,000 so met the case below, or a stale mark.
+
 ## What cannot be done
 
 P8 says that two bad disks make a shard wait. That holds whenever both nodes can notice: an empty disk, a damaged one, or an older copy after a restart of the

@@ -55,6 +55,11 @@ func (b *Batch) Write() error {
 	if err := b.store(); err != nil {
 		return fmt.Errorf("write the Raft log in %s; check the disk and its free space: %w", b.log.options.Dir, err)
 	}
+	for _, c := range b.changes {
+		if c.promises {
+			b.log.mark.noteMovedOn(c.group)
+		}
+	}
 	if err := b.log.mark.write(b.chain, b.proven); err != nil {
 		return err
 	}

@@ -172,6 +172,8 @@ type change struct {
 	// reset also drops the entries up to after.
 	reset bool
 	slots []slot
+	// promises says that the change is more than a restatement. It is not stored.
+	promises bool
 	// entries is nil in replay, which leaves them on disk.
 	entries []*raftpb.Entry
 }

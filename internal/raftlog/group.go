@@ -21,10 +21,11 @@ type Group struct {
 	base  entryID
 	slots []slot
 	// cached holds the entries of the last len(cached) slots.
-	cached   []*raftpb.Entry
-	released uint64
-	proven   bool
-	err      error
+	cached     []*raftpb.Entry
+	released   uint64
+	proven     bool
+	rolledBack bool
+	err        error
 
 	staged staged
 }
@@ -137,6 +138,9 @@ func (g *Group) HardState() *raftpb.HardState {
 // Proven reports whether the group is known to have forgotten nothing: SetProven
 // said so, and the mark has matched at every Open since.
 func (g *Group) Proven() bool { return g.proven }
+
+// RolledBack reports whether the mark showed, at Open, that the group may have promised more than this log holds.
+func (g *Group) RolledBack() bool { return g.rolledBack }
 
 // Append stages consecutive entries, which replace any from the same index on.
 // The entries must not be changed afterwards.
@@ -268,6 +272,7 @@ func (g *Group) takeChange() *change {
 	g.staged = staged{hard: s.hard, recovery: s.recovery, proven: s.proven}
 
 	c := &change{group: g.id, hard: s.hard, recovery: s.recovery, after: g.idAt(g.last()), entries: s.entries}
+	c.promises = len(s.entries) > 0 || s.reset != nil || s.hard.term != g.hard.term || s.hard.vote != g.hard.vote
 	floor := g.base.index
 	if s.reset != nil {
 		c.reset, c.after, floor = true, *s.reset, s.reset.index

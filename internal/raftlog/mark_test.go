@@ -70,7 +70,7 @@ func TestMarkDoesNotVouchForAnotherDisk(t *testing.T) {
 	mishaps := map[string]func(r *rig){
 		"wiped disk": func(r *rig) { r.disk = vfs.NewCrashableMem() },
 		"reboot":     func(r *rig) { r.memory = vfs.NewMem() },
-		"bad mark":   func(r *rig) { r.flip(r.memory, r.settings.MarkPath, markHeaderBytes) },
+		"bad mark":   func(r *rig) { r.flip(r.memory, r.settings.MarkPath, 24) },
 		"short mark": func(r *rig) { r.replace(r.memory, r.settings.MarkPath, []byte(markMagic)) },
 		"copy from one batch ago": func(r *rig) {
 			older := r.backup()

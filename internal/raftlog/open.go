@@ -73,6 +73,8 @@ func (l *Log) checkMark(previous uint64) error {
 	l.intact = chain != 0 && (chain == l.chain || chain == previous)
 	l.belied = chain != 0 && !l.intact
 	if l.belied {
+		l.findRolledBack(previous)
+		l.mark.displace(chain)
 		// The mark stays until the first batch, in which the caller records what it has shown.
 		return nil
 	}
@@ -80,6 +82,14 @@ func (l *Log) checkMark(previous uint64) error {
 		l.Group(id).proven = true
 	}
 	return l.mark.write(l.chain, proven)
+}
+
+// findRolledBack marks the groups of which this log, which is not the last one used here, may lack something.
+func (l *Log) findRolledBack(previous uint64) {
+	at := slices.IndexFunc(l.mark.displaced, func(d displacedLog) bool { return d.chain == l.chain || d.chain == previous })
+	for _, g := range l.groups {
+		g.rolledBack = at < 0 || slices.Contains(l.mark.displaced[at].movedOn, g.id)
+	}
 }
 
 // A replay rebuilds a Log from its files.

@@ -132,9 +132,7 @@ func NewHost(config Config) (*Host, error) {
 	h.turnFunc = h.turn
 	h.scrubber = newScrubber(h)
 	h.logWasReplaced = h.Log.Belied() || h.Log.Damaged()
-	if h.Log.Belied() {
-		h.markRolledBack()
-	}
+	h.markRolledBack()
 	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
 	h.Mesh.HandleBytes(mesh.Patch, h.receivePatch)
 	mesh.Handle(h.Mesh, mesh.Probe, func(from uint64, p *wire.Probe) {

@@ -19,12 +19,13 @@ const (
 	inTouchFor = time.Second
 )
 
-// markRolledBack records in every group's log that the mark has shown the disk to be an older copy.
+// markRolledBack records in the groups' logs that the mark has shown the disk to be an older copy.
 // The mark goes on showing that until the record is durable.
 func (h *Host) markRolledBack() {
 	for _, id := range h.Log.Groups() {
-		log := h.Log.Group(id)
-		log.SetRecovery(recovery.Decode(log.Recovery()).RolledBack().Encode())
+		if log := h.Log.Group(id); log.RolledBack() {
+			log.SetRecovery(recovery.Decode(log.Recovery()).RolledBack().Encode())
+		}
 	}
 }
 

@@ -67,6 +67,5 @@ func (w *world) loseNoticeably(n *node, older *inode) (sound *inode) {
 func (w *world) putBack(n *node, sound *inode) {
 	n.kill()
 	n.disk.replace(dataDir, sound)
-	n.disk.replace(markDir, nil)
 	w.keepDown(record.Rollback, "its own disk again", n, 0)
 }
