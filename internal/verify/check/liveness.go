@@ -168,8 +168,12 @@ func (l *liveness) group(layout *record.Layout, replicas []int, faults []*record
 }
 
 // replicaLife applies the grace periods that run only while a replica can reach
-// all its fellows.
+// all its fellows. An only replica cannot tell its disk from a copy that was made before its shard
+// moved on to other nodes, so all of those count as its fellows.
 func (l *liveness) replicaLife(n string, members []string, faults []*record.Fault) track {
+	if len(members) == 1 {
+		members = l.nodes
+	}
 	live := l.newTrack()
 	for i := range live {
 		live[i] = !l.stopped[n][i] && !l.unfit[n][i]
