@@ -4,11 +4,11 @@ BUF         := go run github.com/bufbuild/buf/cmd/buf@v1.76.0
 MODULE      := github.com/millrace-io/millrace
 
 # These start real nodes, which take a starved core for a fault.
-CLUSTER_TESTS := $(addprefix $(MODULE)/,internal/localcluster internal/verify/faults internal/verify)
+CLUSTER_TESTS := $(addprefix $(MODULE)/,internal/testing/localcluster internal/testing/verify/faults internal/testing/verify)
 UNIT_TESTS     = $(filter-out $(CLUSTER_TESTS) $(MODULE)/e2e,$(shell go list ./...))
 # The race detector pays where goroutines meet: in these packages, and between the
 # loops of real nodes, which the end-to-end tests then build with it too.
-RACE_TESTS    := ./client ./internal/bench ./internal/gateway/... ./internal/link ./internal/loop
+RACE_TESTS    := ./client ./internal/testing/bench ./internal/gateway/... ./internal/transport/tcp ./internal/platform/loop
 RACE_E2E      := KillingEachNode|Drained|Snapshot|EveryRoute
 # The binary under test is built by the tests, so Go's cache cannot tell when it changes.
 TEST_NODES    := go test -count 1 -timeout 40m
@@ -84,15 +84,15 @@ soak: build
 	bin/millrace verify --nodes 5 --duration 1h
 	bin/millrace verify --nodes 5 --duration 20m --schedule aimed
 	bin/millrace verify --nodes 3 --duration 20m --schedule aimed
-	go test ./internal/recovery -timeout 0 -deep
-	go test ./internal/sim -timeout 0 -seeds 5000 -nodes 1000
-	go test ./internal/sim -timeout 0 -run Backup -backup-seeds 2000
+	go test ./internal/raft/recovery -timeout 0 -deep
+	go test ./internal/testing/sim -timeout 0 -seeds 5000 -nodes 1000
+	go test ./internal/testing/sim -timeout 0 -run Backup -backup-seeds 2000
 	$(MAKE) test-openapi OPENAPI_FLAGS="-timeout 0 -schemathesis-seconds 900"
 	$(MAKE) test-feel test-alerts fuzz
 
 # Compares FEEL with Camunda's library, which Maven fetches. Needs Java 17.
 test-feel:
-	go test -count 1 -tags oracle -run Oracle -v ./internal/feel
+	go test -count 1 -tags oracle -run Oracle -v ./internal/model/feel
 
 test-alerts:
 	@command -v promtool >/dev/null || $(call apt-install,prometheus)

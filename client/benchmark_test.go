@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/millrace-io/millrace/client"
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 	"github.com/millrace-io/millrace/internal/gateway/stream"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // sampleNode serves sample answers over TCP.

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // Cluster is one node's picture of the cluster.

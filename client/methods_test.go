@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/client"
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // requireRequests compares requests with their text form, tags apart. All are first attempts.

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // A Resource is a file to deploy.

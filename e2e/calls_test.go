@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/client"
-	"github.com/millrace-io/millrace/internal/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 )
 
 func TestCallsAtTheirLimits(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/dmn/dmntest"
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
-	"github.com/millrace-io/millrace/internal/localcluster"
+	"github.com/millrace-io/millrace/internal/model/dmn/dmntest"
+	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
 // A tour makes its calls through one node, and looks at what they did through another.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/auth/authtest"
-	"github.com/millrace-io/millrace/internal/bpmn/bpmntest"
-	"github.com/millrace-io/millrace/internal/localcluster"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/security/auth/authtest"
+	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
 var (

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/auth"
-	"github.com/millrace-io/millrace/internal/localcluster"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/security/auth"
+	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
 // TestTheConsoleInABrowser gives each file of console/test a new cluster.

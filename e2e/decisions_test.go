@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/examples/models"
-	"github.com/millrace-io/millrace/internal/bpmn/bpmntest"
-	"github.com/millrace-io/millrace/internal/dmn/dmntest"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/model/dmn/dmntest"
 )
 
 func feeFile(version int, tag string) file {

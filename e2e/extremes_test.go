@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 )
 
 // manyProcesses returns one file of processes that the message "go" starts, with padding.

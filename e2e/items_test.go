@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/client"
-	"github.com/millrace-io/millrace/internal/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 )
 
 func TestTenThousandItemsOutliveACrashAndAMigration(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/client"
-	"github.com/millrace-io/millrace/internal/auth/authtest"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
-	"github.com/millrace-io/millrace/internal/localcluster"
-	"github.com/millrace-io/millrace/internal/login"
+	"github.com/millrace-io/millrace/internal/security/auth/authtest"
+	"github.com/millrace-io/millrace/internal/security/login"
+	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
 // foundSecure returns a cluster with TLS, tokens and the process "order". Commands reach it as its admin.

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
-	"github.com/millrace-io/millrace/internal/keys"
-	"github.com/millrace-io/millrace/internal/localcluster"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
 // leap is how many blocks of keys the next release skips for each one that it uses.
@@ -26,8 +26,8 @@ const leap = 1 << 20
 func buildNextRelease(t *testing.T) string {
 	dir, replaced := t.TempDir(), map[string]string{}
 	for file, edit := range map[string][2]string{
-		"../internal/record/behaviour.go": {fmt.Sprint("const Behaviour = ", record.Behaviour), fmt.Sprint("const Behaviour = ", record.Behaviour+1)},
-		"../internal/shard/shard.go":      {"s.meta.Block++", fmt.Sprintf("if s.meta.Block++; s.Behaviour > %d { s.meta.Block += %d }", record.Behaviour, leap)},
+		"../internal/schema/record/behaviour.go": {fmt.Sprint("const Behaviour = ", record.Behaviour), fmt.Sprint("const Behaviour = ", record.Behaviour+1)},
+		"../internal/shard/shard.go":             {"s.meta.Block++", fmt.Sprintf("if s.meta.Block++; s.Behaviour > %d { s.meta.Block += %d }", record.Behaviour, leap)},
 	} {
 		source, err := os.ReadFile(file)
 		require.NoError(t, err)

@@ -34,7 +34,7 @@ begins) instead of recorded in a file.
 
 ## How it is checked
 
-`go test ./internal/recovery` visits every order of probes, delayed answers, elections, replication, restarts, reboots, wipes and old copies of three real
+`go test ./internal/raft/recovery` visits every order of probes, delayed answers, elections, replication, restarts, reboots, wipes and old copies of three real
 machines, within a budget of steps. In every state it checks that no leader lacks an acknowledged entry, that no term has two leaders, and that the
 group heals unaided unless two disks were bad at once. Three broken rules are planted, the original defect among them, and the search must find each.
 That is 1.5 million states, and 30 million with `-deep`. The model leaves out what is not yet synced, and snapshots. The simulation covers those, and its seeds now draw two bad disks.

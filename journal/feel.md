@@ -70,7 +70,7 @@ the library answers usefully:
 The documents do not say that a cell which is a true condition passes any input. Asking the library showed it.
 
 About 1,700 answers still differ, nearly half of them where it fails and we give null, and most others for arguments that make
-no sense. [The list](../internal/feel/testdata/oracle/differences) has a pattern and a reason for each kind. We did not
+no sense. [The list](../internal/model/feel/testdata/oracle/differences) has a pattern and a reason for each kind. We did not
 copy what looks like a mistake: `PT2H * 0.125` is zero there, and `not(true)` passes nothing.
 
 `uuid()` and `random number()` were at first refused, but models use them for correlation keys. They are now a hash of the

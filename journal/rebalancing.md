@@ -40,7 +40,7 @@ that it is back. A false report thus costs two changes of the catalog, and no mo
 
 ## A thousand nodes
 
-In the simulation, one run of each size (`go test ./internal/sim -run LargeCluster -nodes 1000`, which takes 14 GB). A cluster is
+In the simulation, one run of each size (`go test ./internal/testing/sim -run LargeCluster -nodes 1000`, which takes 14 GB). A cluster is
 founded, stands idle, runs shipments, and loses a fiftieth of its nodes at once, each of another cell and one of them the catalog's. Rates are for
 a second of simulated time, and frames count both ways.
 

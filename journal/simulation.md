@@ -1,6 +1,6 @@
 # The simulation
 
-`internal/sim` runs real engines, Pebble included, on one seeded scheduler in virtual time. The
+`internal/testing/sim` runs real engines, Pebble included, on one seeded scheduler in virtual time. The
 package comment has the commands. A seed replays a run only on the build that made it.
 
 ## Decisions

@@ -21,7 +21,7 @@ Both were built over the same store (`f1953ca` has both).
 - **Postings:** a row for each instance, and one for each term that is true of it.
 - **Pages:** the entries of 64 consecutive blocks of keys share a row. A bitmap for each term says which pages have it.
 
-Both keep a counter for each term. The benchmarks of `internal/index` take 625 updates at a time and checkpoint after 60
+Both keep a counter for each term. The benchmarks of `internal/view/index` take 625 updates at a time and checkpoint after 60
 batches, on a real disk, with `GOGC=400` and `GOMAXPROCS=2`. CPU is the whole process's, compactions included. The machine's load
 was 33 to 76 on 22 cores. Every run is shown.
 

@@ -13,7 +13,7 @@ import statistics
 import sys
 from typing import NamedTuple
 
-# The mesh, as in internal/mesh/rounds.go.
+# The mesh, as in internal/transport/mesh/rounds.go.
 BEAT_SECONDS, RELAY_FROM, RAFT_PACKETS = 0.020, 16, 4
 # Shipments a second on each node, for which the model is drawn.
 MODEL_RATE = 250

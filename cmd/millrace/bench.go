@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/millrace-io/millrace/internal/bench"
-	"github.com/millrace-io/millrace/internal/localcluster"
+	"github.com/millrace-io/millrace/internal/testing/bench"
+	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
 // These trade memory for fewer collections, which would show as latency. The ballast is never

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/deployment"
 	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/model/deployment"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 func init() { root.AddCommand(checkCommand()) }

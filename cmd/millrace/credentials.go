@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/millrace-io/millrace/internal/auth"
-	"github.com/millrace-io/millrace/internal/certs"
+	"github.com/millrace-io/millrace/internal/security/auth"
+	"github.com/millrace-io/millrace/internal/security/certs"
 )
 
 func init() { root.AddCommand(certsCommand(), tokenCommand()) }

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/oauth2"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
-	"github.com/millrace-io/millrace/internal/login"
+	"github.com/millrace-io/millrace/internal/security/login"
 )
 
 // remoteAttemptTimeout is how long one node may stay silent before the next is tried.

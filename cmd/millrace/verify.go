@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/millrace-io/millrace/internal/verify"
-	"github.com/millrace-io/millrace/internal/verify/faults"
-	"github.com/millrace-io/millrace/internal/verify/record"
+	"github.com/millrace-io/millrace/internal/testing/verify"
+	"github.com/millrace-io/millrace/internal/testing/verify/faults"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
 func init() { root.AddCommand(verifyCommand()) }

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"sync/atomic"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/wire"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
 // Failures counts the answers that speak ill of the cluster rather than of a request.

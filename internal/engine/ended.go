@@ -3,8 +3,8 @@ package engine
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
 // endedRefusals says for each kind of search what is not served, and what to ask instead.

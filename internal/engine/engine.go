@@ -15,17 +15,17 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/millrace-io/millrace/internal/catalog"
-	"github.com/millrace-io/millrace/internal/dispatch"
-	"github.com/millrace-io/millrace/internal/folder"
-	"github.com/millrace-io/millrace/internal/loop"
-	"github.com/millrace-io/millrace/internal/mesh"
-	"github.com/millrace-io/millrace/internal/raftlog"
-	"github.com/millrace-io/millrace/internal/record"
-	"github.com/millrace-io/millrace/internal/replica"
-	"github.com/millrace-io/millrace/internal/router"
-	"github.com/millrace-io/millrace/internal/steward"
-	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/cluster/dispatch"
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/raft/wal"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/storage/folder"
+	"github.com/millrace-io/millrace/internal/storage/store"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
+	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
 // Config is all that an engine has of the world.
@@ -99,7 +99,7 @@ var DefaultSizes = Sizes{
 // An Engine is an api.Backend, for requests that gateway.Checked has passed.
 type Engine struct {
 	Config
-	Meter steward.Meter
+	Meter shardhost.Meter
 	// Failures is for the doors to fill in.
 	Failures Failures
 
@@ -115,7 +115,7 @@ type Engine struct {
 
 	// These are set once the node is a member.
 	self       uint64
-	log        *raftlog.Log
+	log        *wal.Log
 	mesh       *mesh.Mesh
 	host       *replica.Host
 	router     *router.Router
@@ -248,7 +248,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	if err != nil {
 		return err
 	}
-	if e.log, err = raftlog.Open(raftlog.Options{
+	if e.log, err = wal.Open(wal.Options{
 		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.MarkFS.PathJoin(e.MarkDir, name),
 		Nonce: e.rand.Uint64(), SegmentBytes: e.Sizes.LogSegment, SpareBytes: e.Sizes.LogSpare, Logger: e.Logger,
 	}); err != nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/millrace-io/millrace/internal/folder"
+	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
 // A node that founded its cluster alone has nobody on its --join list to ask when it is

@@ -3,18 +3,18 @@ package engine
 import (
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/catalog"
-	"github.com/millrace-io/millrace/internal/record"
-	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
-	"github.com/millrace-io/millrace/internal/steward"
+	"github.com/millrace-io/millrace/internal/shardhost"
 )
 
 // holdings are the groups that the catalog gives this node.
 type holdings struct {
 	held []*record.Placement
 	// estates has what each shard leaves its heirs on this node, apart from its rows.
-	estates map[uint64]*steward.Estate
+	estates map[uint64]*shardhost.Estate
 	// lastOldGroup is the last group that an earlier run of this node may have heard of. It is
 	// set once the copy of the catalog is trusted.
 	lastOldGroup uint64
@@ -26,10 +26,10 @@ func (e *Engine) arrange() {
 	e.held = slices.DeleteFunc(m.Groups(), func(p *record.Placement) bool {
 		return !slices.Contains(p.Replicas, e.self) && !slices.ContainsFunc(m.Heirs(p.Id), e.holds)
 	})
-	shards, estates := 0, map[uint64]*steward.Estate{}
+	shards, estates := 0, map[uint64]*shardhost.Estate{}
 	for _, p := range e.held {
 		if estates[p.Id] = e.estates[p.Id]; estates[p.Id] == nil {
-			estates[p.Id] = new(steward.Estate)
+			estates[p.Id] = new(shardhost.Estate)
 		}
 		if p == m.Owner(p.FirstSlot) {
 			shards++
@@ -53,7 +53,7 @@ func (e *Engine) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes i
 	if move := m.MoveOf(p.Id); move != nil {
 		g.Move = replica.Move{ID: catalog.MoveID(move), Nodes: catalog.NodesOf(move.To...)}
 	}
-	config := steward.Config{
+	config := shardhost.Config{
 		ID: p.Id, Node: (*stewardsNode)(e), Runtime: e.Runtime, Meter: &e.Meter, Leaves: e.estates[p.Id],
 		Shard: shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), CacheBytes: cacheBytes},
 	}
@@ -69,7 +69,7 @@ func (e *Engine) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes i
 	g.CreatePart = e.createPart(catalog.Slots(p))
 	// Replicas must act alike, so they go by the settings that their leader logs.
 	g.Preamble = marshal(&record.Command{Settings: &record.Settings{DedupWindow: e.DedupWindow.Milliseconds(), Retention: e.Retention.Milliseconds()}})
-	g.Open = func(seat replica.Seat) (replica.Machine, error) { return steward.Open(seat, config) }
+	g.Open = func(seat replica.Seat) (replica.Machine, error) { return shardhost.Open(seat, config) }
 	return g
 }
 

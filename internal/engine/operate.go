@@ -3,14 +3,14 @@ package engine
 import (
 	"errors"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/catalog"
-	"github.com/millrace-io/millrace/internal/keys"
-	"github.com/millrace-io/millrace/internal/record"
-	"github.com/millrace-io/millrace/internal/replica"
-	"github.com/millrace-io/millrace/internal/router"
-	"github.com/millrace-io/millrace/internal/steward"
-	"github.com/millrace-io/millrace/internal/wire"
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
 // These are for an operator, and speak of this node alone. Each is safe on any
@@ -58,20 +58,20 @@ func (e *Engine) Digest(group uint64, done func(applied, digest uint64, err erro
 
 // SteerView gives an order to the view of this node's replica of a shard. If the
 // replica is reopened meanwhile, done is never called.
-func (e *Engine) SteerView(group uint64, order steward.ViewOrder, done func(steward.ViewStatus, error)) {
+func (e *Engine) SteerView(group uint64, order shardhost.ViewOrder, done func(shardhost.ViewStatus, error)) {
 	e.loop.Post(func() {
 		err := errNoCluster
 		if e.host != nil {
 			err = e.host.Visit(group, func(m replica.Machine) {
-				if s, ok := m.(*steward.Steward); ok {
+				if s, ok := m.(*shardhost.Steward); ok {
 					done(s.SteerView(order), nil)
 				} else {
-					done(steward.ViewStatus{}, errors.New("the catalog has no view: name a shard"))
+					done(shardhost.ViewStatus{}, errors.New("the catalog has no view: name a shard"))
 				}
 			})
 		}
 		if err != nil {
-			done(steward.ViewStatus{}, err)
+			done(shardhost.ViewStatus{}, err)
 		}
 	})
 }

@@ -3,29 +3,29 @@ package engine
 import (
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/keys"
-	"github.com/millrace-io/millrace/internal/record"
-	"github.com/millrace-io/millrace/internal/router"
-	"github.com/millrace-io/millrace/internal/steward"
-	"github.com/millrace-io/millrace/internal/wire"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
-// stewardsNode is the engine as a steward.Node.
+// stewardsNode is the engine as a shardhost.Node.
 type stewardsNode Engine
 
 func (e *stewardsNode) Owner(slot uint32) keys.Range { return e.copy.Map().Span(slot) }
 
-func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, steward.Outcome)) {
+func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, shardhost.Outcome)) {
 	if binding != nil {
 		e.loop.Post((&boundMail{(*Engine)(e), slot, binding, command, done}).lookUp)
 		return
 	}
 	req := &router.Request{To: router.Slot(slot), Body: command, Done: func(reply *wire.Reply) {
 		if reply != nil && reply.Status == wire.Reply_DONE {
-			done(reply.Receipt, steward.Logged)
+			done(reply.Receipt, shardhost.Logged)
 		} else {
-			done(nil, steward.Unconfirmed)
+			done(nil, shardhost.Unconfirmed)
 		}
 	}}
 	e.loop.Post(func() { e.router.Send(req) })
@@ -37,7 +37,7 @@ type boundMail struct {
 	slot    uint32
 	binding *record.Binding
 	command []byte
-	done    func(*record.Receipt, steward.Outcome)
+	done    func(*record.Receipt, shardhost.Outcome)
 }
 
 // lookUp goes by the rule for a start: only the catalog can say that there is no such
@@ -48,7 +48,7 @@ func (m *boundMail) lookUp() {
 		// The receiver decides what a signal starts. These only decide how it is admitted.
 		m.deliver(e.copy.Map().StartedBySignal(m.binding.Id)...)
 	} else if !e.settled.Load() {
-		m.done(nil, steward.Unconfirmed)
+		m.done(nil, shardhost.Unconfirmed)
 	} else if key := e.copy.Map().Bound(m.binding); key != 0 {
 		m.deliver(key)
 	} else {
@@ -58,7 +58,7 @@ func (m *boundMail) lookUp() {
 			} else if fresh {
 				m.deliver()
 			} else {
-				m.done(nil, steward.Unconfirmed)
+				m.done(nil, shardhost.Unconfirmed)
 			}
 		})
 	}
@@ -74,13 +74,13 @@ func (m *boundMail) deliver(definitions ...uint64) {
 	m.send(kind, &record.Command{Definitions: definitions}, func(response *api.Response, receipt *record.Receipt) {
 		switch code := response.Code; {
 		case code == api.Code_OK:
-			m.done(receipt, steward.Logged)
+			m.done(receipt, shardhost.Logged)
 		case code != api.Code_RESOURCE_EXHAUSTED || kind != wire.Call_START:
-			m.done(nil, steward.Unconfirmed)
+			m.done(nil, shardhost.Unconfirmed)
 		case m.binding.Kind == record.Binding_SIGNAL_STARTS:
-			m.send(wire.Call_WRITE, &record.Command{PostponeStarts: true}, func(*api.Response, *record.Receipt) { m.done(nil, steward.Postponed) })
+			m.send(wire.Call_WRITE, &record.Command{PostponeStarts: true}, func(*api.Response, *record.Receipt) { m.done(nil, shardhost.Postponed) })
 		default:
-			m.done(nil, steward.Postponed)
+			m.done(nil, shardhost.Postponed)
 		}
 	})
 }

@@ -5,7 +5,7 @@ package gateway
 import (
 	"context"
 
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // Checked returns a backend that refuses bad requests itself, and those beyond the

@@ -1,6 +1,6 @@
 package gateway
 
-import "github.com/millrace-io/millrace/internal/api"
+import "github.com/millrace-io/millrace/internal/schema/api"
 
 func (c *check) modify(m *api.Modify) {
 	c.key("instance key", m.InstanceKey)

@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 func (c *check) updateUserTask(u *api.UpdateUserTask) {

@@ -8,15 +8,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/millrace-io/millrace/internal/engine"
-	"github.com/millrace-io/millrace/internal/link"
-	"github.com/millrace-io/millrace/internal/replica"
+	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/transport/tcp"
 )
 
 // A collector asks the engine, the network and the disk how they are at each scrape.
 type collector struct {
 	engine  *engine.Engine
-	network *link.Network
+	network *tcp.Network
 	data    string
 }
 

@@ -9,15 +9,15 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/gateway/serve"
 	"github.com/millrace-io/millrace/internal/gateway/stream"
+	"github.com/millrace-io/millrace/internal/gateway/tracing"
 	"github.com/millrace-io/millrace/internal/gateway/zeebe"
-	"github.com/millrace-io/millrace/internal/router"
-	"github.com/millrace-io/millrace/internal/tracing"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
 // doors are the two sockets that clients use, and what is served on them.

@@ -19,10 +19,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/millrace-io/millrace/internal/engine"
-	"github.com/millrace-io/millrace/internal/link"
-	"github.com/millrace-io/millrace/internal/loop"
-	"github.com/millrace-io/millrace/internal/record"
-	"github.com/millrace-io/millrace/internal/tracing"
+	"github.com/millrace-io/millrace/internal/gateway/tracing"
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/transport/tcp"
 )
 
 // Config holds the flags of `millrace node`.
@@ -81,7 +81,7 @@ func run(ctx context.Context, c Config, opened func(*doors)) error {
 	}
 	defer doors.release()
 	inbox := newInbox()
-	network, err := link.Listen(c.PeerListen, mutual, inbox.receive, c.Logger)
+	network, err := tcp.Listen(c.PeerListen, mutual, inbox.receive, c.Logger)
 	if err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}
@@ -154,7 +154,7 @@ func (c *Config) check() error {
 	return c.checkExposure()
 }
 
-func (c *Config) engine(system *loop.System, network *link.Network, self *record.Member, stop func(error)) engine.Config {
+func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.Member, stop func(error)) engine.Config {
 	config := engine.Config{
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
 		Pacer: loop.NewPacer(system), FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // callRoles has the role that each gRPC call needs. One that is missing is refused

@@ -8,12 +8,12 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/console"
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/gateway/console"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
-	"github.com/millrace-io/millrace/internal/record"
-	"github.com/millrace-io/millrace/internal/steward"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shardhost"
 )
 
 // routes adds what speaks of this node alone to the routes that any node answers.
@@ -93,7 +93,7 @@ func (s self) AcceptLoss(ctx context.Context, shard uint64) (rest.AcceptedLoss, 
 
 func (s self) SteerView(ctx context.Context, shard uint64, order string) (rest.ViewStatus, error) {
 	return await(ctx, func(done func(rest.ViewStatus, error)) {
-		s.engine.SteerView(shard, steward.ViewOrder(order), func(status steward.ViewStatus, err error) { done(rest.ViewStatus(status), err) })
+		s.engine.SteerView(shard, shardhost.ViewOrder(order), func(status shardhost.ViewStatus, err error) { done(rest.ViewStatus(status), err) })
 	})
 }
 

@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/millrace-io/millrace/internal/auth"
-	"github.com/millrace-io/millrace/internal/certs"
 	"github.com/millrace-io/millrace/internal/gateway/serve"
+	"github.com/millrace-io/millrace/internal/security/auth"
+	"github.com/millrace-io/millrace/internal/security/certs"
 )
 
 // Security holds the flags that say who may reach a node.

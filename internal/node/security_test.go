@@ -21,11 +21,11 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/auth"
-	"github.com/millrace-io/millrace/internal/auth/authtest"
-	"github.com/millrace-io/millrace/internal/certs"
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/security/auth"
+	"github.com/millrace-io/millrace/internal/security/auth/authtest"
+	"github.com/millrace-io/millrace/internal/security/certs"
 )
 
 // A credential is a token and its worth: nothing, if role is zero.

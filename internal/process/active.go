@@ -3,8 +3,8 @@ package process
 import (
 	"iter"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // An ActiveElement lets a reader see a token. It is valid until the next step.

@@ -3,8 +3,8 @@ package process
 import (
 	"strings"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // apply folds one event into the instance; nothing else changes it. It reports

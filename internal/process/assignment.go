@@ -5,10 +5,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/bpmn"
-	"github.com/millrace-io/millrace/internal/feel"
-	"github.com/millrace-io/millrace/internal/variables"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/feel"
+	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // evaluateTask works out who a user task is for, and when. It returns the task encoded.

@@ -3,7 +3,7 @@ package process
 import (
 	"fmt"
 
-	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 )
 
 // maxCallDepth ends a process that calls itself without end.

@@ -1,6 +1,6 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/bpmn"
+import "github.com/millrace-io/millrace/internal/model/bpmn"
 
 func (r *Runner) enterCatch(t *token) *failure {
 	if f := r.stageCatches(t); f != nil {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 )
 
 // An undoList counts the completions of activities that have a compensation handler.

@@ -1,6 +1,6 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/bpmn"
+import "github.com/millrace-io/millrace/internal/model/bpmn"
 
 // A course counts the waits that end, or may end, without anything from outside, by where they lead.
 type course struct {

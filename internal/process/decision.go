@@ -1,8 +1,8 @@
 package process
 
 import (
-	"github.com/millrace-io/millrace/internal/bpmn"
-	"github.com/millrace-io/millrace/internal/dmn"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/dmn"
 )
 
 // enterDecision only asks for the decision. Which version is meant is for the

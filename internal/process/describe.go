@@ -3,8 +3,8 @@ package process
 import (
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/variables"
+	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // Job returns a job as a worker gets it, less its definition and lease, or nil

@@ -1,6 +1,6 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/bpmn"
+import "github.com/millrace-io/millrace/internal/model/bpmn"
 
 // maxLoad bounds an instance's tokens, waits and arrivals together. It is checked
 // only where one token turns into several, so that a full instance can drain.

@@ -1,6 +1,6 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/bpmn"
+import "github.com/millrace-io/millrace/internal/model/bpmn"
 
 // chooseFlow returns the position, from 1, of the flow that an exclusive gateway
 // takes, or zero if it has none.

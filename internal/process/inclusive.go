@@ -1,6 +1,6 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/bpmn"
+import "github.com/millrace-io/millrace/internal/model/bpmn"
 
 // chooseFlows returns the positions of the flows that an inclusive gateway takes, a
 // byte for each. It returns none if the gateway has none.

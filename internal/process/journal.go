@@ -6,8 +6,8 @@ import (
 	"iter"
 	"math"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // A Cause is what made a step happen.

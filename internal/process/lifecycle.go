@@ -1,7 +1,7 @@
 package process
 
 import (
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // Start runs an instance without history from its none start event, or as the request instructs.

@@ -1,6 +1,6 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/bpmn"
+import "github.com/millrace-io/millrace/internal/model/bpmn"
 
 // A non-interrupting event begins a new path each time that it happens, and an instance cannot
 // refuse a signal, a published message or a child's escalation. Yet its memory must be bounded,

@@ -3,9 +3,9 @@ package process
 import (
 	"bytes"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/bpmn"
-	"github.com/millrace-io/millrace/internal/variables"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 func (r *Runner) awaitSignal(e *event, trigger *bpmn.Trigger) (f *failure) {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/bpmn"
-	"github.com/millrace-io/millrace/internal/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 )
 
 func sketch(t testing.TB, text string) *bpmn.Process { return named(t, "p", text) }

@@ -1,8 +1,8 @@
 package process
 
 import (
-	"github.com/millrace-io/millrace/internal/bpmn"
-	"github.com/millrace-io/millrace/internal/cycle"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/cycle"
 )
 
 // StartByMessage runs an instance without history from the start event for a

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/variables"
+	"github.com/millrace-io/millrace/internal/model/variables"
 )
 
 // Reads change a store's form, and only a leader serves readers.

@@ -3,9 +3,9 @@ package process
 import (
 	"time"
 
-	"github.com/millrace-io/millrace/internal/bpmn"
-	"github.com/millrace-io/millrace/internal/cycle"
-	"github.com/millrace-io/millrace/internal/feel"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/cycle"
+	"github.com/millrace-io/millrace/internal/model/feel"
 )
 
 // lastDueAt is the end of the year 9999, the last time that RFC 3339 can show.

@@ -4,8 +4,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // A user task's key is that of its token. Each of its events holds all that the model

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 )
 
 // WaitKind says what ends a wait.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // A publication is normally acknowledged as soon as its mailbox has it, and reaches its taker later.

@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"github.com/millrace-io/millrace/internal/dmn"
-	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/model/dmn"
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // A business rule task mails its own slot. On the way the leader's node looks up the

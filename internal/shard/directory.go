@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"github.com/millrace-io/millrace/internal/keys"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // The shard that owns a signal name's slot keeps its directory: which shards

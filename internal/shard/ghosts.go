@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"github.com/millrace-io/millrace/internal/keys"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // A mailbox keeps nothing of a closed wait, so news of its opening that comes

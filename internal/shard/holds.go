@@ -3,9 +3,9 @@ package shard
 import (
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/bpmn"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // A request is acknowledged only once the signal waits that it leads to are open, so

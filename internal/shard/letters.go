@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 const (

@@ -3,9 +3,9 @@ package shard
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/keys"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // Mail is the one way in which shards affect each other. It is written to the

@@ -2,7 +2,7 @@ package shard
 
 import (
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // One message or signal can start any number of processes, each with its own copy of the

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/record"
-	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
 // The meter bounds what one log entry may take.

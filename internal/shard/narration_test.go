@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 func (s *script) printf(format string, args ...any) {

@@ -3,9 +3,9 @@ package shard
 import (
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // An instance that loops on one correlation key must not pay a round trip between two shards for

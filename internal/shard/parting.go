@@ -3,8 +3,8 @@ package shard
 import (
 	"fmt"
 
-	"github.com/millrace-io/millrace/internal/keys"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // A split gives each part of a shard all of its rows, and hides from each those that

@@ -3,8 +3,8 @@ package shard
 import (
 	"bytes"
 
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // maxPastBytes is where folding a journal from its start for an earlier version stops, since

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/keys"
-	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
 // The tables, and what their keys are made of. parting.go says how a split parts each.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // A process's timer start events belong to the shard that owns the slot of its id, as

@@ -3,8 +3,8 @@ package shard
 import (
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/keys"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // A signal is for the slots that were in its name's directory, which by then may belong

@@ -3,7 +3,7 @@ package shard
 import (
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // startEventTable says which process definitions each message name and signal name starts.

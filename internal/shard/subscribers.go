@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // A subscription is a row beside its instance. Its value is the shard's serial

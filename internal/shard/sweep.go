@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/keys"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
 // Whatever is kept for a while is listed, when it is stored, under the second in

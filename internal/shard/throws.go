@@ -3,9 +3,9 @@ package shard
 import (
 	"bytes"
 
-	"github.com/millrace-io/millrace/internal/keys"
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // An error or an escalation that a child does not catch climbs from parent to parent,

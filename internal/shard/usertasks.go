@@ -1,6 +1,6 @@
 package shard
 
-import "github.com/millrace-io/millrace/internal/api"
+import "github.com/millrace-io/millrace/internal/schema/api"
 
 // TaskEnded implements process.Host. The row saves searching the journal for the task.
 func (x *indexer) TaskEnded(task *api.UserTask) {

@@ -1,10 +1,10 @@
 package view
 
 import (
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/bpmn"
-	"github.com/millrace-io/millrace/internal/index"
-	"github.com/millrace-io/millrace/internal/search"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/view/index"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 // Count answers from the index's counters. The view must be countable.

@@ -3,11 +3,11 @@ package view
 import (
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/bpmn"
-	"github.com/millrace-io/millrace/internal/index"
-	"github.com/millrace-io/millrace/internal/search"
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/view/index"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 // A search with Search.ended only finds out whether something that has ended would match;

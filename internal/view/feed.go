@@ -1,10 +1,10 @@
 package view
 
 import (
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/keys"
-	"github.com/millrace-io/millrace/internal/search"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 // The feed is the commit order joined with the journals. It has no rows of its own and

@@ -6,10 +6,10 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/search"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 // maxShownValue is where Camunda cuts a variable's value.

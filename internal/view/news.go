@@ -3,7 +3,7 @@ package view
 import (
 	"encoding/binary"
 
-	"github.com/millrace-io/millrace/internal/index"
+	"github.com/millrace-io/millrace/internal/view/index"
 )
 
 // A follower that takes its leader's rows hears of no steps, and would have to fold each

@@ -9,11 +9,11 @@
 package view
 
 import (
-	"github.com/millrace-io/millrace/internal/api"
-	"github.com/millrace-io/millrace/internal/index"
-	"github.com/millrace-io/millrace/internal/record"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
-	"github.com/millrace-io/millrace/internal/store"
+	"github.com/millrace-io/millrace/internal/storage/store"
+	"github.com/millrace-io/millrace/internal/view/index"
 )
 
 var stateKey = []byte{store.Local | 3}

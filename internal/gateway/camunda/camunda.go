@@ -2,7 +2,7 @@
 // speak its APIs.
 package camunda
 
-import "github.com/millrace-io/millrace/internal/api"
+import "github.com/millrace-io/millrace/internal/schema/api"
 
 // Version is the version of the APIs that are followed. Clients choose their
 // features by the versions in the topology, so it is not Millrace's own.

@@ -4,7 +4,7 @@ import (
 	"net"
 	"strconv"
 
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // Topology is the cluster: a node is a broker and a shard a partition.

@@ -1,6 +1,6 @@
 package gatewaytest
 
-import "github.com/millrace-io/millrace/internal/api"
+import "github.com/millrace-io/millrace/internal/schema/api"
 
 // sampleOfViews answers as if one of two shards were missing.
 func sampleOfViews(req *api.Request, instance *api.View) *api.Response {

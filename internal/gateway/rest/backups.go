@@ -1,6 +1,6 @@
 package rest
 
-import "github.com/millrace-io/millrace/internal/api"
+import "github.com/millrace-io/millrace/internal/schema/api"
 
 const backupPath = "/api/v1/backups/{id}"
 

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"unicode/utf8"
 
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // Bodies may exceed the limits on their content, to leave room for white space

@@ -1,6 +1,6 @@
 package rest
 
-import "github.com/millrace-io/millrace/internal/api"
+import "github.com/millrace-io/millrace/internal/schema/api"
 
 func getCluster(*call) *api.Request {
 	return &api.Request{Op: &api.Request_GetCluster{GetCluster: &api.GetCluster{}}}

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 const minPositionDoc = "The position of an earlier answer, which this one must reach."

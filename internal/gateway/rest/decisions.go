@@ -3,7 +3,7 @@ package rest
 import (
 	"encoding/json"
 
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 type evaluationRequest struct {

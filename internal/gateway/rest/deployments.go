@@ -1,6 +1,6 @@
 package rest
 
-import "github.com/millrace-io/millrace/internal/api"
+import "github.com/millrace-io/millrace/internal/schema/api"
 
 // deploymentForm describes the multipart body that call.resources reads.
 type deploymentForm struct {

@@ -3,7 +3,7 @@ package rest
 import (
 	"cmp"
 
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // The pages of each kind of search.

@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"strings"
 
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // A dict is a JSON object of the OpenAPI document.

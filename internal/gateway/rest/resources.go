@@ -1,6 +1,6 @@
 package rest
 
-import "github.com/millrace-io/millrace/internal/api"
+import "github.com/millrace-io/millrace/internal/schema/api"
 
 func getResource(kind api.GetResource_Kind) func(*call) *api.Request {
 	return func(c *call) *api.Request {

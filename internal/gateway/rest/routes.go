@@ -3,8 +3,8 @@ package rest
 import (
 	"reflect"
 
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // routes drives both the handler and the OpenAPI document, so that they cannot part.

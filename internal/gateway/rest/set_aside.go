@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"reflect"
 
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 const setAsidePath = "/api/v1/shards/{id}/set-aside"

@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/api"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 const (

@@ -17,9 +17,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // connect serves backend in memory to a client that has none of our options.

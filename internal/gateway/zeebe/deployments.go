@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 func (s *server) deploy(ctx context.Context, in *zeebepb.Resources) (*api.Deployment, error) {

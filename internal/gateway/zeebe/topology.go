@@ -3,9 +3,9 @@ package zeebe
 import (
 	"context"
 
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 func (s *server) Topology(ctx context.Context, _ *zeebepb.Nothing) (*zeebepb.Cluster, error) {

@@ -28,10 +28,10 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
 
-	"github.com/millrace-io/millrace/internal/api"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 	"github.com/millrace-io/millrace/internal/gateway/stream"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 type node struct {

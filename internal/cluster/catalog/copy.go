@@ -1,0 +1,174 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/errors/oserror"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/storage/folder"
+)
+
+const (
+	// fileFormat is the first byte of a change's file. The change and a checksum follow.
+	fileFormat = 1
+	// pageBytes ends a page of changes sent to another node.
+	pageBytes = 1 << 20
+)
+
+// A Copy is one node's copy of the catalog, a file for each change. A version
+// shows only once it is on disk. Apart from Map, it belongs to the control loop.
+type Copy struct {
+	fs            vfs.FS
+	dir           string
+	control, disk loop.Loop
+	logger        *slog.Logger
+
+	current atomic.Pointer[Map]
+	// ahead is the catalog once all that is being written is on disk.
+	ahead    outline
+	watchers []func()
+	marks    marks
+}
+
+// OpenCopy reads the copy in dir, as far as it is sound. The rest comes again from other nodes.
+func OpenCopy(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog.Logger, markFiles ...MarkFile) (*Copy, error) {
+	c := &Copy{fs: fs, dir: dir, control: control, disk: disk, logger: logger, marks: readMarks(markFiles)}
+	if err := folder.Make(fs, dir); err != nil {
+		return nil, err
+	}
+	var changes []*record.Change
+	for {
+		change, err := c.read(uint64(len(changes) + 1))
+		if err != nil {
+			return nil, err
+		} else if change == nil {
+			break
+		}
+		changes = append(changes, change)
+	}
+	c.current.Store(new(Map).With(changes...))
+	c.ahead = outlineOf(c.Map())
+	return c, nil
+}
+
+// Map returns the latest version. It is safe on any goroutine.
+func (c *Copy) Map() *Map { return c.current.Load() }
+
+// Watch has f called after each new version.
+func (c *Copy) Watch(f func()) { c.watchers = append(c.watchers, f) }
+
+// Add takes in the changes that follow a version, as far as they are new and sound.
+func (c *Copy) Add(after uint64, changes []*record.Change) {
+	has := c.ahead.version
+	if after > has || after+uint64(len(changes)) <= has {
+		return
+	}
+	changes = changes[has-after:]
+	for _, change := range changes {
+		next, err := c.ahead.with(change)
+		if err != nil {
+			c.logger.Error("refusing a malformed change of the catalog", "version", c.ahead.version+1, "error", err)
+			break
+		}
+		c.ahead = next
+	}
+	if sound := changes[:c.ahead.version-has]; len(sound) > 0 {
+		c.disk.Post(func() { c.save(has, sound) })
+	}
+}
+
+// save runs on the disk loop.
+func (c *Copy) save(after uint64, changes []*record.Change) {
+	if err := c.writeAll(after, changes); err != nil {
+		c.logger.Error("cannot save the catalog; trying again", "error", err)
+		c.disk.After(time.Second, func() { c.save(after, changes) })
+		return
+	}
+	c.control.Post(func() { c.show(after, changes) })
+}
+
+func (c *Copy) writeAll(after uint64, changes []*record.Change) error {
+	for i, change := range changes {
+		if err := c.write(after+uint64(i)+1, change); err != nil {
+			return err
+		}
+	}
+	return c.marks.raise(after + uint64(len(changes)))
+}
+
+func (c *Copy) show(after uint64, changes []*record.Change) {
+	if after != c.Map().Version() {
+		// Earlier changes are being saved again.
+		c.control.After(100*time.Millisecond, func() { c.show(after, changes) })
+		return
+	}
+	c.current.Store(c.Map().With(changes...))
+	for _, f := range slices.Clone(c.watchers) {
+		f()
+	}
+}
+
+// heading returns news without changes.
+func (c *Copy) heading() *wire.News {
+	m := c.Map()
+	return &wire.News{Version: m.Version(), Catalog: m.Catalog.GetId()}
+}
+
+// news returns the copy's version, and the first of the changes after another.
+func (c *Copy) news(after uint64) *wire.News {
+	m, news := c.Map(), c.heading()
+	news.After = after
+	for size := 0; after < m.Version() && size < pageBytes; after++ {
+		news.Changes, size = append(news.Changes, m.Changes[after]), size+m.Changes[after].SizeVT()
+	}
+	return news
+}
+
+func (c *Copy) path(version uint64) string { return c.fs.PathJoin(c.dir, fmt.Sprintf("%08d", version)) }
+
+// read returns nil for a change that is missing or damaged.
+func (c *Copy) read(version uint64) (*record.Change, error) {
+	file, err := c.fs.Open(c.path(version))
+	if oserror.IsNotExist(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	body := data[:max(0, len(data)-8)]
+	if len(body) == 0 || binary.LittleEndian.Uint64(data[len(body):]) != xxhash.Sum64(body) {
+		c.logger.Warn("a file of the catalog is damaged; fetching it again", "file", c.path(version))
+		return nil, nil
+	}
+	if body[0] != fileFormat {
+		return nil, fmt.Errorf("%s is in format %d and this build knows only %d: run a newer build", c.path(version), body[0], fileFormat)
+	}
+	change := new(record.Change)
+	return change, change.UnmarshalVT(body[1:])
+}
+
+func (c *Copy) write(version uint64, change *record.Change) error {
+	data, _ := change.MarshalVT()
+	data = append([]byte{fileFormat}, data...)
+	file, err := c.fs.Create(c.path(version), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)))
+	return errors.Join(err, file.Sync(), file.Close(), folder.Sync(c.fs, c.dir))
+}

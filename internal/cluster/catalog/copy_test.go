@@ -1,0 +1,138 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func openCopy(t *testing.T, fs vfs.FS, loops *looptest.Manual) *Copy {
+	c, err := OpenCopy(fs, "catalog", loops, loops, quiet)
+	require.NoError(t, err)
+	return c
+}
+
+// history returns the founding and three deployments.
+func history(t *testing.T, fileSize int) []*record.Change {
+	c := newCatalog(t)
+	for _, name := range []string{"a", "b", "c"} {
+		c.deploy(name, source(strings.Repeat(name, fileSize), name))
+	}
+	return c.Changes
+}
+
+func TestAVersionShowsOnlyOnceItSurvivesAPowerCut(t *testing.T) {
+	fs, loops, changes := vfs.NewCrashableMem(), new(looptest.Manual), history(t, 1)
+	c := openCopy(t, fs, loops)
+	var seen []uint64
+	c.Watch(func() {
+		seen = append(seen, c.Map().Version())
+		require.GreaterOrEqual(t, openCopy(t, fs.CrashClone(vfs.CrashCloneCfg{}), loops).Map().Version(), c.Map().Version())
+	})
+	c.Add(1, changes[1:]) // After a gap.
+	c.Add(0, changes[:2])
+	c.Add(0, changes[:1]) // Old.
+	c.Add(1, changes[1:]) // Partly new.
+	require.Zero(t, c.Map().Version())
+	loops.Advance(0)
+	require.Equal(t, []uint64{2, 4}, seen)
+	require.Equal(t, "c", string(c.Map().Definition(3).XML))
+}
+
+func TestVersionsShowInOrderWhenTheDiskFails(t *testing.T) {
+	failing := &errorfs.Toggle{Injector: errorfs.ErrInjected}
+	loops, changes := new(looptest.Manual), history(t, 1)
+	c := openCopy(t, errorfs.Wrap(vfs.NewMem(), failing), loops)
+	failing.On()
+	c.Add(0, changes[:2])
+	loops.Advance(1500 * time.Millisecond)
+	failing.Off()
+	c.Add(2, changes[2:])
+	loops.Advance(0)
+	require.Zero(t, c.Map().Version())
+	loops.Advance(time.Second)
+	require.Equal(t, changes, c.Map().Changes)
+}
+
+func overwrite(t *testing.T, c *Copy, version uint64, data []byte) {
+	file, err := c.fs.Create(c.path(version), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(data)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+}
+
+func TestADamagedFileIsFetchedAgainButANewerOneIsNot(t *testing.T) {
+	fs, loops, changes := vfs.NewMem(), new(looptest.Manual), history(t, 1)
+	c := openCopy(t, fs, loops)
+	for _, damage := range []string{"", "short", "long enough to have a checksum"} {
+		c.Add(0, changes)
+		loops.Advance(0)
+		require.EqualValues(t, 4, openCopy(t, fs, loops).Map().Version())
+		overwrite(t, c, 3, []byte(damage))
+		c = openCopy(t, fs, loops)
+		require.EqualValues(t, 2, c.Map().Version())
+	}
+	newer := []byte{fileFormat + 1}
+	overwrite(t, c, 3, binary.LittleEndian.AppendUint64(newer, xxhash.Sum64(newer)))
+	_, err := OpenCopy(fs, "catalog", loops, loops, quiet)
+	require.ErrorContains(t, err, "run a newer build")
+}
+
+func TestNewsComesInPages(t *testing.T) {
+	loops := new(looptest.Manual)
+	c := openCopy(t, vfs.NewMem(), loops)
+	c.Add(0, history(t, pageBytes*2/3))
+	loops.Advance(0)
+	for after, want := range map[uint64]int{0: 3, 3: 1, 4: 0, 9: 0} {
+		require.Len(t, c.news(after).Changes, want)
+	}
+}
+
+// malformed are histories whose last change would break the nodes that took it.
+func malformed() map[string][]*record.Change {
+	spoilt := func(spoil func(*record.Change)) []*record.Change {
+		change := founding()
+		spoil(change)
+		return []*record.Change{change}
+	}
+	return map[string][]*record.Change{
+		"no cluster":         spoilt(func(c *record.Change) { c.Cluster = 0 }),
+		"no catalog":         spoilt(func(c *record.Change) { c.Catalog = nil }),
+		"no shards":          spoilt(func(c *record.Change) { c.Shards = nil }),
+		"unowned slots":      spoilt(func(c *record.Change) { c.Shards[1].FirstSlot++ }),
+		"a shard twice":      spoilt(func(c *record.Change) { c.Shards[1].Id = 1 }),
+		"no replicas":        spoilt(func(c *record.Change) { c.Shards[1].Replicas = nil }),
+		"a replica twice":    spoilt(func(c *record.Change) { c.Shards[1].Replicas = []uint64{1, 2, 1} }),
+		"a replica nowhere":  spoilt(func(c *record.Change) { c.Catalog.Replicas[0] = 4 }),
+		"a second founding":  {founding(), founding()},
+		"a gap in the ids":   {founding(), {Members: []*record.Member{{Id: 5, PeerAddress: "new:7400"}}}},
+		"a node without id":  {founding(), {Members: []*record.Member{{PeerAddress: "new:7400"}}}},
+		"an unnumbered file": {founding(), {Sources: []*record.Source{source("a", "a")}}},
+	}
+}
+
+func TestMalformedChangesNeverReachTheDisk(t *testing.T) {
+	for name, changes := range malformed() {
+		fs, loops := vfs.NewMem(), new(looptest.Manual)
+		c := openCopy(t, fs, loops)
+		c.Add(0, changes)
+		loops.Advance(0)
+		require.EqualValues(t, len(changes)-1, openCopy(t, fs, loops).Map().Version(), name)
+		c.Add(0, history(t, 1))
+		loops.Advance(0)
+		require.EqualValues(t, 4, c.Map().Version(), name)
+	}
+}

@@ -1,0 +1,138 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// Definition returns the definition with a key, deleted or not, or nil.
+func (m *Map) Definition(key uint64) *Definition {
+	if key == 0 || key > uint64(len(m.definitions)) {
+		return nil
+	}
+	return m.definitions[key-1]
+}
+
+// Deleted reports whether the resource with a key has been deleted.
+func (m *Map) Deleted(key uint64) bool { return m.deleted[key] }
+
+// Process returns a version of a process, or nil. For version zero that is the
+// latest, which is a deleted one only if all are.
+func (m *Map) Process(id string, version int32) *Definition {
+	versions := m.versions[id]
+	if version == 0 {
+		if d := m.latest(id); d != nil {
+			return d
+		}
+		version = int32(len(versions))
+	}
+	if version > 0 && int(version) <= len(versions) {
+		return versions[version-1]
+	}
+	return nil
+}
+
+func (m *Map) latest(id string) *Definition {
+	return m.latestWhere(id, func(*Definition) bool { return true })
+}
+
+func (m *Map) latestWhere(id string, fits func(*Definition) bool) *Definition {
+	for _, d := range slices.Backward(m.versions[id]) {
+		if !m.deleted[d.Definition.GetKey()] && fits(d) {
+			return d
+		}
+	}
+	return nil
+}
+
+// Bound returns the key of the resource that a binding names, or zero.
+func (m *Map) Bound(b *record.Binding) uint64 {
+	if m.Definition(b.From) == nil {
+		return 0 // This copy is older than the model, so it may lack what came with that.
+	}
+	if b.Kind != record.Binding_PROCESS {
+		if r := m.BoundResource(b); r != nil {
+			return r.FileKey()
+		}
+	} else if d := m.latestWhere(b.Id, func(d *Definition) bool { return m.binds(b, d.deployment, d.VersionTag) }); d != nil {
+		return d.Definition.GetKey()
+	}
+	return 0
+}
+
+// binds reports whether a version with this deployment and tag satisfies a binding.
+func (m *Map) binds(b *record.Binding, deployment *record.Change, tag string) bool {
+	switch b.Type {
+	case record.Binding_DEPLOYMENT:
+		from := m.Definition(b.From)
+		return from != nil && from.deployment == deployment
+	case record.Binding_VERSION_TAG:
+		return tag == b.Tag
+	}
+	return true
+}
+
+// starts indexes the start events of each process's latest version.
+type starts struct {
+	byMessage, bySignal map[string][]uint64
+	// caught has the names of the messages that an instance of any version can wait for.
+	caught map[string]bool
+	// timed has the ids of the processes of which any version has a timer start event.
+	timed  []string
+	relays uint32
+}
+
+func (m *Map) indexStarts() {
+	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses(), relays: m.findRelays()}
+	m.caught = map[string]bool{}
+	for _, d := range m.definitions {
+		for _, name := range d.MessageCatches {
+			m.caught[name] = true
+		}
+		if m.latest(d.Definition.GetProcessId()) != d {
+			continue
+		}
+		for _, name := range d.MessageStarts {
+			m.byMessage[name] = append(m.byMessage[name], d.Definition.GetKey())
+		}
+		for _, name := range d.SignalStarts {
+			m.bySignal[name] = append(m.bySignal[name], d.Definition.GetKey())
+		}
+	}
+}
+
+// findRelays looks at all versions, since an instance may be migrated to any.
+func (m *Map) findRelays() (relays uint32) {
+	called, startedAndCalling := map[string]bool{}, false
+	for _, d := range m.definitions {
+		for _, id := range d.Calls {
+			called[id] = true
+		}
+		startedAndCalling = startedAndCalling || len(d.Calls) > 0 && len(d.MessageStarts) > 0
+	}
+	for _, d := range m.definitions {
+		if d.ListensAfterCall || d.ListensAtStart && (called[""] || called[d.Definition.GetProcessId()]) {
+			relays |= record.ByCall
+		}
+		if d.ListensAtMessageStart {
+			relays |= record.BySuccession
+		}
+	}
+	if relays != 0 && startedAndCalling { // Either can lead to the other.
+		return record.ByCall | record.BySuccession
+	}
+	return relays
+}
+
+// Relays returns the ways in which one instance's step may open another's wait for a signal.
+func (m *Map) Relays() uint32 { return m.relays }
+
+// StartedBy returns the keys of the definitions that a message name starts.
+func (m *Map) StartedBy(name string) []uint64 { return m.byMessage[name] }
+
+// Caught reports whether an instance of some deployed process can wait for a message name.
+func (m *Map) Caught(name string) bool { return m.caught[name] }
+
+// StartedBySignal returns the keys of the definitions that a signal name starts.
+func (m *Map) StartedBySignal(name string) []uint64 { return m.bySignal[name] }

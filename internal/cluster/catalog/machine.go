@@ -1,0 +1,189 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/storage/store"
+)
+
+const (
+	tableAnswer = 1                 // request id
+	tableChange = store.Ordered | 1 // version
+)
+
+// Machine is the catalog's replicated state. The key of each of its responses is
+// the version that a node needs in order to have seen the outcome.
+type Machine struct {
+	config  MachineConfig
+	rows    *store.Store
+	current *Map
+	seat    replica.Seat
+	// arranger is nil on a follower.
+	arranger *arranger
+}
+
+// MachineConfig is what a Machine is handed.
+type MachineConfig struct {
+	// Founding has the first changes. They are not logged: every replica is created from them.
+	Founding []*record.Change
+	// Changed hears of each new version.
+	Changed func(*Map)
+	// RollCall is how the leader finds out which nodes are alive.
+	RollCall RollCall
+	// ReplaceSilent lets a new node take the place of a silent one.
+	ReplaceSilent bool
+}
+
+// OpenMachine returns the catalog in a seat's store.
+func OpenMachine(seat replica.Seat, config MachineConfig) *Machine {
+	changes := slices.Clone(config.Founding)
+	seat.Store().Scan([]byte{tableChange}, []byte{tableChange, 0xFF}, func(_, value []byte) bool {
+		change := new(record.Change)
+		decode(value, change)
+		changes = append(changes, change)
+		return true
+	})
+	m := &Machine{seat: seat, rows: seat.Store(), current: new(Map).With(changes...), config: config}
+	config.Changed(m.current)
+	return m
+}
+
+func decode(value []byte, into interface{ UnmarshalVT([]byte) error }) {
+	if err := into.UnmarshalVT(value); err != nil {
+		panic(fmt.Sprint("catalog: unreadable row: ", err))
+	}
+}
+
+// Apply implements replica.Machine.
+func (m *Machine) Apply(at replica.Stamp, commands [][]byte, replies []replica.Reply) {
+	for i, command := range commands {
+		var cmd record.CatalogCommand
+		var response *api.Response
+		switch err := cmd.UnmarshalVT(command); {
+		case err != nil:
+			response = api.Failure(api.Code_INVALID_ARGUMENT, "unreadable command: %v", err)
+		case cmd.Join != nil:
+			response = m.join(cmd.Join)
+		case cmd.Gone != 0:
+			response = m.amend(cmd.Gone, func(member *record.Member) { member.Gone = true })
+		case cmd.Drain != nil:
+			response = m.drain(cmd.Drain)
+		case cmd.Arrange != nil:
+			response = m.arrange(cmd.Arrange)
+		case cmd.Outcome != nil:
+			response = m.endMove(cmd.Outcome)
+		default:
+			response = m.changeResources(&cmd, at.Latest)
+		}
+		if len(replies) > 0 {
+			reply := &wire.Reply{Response: response}
+			if response.GetDeployment() != nil {
+				reply.Receipt = &record.Receipt{Fence: m.current.fenceFor(m.current.processesIn(cmd.Deploy, cmd.Delete))}
+			}
+			replies[i](reply)
+		}
+	}
+}
+
+// Query implements replica.Machine. The only question is the version.
+func (m *Machine) Query(_ *wire.Call, reply replica.Reply) {
+	reply(&wire.Reply{Response: &api.Response{Key: m.current.Version()}})
+}
+
+// Lead implements replica.Machine.
+func (m *Machine) Lead() {
+	m.arranger = newArranger(m)
+	m.arranger.run()
+}
+
+// Follow implements replica.Machine.
+func (m *Machine) Follow() { m.arranger = nil }
+
+// Seal implements replica.Machine. All of the catalog is in its rows.
+func (m *Machine) Seal() {}
+
+func (m *Machine) commit(change *record.Change) {
+	m.current = m.current.With(change)
+	value, _ := change.MarshalVT()
+	m.rows.Insert(binary.BigEndian.AppendUint64([]byte{tableChange}, m.current.Version()), value)
+	m.config.Changed(m.current)
+}
+
+// changeResources deploys, deletes or begins a backup, once for each request id.
+func (m *Machine) changeResources(cmd *record.CatalogCommand, now int64) *api.Response {
+	answerKey := append([]byte{tableAnswer}, cmd.RequestId...)
+	answer := new(record.DeployAnswer)
+	if row := m.rows.Get(answerKey); row != nil {
+		if decode(row, answer); answer.Fingerprint != cmd.Fingerprint {
+			return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment, deletion or backup: give this one a new id", cmd.RequestId)
+		}
+	} else {
+		if cmd.Backup {
+			m.commit(&record.Change{Backup: true})
+			answer.Deployment = &api.Deployment{Key: m.current.Version()}
+		} else if cmd.Delete == 0 {
+			answer.Deployment = m.addVersions(cmd.Deploy, now)
+		} else if answer.Deployment = m.delete(cmd.Delete, now); answer.Deployment == nil {
+			return api.Failure(api.Code_NOT_FOUND, "there is no process definition, DMN file or form with key %d: it was never deployed, or is already deleted", cmd.Delete)
+		}
+		answer.Fingerprint = cmd.Fingerprint
+		row, _ = answer.MarshalVT()
+		m.rows.Insert(answerKey, row)
+	}
+	// The node that announces the change may have a copy too old to list them all.
+	for _, member := range m.current.Members {
+		answer.Deployment.UnreachedNodes = append(answer.Deployment.UnreachedNodes, member.Id)
+	}
+	return &api.Response{Key: answer.Deployment.Key, Result: &api.Response_Deployment{Deployment: answer.Deployment}}
+}
+
+// delete returns nil if there is no such resource.
+func (m *Machine) delete(key uint64, now int64) *api.Deployment {
+	r := m.current.Resource(key)
+	if isFile := r != nil && r.Decision == nil; !isFile && m.current.Definition(key) == nil || m.current.Deleted(key) {
+		return nil
+	}
+	m.commit(&record.Change{Deleted: key, LoggedAt: now})
+	return &api.Deployment{Key: m.current.Version()}
+}
+
+// addVersions gives everything in a deployment a new version, unless none of it
+// differs from its latest. So what is deployed together can be bound together.
+func (m *Machine) addVersions(sources []*record.Source, now int64) *api.Deployment {
+	deployment, changed := new(api.Deployment), slices.ContainsFunc(sources, m.current.differsFrom)
+	lastKey := uint64(len(m.current.definitions))
+	for _, source := range sources {
+		for _, p := range source.Processes {
+			d := p.Definition
+			if changed {
+				lastKey++
+				d.Key, d.Version = lastKey, int32(len(m.current.versions[d.ProcessId])+1)
+			} else {
+				d = m.current.latest(d.ProcessId).Definition
+			}
+			deployment.Definitions = append(deployment.Definitions, d)
+		}
+	}
+	if m.current.addResources(deployment, sources, changed); changed {
+		m.commit(&record.Change{Sources: sources, LoggedAt: now})
+	}
+	deployment.Key = m.current.Version()
+	return deployment
+}
+
+func (m *Map) differsFrom(source *record.Source) bool {
+	if len(source.Processes) == 0 {
+		return m.unchanged(source) == nil
+	}
+	return slices.ContainsFunc(source.Processes, func(p *record.Deployed) bool {
+		latest := m.latest(p.Definition.ProcessId)
+		return latest == nil || !bytes.Equal(latest.XML, source.Xml)
+	})
+}

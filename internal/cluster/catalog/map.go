@@ -1,0 +1,168 @@
+// Package catalog knows the cluster: its members, where its shards are, and what
+// is deployed.
+//
+// One small Raft group decides changes to these, and hears of nothing else. Every
+// node keeps a copy on its own disk and works from that, so requests never wait
+// for the catalog, and shards go on while it is down.
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// A Map is the catalog at one version. It never changes, so any goroutine may read it.
+type Map struct {
+	// Changes is the history that led here. Its length is the version.
+	Changes []*record.Change
+	// Cluster is the cluster's id. That is also the salt of its slots, unless it was restored.
+	Cluster uint64
+	Salt    keys.Salt
+	// Behaviour is the latest that all nodes know, and LastBackup the id of the latest begun.
+	Behaviour  uint32
+	LastBackup uint64
+	// Members are in order of id, from 1, and Shards in order of slot.
+	Members []*record.Member
+	Shards  []*record.Placement
+	Catalog *record.Placement
+
+	whereabouts
+	ring []uint64
+	// definitions are in order of key, from 1, and each process's in order of version.
+	definitions []*Definition
+	versions    map[string][]*Definition
+	// deleted has the keys of deleted resources. They are kept for their instances.
+	deleted map[uint64]bool
+	starts
+	startEventsVersion uint64
+	// everStarting has the names of the messages that start any version of any process.
+	everStarting map[string]bool
+	resources    resources
+}
+
+// A Definition is one version of a process.
+type Definition struct {
+	*record.Deployed
+	XML []byte
+	// deployment is the change that added it.
+	deployment *record.Change
+}
+
+// Version returns the number of changes in m.
+func (m *Map) Version() uint64 { return uint64(len(m.Changes)) }
+
+// With returns m after some more changes.
+func (m *Map) With(changes ...*record.Change) *Map {
+	next := *m
+	next.Changes = append(slices.Clip(m.Changes), changes...)
+	next.Members, next.definitions = slices.Clone(m.Members), slices.Clip(m.definitions)
+	next.versions = map[string][]*Definition{}
+	maps.Copy(next.versions, m.versions)
+	next.everStarting = map[string]bool{}
+	maps.Copy(next.everStarting, m.everStarting)
+	if slices.ContainsFunc(changes, movesGroups) {
+		next.unshare()
+	}
+	for i, c := range changes {
+		version := m.Version() + uint64(i) + 1
+		next.apply(c)
+		next.noteMessageStarts(c.Sources)
+		if c.Backup {
+			next.LastBackup = version
+		}
+		if next.fenceFor(next.processesIn(c.Sources, c.Deleted)) != nil {
+			next.startEventsVersion = version
+		}
+	}
+	next.formRing()
+	next.indexStarts()
+	return &next
+}
+
+func (m *Map) apply(c *record.Change) {
+	if c.Cluster != 0 {
+		m.found(c)
+	}
+	m.applyMoves(c)
+	m.Behaviour = max(m.Behaviour, c.Behaviour)
+	for _, member := range c.Members {
+		if m.Member(member.Id) != nil {
+			m.Members[member.Id-1] = member
+		} else {
+			m.Members = append(m.Members, member)
+		}
+	}
+	m.resources = m.resources.with(c)
+	if c.Deleted != 0 {
+		deleted := map[uint64]bool{c.Deleted: true}
+		maps.Copy(deleted, m.deleted)
+		m.deleted = deleted
+	}
+	for _, source := range c.Sources {
+		for _, p := range source.Processes {
+			d, id := &Definition{p, source.Xml, c}, p.Definition.GetProcessId()
+			m.definitions, m.versions[id] = append(m.definitions, d), append(slices.Clip(m.versions[id]), d)
+		}
+	}
+}
+
+// Member returns the node with an id, or nil.
+func (m *Map) Member(id uint64) *record.Member {
+	if id == 0 || id > uint64(len(m.Members)) {
+		return nil
+	}
+	return m.Members[id-1]
+}
+
+// MemberAt returns the node with a peer address, or nil.
+func (m *Map) MemberAt(address string) *record.Member {
+	for _, member := range m.Members {
+		if member.PeerAddress == address {
+			return member
+		}
+	}
+	return nil
+}
+
+// Owner returns the shard that owns a slot.
+func (m *Map) Owner(slot uint32) *record.Placement {
+	return m.Shards[sort.Search(len(m.Shards)-1, func(i int) bool { return m.Shards[i].LastSlot >= slot })]
+}
+
+// Slots returns the slots of a shard.
+func Slots(shard *record.Placement) keys.Range {
+	return keys.Range{First: shard.FirstSlot, Last: shard.LastSlot}
+}
+
+// formRing leaves out the members that are gone, unless a node would have no neighbour.
+func (m *Map) formRing() {
+	everyone := team(m.Members).ids()
+	if m.ring = slices.DeleteFunc(slices.Clone(everyone), func(id uint64) bool { return m.Member(id).Gone }); len(m.ring) < 2 {
+		m.ring = everyone
+	}
+}
+
+// Neighbours returns the few nodes that a node passes news to: those 1, 2, 4, 16,
+// 64, … places before it on the ring of ids. News gets anywhere in a few hops.
+func (m *Map) Neighbours(self uint64) []uint64 {
+	var neighbours []uint64
+	at, _ := slices.BinarySearch(m.ring, self)
+	n := len(m.ring)
+	for step := 1; step < n; step *= min(4, max(2, step)) {
+		neighbours = append(neighbours, m.ring[(at+n-step)%n])
+	}
+	return neighbours
+}
+
+// goneBefore returns the members that the ring skips between a node and its nearest neighbour.
+func (m *Map) goneBefore(self uint64) (gone []*record.Member) {
+	n := len(m.Members)
+	for at := (int(self) + n - 2) % n; m.Members[at].Gone && m.Members[at].Id != self; at = (at + n - 1) % n {
+		gone = append(gone, m.Members[at])
+	}
+	return gone
+}

@@ -1,0 +1,116 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/storage/folder"
+)
+
+// A MarkFile is where a node notes how much of the catalog it must have: all that it has
+// ever said it had. The place must not go back in time unnoticed, as a data folder can.
+//
+// Losing a mark is safe, since it only ever vouches. Leaving a stale one is not.
+type MarkFile struct {
+	FS   vfs.FS
+	Path string
+}
+
+// A mark is zero if there is none. Its file holds the two numbers and a checksum.
+type mark struct{ cluster, version uint64 }
+
+const markBytes = 24
+
+func (f MarkFile) read() mark {
+	file, err := f.FS.Open(f.Path)
+	if err != nil {
+		return mark{}
+	}
+	defer file.Close()
+	var data [markBytes]byte
+	if _, err = io.ReadFull(file, data[:]); err != nil || binary.LittleEndian.Uint64(data[16:]) != xxhash.Sum64(data[:16]) {
+		return mark{}
+	}
+	return mark{binary.LittleEndian.Uint64(data[:]), binary.LittleEndian.Uint64(data[8:])}
+}
+
+// write fails only if it leaves the old mark in place.
+func (f MarkFile) write(m mark) error {
+	err := f.overwrite(m)
+	if err == nil || f.read() == (mark{}) {
+		return nil
+	}
+	if f.FS.Remove(f.Path) != nil {
+		return err
+	}
+	return folder.Sync(f.FS, f.FS.PathDir(f.Path))
+}
+
+// overwrite does not truncate, so that there is no moment without a mark.
+func (f MarkFile) overwrite(m mark) error {
+	dir := f.FS.PathDir(f.Path)
+	if err := f.FS.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	file, err := f.FS.OpenReadWrite(f.Path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, m.cluster), m.version)
+	_, err = file.WriteAt(binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)), 0)
+	return errors.Join(err, file.Sync(), file.Close(), folder.Sync(f.FS, dir))
+}
+
+// marks belong to the disk loop, apart from found.
+type marks struct {
+	files []MarkFile
+	// found is what they said when the copy was opened, and kept what they are to say.
+	found, kept mark
+	// saved is the latest version written in this run.
+	saved uint64
+}
+
+func readMarks(files []MarkFile) marks {
+	m := marks{files: files}
+	for _, f := range files {
+		if found := f.read(); found.version > m.found.version {
+			m.found = found
+		}
+	}
+	m.kept = m.found
+	return m
+}
+
+// raise is called before a version shows, and so before any other node hears that it is here.
+func (m *marks) raise(version uint64) error {
+	if m.saved = max(m.saved, version); m.kept.cluster == 0 {
+		return nil
+	}
+	m.kept.version = max(m.kept.version, m.saved)
+	var err error
+	for _, f := range m.files {
+		err = errors.Join(err, f.write(m.kept))
+	}
+	return err
+}
+
+// proven reports whether a mark shows that the copy has all that it ever had.
+func (c *Copy) proven() bool {
+	m, found := c.Map(), c.marks.found
+	return found.cluster == m.Cluster && found.version <= m.Version()
+}
+
+// vouch begins the marks anew, once the copy is known to have all that it owes.
+func (c *Copy) vouch() {
+	m := c.Map()
+	c.disk.Post(func() {
+		c.marks.kept = mark{m.Cluster, m.Version()}
+		if err := c.marks.raise(m.Version()); err != nil {
+			c.logger.Error("cannot mark the copy of the catalog", "error", err)
+		}
+	})
+}

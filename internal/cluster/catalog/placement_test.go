@@ -1,0 +1,175 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// A layout gives the zone and the machine of node i of n.
+type layout func(i, n int) (zone, machine int)
+
+func byShare(shares ...int) layout {
+	return func(i, n int) (zone, machine int) {
+		for i*100 >= shares[zone]*n {
+			zone++
+		}
+		return zone, i
+	}
+}
+
+var layouts = map[string]layout{
+	"one machine":       func(int, int) (int, int) { return 0, 0 },
+	"no zones":          func(i, _ int) (int, int) { return 0, i },
+	"four to a machine": func(i, _ int) (int, int) { return 0, i / 4 },
+	"one huge machine":  func(i, n int) (int, int) { return 0, max(i, n/2) },
+	"three zones":       func(i, _ int) (int, int) { return i % 3, i },
+	"five zones":        func(i, _ int) (int, int) { return i % 5, i },
+	"zones of machines": func(i, _ int) (int, int) { return i / 2 % 3, i / 2 },
+	"zones on one host": func(i, _ int) (int, int) { return i % 3, 0 },
+	"zones 90:10":       byShare(90, 100),
+	"zones 50:25:25":    byShare(50, 75, 100),
+	"zones 45:45:10":    byShare(45, 90, 100),
+	"zones 70:10:10:10": byShare(70, 80, 90, 100),
+	"zones 40:30:20:10": byShare(40, 70, 90, 100),
+}
+
+func founders(n int, cores uint32, where layout) (members []*record.Member) {
+	for i := range n {
+		zone, machine := where(i, n)
+		members = append(members, &record.Member{
+			PeerAddress: fmt.Sprintf("node%d:7400", i), Zone: fmt.Sprint(zone), Machine: fmt.Sprint(machine), Cores: cores,
+		})
+	}
+	return members
+}
+
+func TestPlacement(t *testing.T) {
+	sizes := []int{100, 101, 102, 333, 998, 999, 1000}
+	for n := range 64 {
+		sizes = append(sizes, n+1)
+	}
+	for name, where := range layouts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, n := range sizes {
+				m := new(Map).With(Found(1, founders(n, 1, where)))
+				requireSlotsCovered(t, m)
+				requireApart(t, m, (*record.Member).GetMachine)
+				requireApart(t, m, (*record.Member).GetZone)
+				requireBalanced(t, m)
+			}
+		})
+	}
+}
+
+func requireSlotsCovered(t *testing.T, m *Map) {
+	next, share := uint32(0), keys.Slots/len(m.Shards)
+	for _, s := range m.Shards {
+		require.Equal(t, next, s.FirstSlot)
+		require.InDelta(t, share, s.LastSlot-s.FirstSlot+1, 1)
+		require.True(t, m.Owner(s.FirstSlot) == s && m.Owner(s.LastSlot) == s && m.Placement(s.Id) == s)
+		next = s.LastSlot + 1
+	}
+	require.EqualValues(t, keys.Slots, next)
+}
+
+// domainSizes counts the nodes of each zone or machine, the largest first.
+func domainSizes(m *Map, domain func(*record.Member) string) []int {
+	counts := map[string]int{}
+	for _, member := range m.active() {
+		counts[domain(member)]++
+	}
+	return slices.SortedFunc(maps.Values(counts), func(a, b int) int { return b - a })
+}
+
+func requireApart(t *testing.T, m *Map, domain func(*record.Member) string) {
+	enough := len(domainSizes(m, domain)) >= 3
+	for _, p := range append(slices.Clip(m.Shards), m.Catalog) {
+		nodes, domains := map[uint64]bool{}, map[string]bool{}
+		for _, id := range p.Replicas {
+			nodes[id], domains[domain(m.Member(id))] = true, true
+		}
+		require.True(t, len(nodes) == len(p.Replicas) && len(nodes) == min(3, len(m.active())), "%d nodes: %v", len(m.Members), p)
+		require.True(t, !enough || len(domains) == 3, "%d nodes: %v shares a zone or a machine", len(m.Members), p)
+	}
+}
+
+// leastLoad is how many replicas some node must hold, however they are placed: each
+// shard has two outside the largest domain, and one outside the two largest.
+func leastLoad(m *Map) int {
+	n, least := len(m.Members), 3
+	for _, domain := range []func(*record.Member) string{(*record.Member).GetMachine, (*record.Member).GetZone} {
+		if sizes := domainSizes(m, domain); len(sizes) >= 3 {
+			least = max(least, (2*n-1)/(n-sizes[0])+1, (n-1)/(n-sizes[0]-sizes[1])+1)
+		}
+	}
+	return least
+}
+
+func requireBalanced(t *testing.T, m *Map) {
+	leads, holds, peers := map[uint64]int{}, map[uint64]int{}, map[uint64][]uint64{}
+	for _, s := range m.Shards {
+		leads[s.Replicas[0]]++
+		for _, id := range s.Replicas {
+			holds[id], peers[id] = holds[id]+1, append(peers[id], s.Replicas...)
+		}
+	}
+	least, n := leastLoad(m), len(m.Members)
+	for _, member := range m.Members {
+		id := member.Id
+		require.Equal(t, 1, leads[id], "node %d of %d", id, n)
+		others := len(slices.Compact(slices.Sorted(slices.Values(peers[id])))) - 1
+		if least == 3 {
+			require.Equal(t, min(3, n), holds[id], "replicas on node %d of %d", id, n)
+			require.LessOrEqual(t, others, 4, "peers of node %d of %d", id, n)
+		} else {
+			require.LessOrEqual(t, holds[id], least+1, "replicas on node %d of %d", id, n)
+			require.LessOrEqual(t, others, 2*(least+1), "peers of node %d of %d", id, n)
+		}
+	}
+}
+
+func TestTheSmallestNodeDecidesHowManyShardsEachLeads(t *testing.T) {
+	for cores, want := range map[uint32]int{0: 1, 7: 1, 8: 2, 256: maxShardsPerNode} {
+		nodes := founders(5, 256, layouts["no zones"])
+		nodes[3].Cores = cores
+		m := new(Map).With(Found(1, nodes))
+		require.Len(t, m.Shards, 5*want)
+		requireSlotsCovered(t, m)
+	}
+}
+
+func TestPlacementIgnoresTheOrderInWhichNodesMet(t *testing.T) {
+	nodes := founders(20, 8, layouts["zones 50:25:25"])
+	want := proto.Clone(Found(1, nodes))
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	require.True(t, proto.Equal(want, Found(1, nodes)))
+}
+
+func TestNewsGetsEverywhereInAFewHops(t *testing.T) {
+	for _, n := range []int{1, 2, 3, 7, 64, 1000} {
+		m := new(Map).With(Found(1, founders(n, 1, layouts["no zones"])))
+		hops := map[uint64]int{1: 0}
+		for queue := []uint64{1}; len(queue) > 0; queue = queue[1:] {
+			neighbours := m.Neighbours(queue[0])
+			require.LessOrEqual(t, len(neighbours), 6)
+			require.NotContains(t, neighbours, queue[0])
+			for _, next := range neighbours {
+				if _, seen := hops[next]; !seen {
+					hops[next], queue = hops[queue[0]]+1, append(queue, next)
+				}
+			}
+		}
+		require.Len(t, hops, n)
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(hops))), 14)
+	}
+}

@@ -1,0 +1,227 @@
+package catalog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// A chronicle is a catalog whose moves all succeed, in any order.
+type chronicle struct {
+	*Map
+	t       *testing.T
+	outline outline
+	random  *rand.Rand
+	// moves counts those since the last settle, and rounds the longest chain of them.
+	moves, rounds int
+}
+
+func newChronicle(t *testing.T, nodes []*record.Member) *chronicle {
+	h := &chronicle{Map: new(Map), t: t, random: rand.New(rand.NewPCG(1, uint64(len(nodes))))}
+	h.commit(Found(1, nodes))
+	require.True(t, h.Settled(), "a new cluster of %d calls for moves", len(nodes))
+	return h
+}
+
+func (h *chronicle) commit(change *record.Change) {
+	var err error
+	h.outline, err = h.outline.with(change)
+	require.NoError(h.t, err)
+	before := len(h.Moves)
+	h.Map = h.With(change)
+	require.Len(h.t, h.Moves, before+len(change.Moves)-len(change.Finished)-len(change.Abandoned), "a move does not fit")
+}
+
+func (h *chronicle) join(nodes ...*record.Member) {
+	for _, node := range nodes {
+		h.commit(&record.Change{Members: []*record.Member{h.Listing(node)}})
+	}
+}
+
+func (h *chronicle) lose(ids ...uint64) {
+	for _, id := range ids {
+		member := proto.CloneOf(h.Member(id))
+		member.Draining = true
+		h.commit(&record.Change{Members: []*record.Member{member}})
+	}
+}
+
+func (h *chronicle) settle() {
+	for h.moves, h.rounds = 0, 0; !h.Settled(); h.rounds++ {
+		require.Less(h.t, h.rounds, 2000, "the moves never end")
+		if change := h.Plan(Conditions{}); change != nil {
+			h.commit(change)
+			h.moves += len(change.Moves)
+		}
+		h.requireThrottled()
+		ends := new(record.Change)
+		for _, move := range h.Moves {
+			if h.random.IntN(4) > 0 {
+				ends.Finished = append(ends.Finished, MoveID(move))
+			}
+		}
+		h.commit(ends)
+	}
+	h.requireInShape()
+}
+
+func (h *chronicle) requireThrottled() {
+	busy := map[uint64]int{}
+	for _, move := range h.Moves {
+		for _, node := range NodesOf(append(slices.Clip(move.To), h.Placement(move.From))...) {
+			busy[node]++
+			require.LessOrEqual(h.t, busy[node], shardsPerNode(h.active()), "moves of node %d", node)
+		}
+	}
+}
+
+// shares returns the least and the most that a node leads, in shares of the mean.
+func (h *chronicle) shares() (least, most float64) {
+	led, active := map[uint64]float64{}, h.active()
+	for _, shard := range h.Shards {
+		led[shard.Replicas[0]] += size(shard) * float64(len(active)) / keys.Slots
+	}
+	least = float64(len(active))
+	for _, node := range active {
+		least, most = min(least, led[node.Id]), max(most, led[node.Id])
+	}
+	return least, most
+}
+
+func (h *chronicle) requireInShape() {
+	next, active := uint32(0), h.active()
+	for _, shard := range h.Shards {
+		require.Equal(h.t, next, shard.FirstSlot)
+		next = shard.LastSlot + 1
+	}
+	require.EqualValues(h.t, keys.Slots, next)
+	for _, p := range h.Groups() {
+		require.Len(h.t, h.activeOf(p.Replicas), min(3, len(active)), "%v", p)
+	}
+	requireApart(h.t, h.Map, (*record.Member).GetMachine)
+	requireApart(h.t, h.Map, (*record.Member).GetZone)
+	cells, loose := cellsOf(active)
+	require.Empty(h.t, loose)
+	for _, c := range cells {
+		require.True(h.t, len(c) >= min(3, len(active)) && len(c) <= 5, "a cell of %d", len(c))
+	}
+	least, most := h.shares()
+	require.True(h.t, least >= lowShare-0.01 && most <= 1.26, "%d nodes lead from %.2f to %.2f of the mean", len(active), least, most)
+}
+
+func (h *chronicle) String() string {
+	least, most := h.shares()
+	return fmt.Sprintf("%d nodes, %d shards, shares %.2f to %.2f, after %d moves in %d rounds", len(h.active()), len(h.Shards), least, most, h.moves, h.rounds)
+}
+
+func TestAClusterThatMultipliesIsAsEvenAsANewOne(t *testing.T) {
+	for _, c := range []struct {
+		from, to int
+		cores    uint32
+	}{{3, 9, 1}, {3, 9, 16}, {12, 24, 1}, {12, 24, 8}, {3, 48, 1}, {500, 1000, 1}} {
+		nodes := founders(c.to, c.cores, layouts["three zones"])
+		h := newChronicle(t, nodes[:c.from])
+		h.join(nodes[c.from:]...)
+		h.settle()
+		t.Logf("from %d of %d cores: %s", c.from, c.cores, h)
+		if _, most := h.shares(); c.cores == 1 {
+			require.Less(t, most, 1.01)
+			require.Len(t, h.Shards, c.to)
+			requireBalanced(t, h.Map)
+		}
+	}
+}
+
+func TestGrowingANodeAtATimeMakesFewShards(t *testing.T) {
+	nodes := founders(100, 1, layouts["no zones"])
+	h := newChronicle(t, nodes[:1])
+	for n, node := range nodes[1:] {
+		h.join(node)
+		if h.settle(); slices.Contains([]int{4, 13, 24, 100}, n+2) {
+			t.Log(h)
+		}
+		require.LessOrEqual(t, len(h.Shards), 6*(n+2))
+	}
+}
+
+func TestASpareNodeTakesALostOnesPlace(t *testing.T) {
+	nodes := founders(31, 1, layouts["no zones"])
+	h := newChronicle(t, nodes[:30])
+	h.lose(7)
+	h.join(nodes[30])
+	h.settle()
+	require.Len(t, h.Shards, 30)
+	require.LessOrEqual(t, h.moves, 4, "its three shards, and perhaps the catalog")
+}
+
+func TestNoReplicaIsDroppedForWantOfANode(t *testing.T) {
+	h := newChronicle(t, founders(3, 1, layouts["no zones"]))
+	h.lose(2)
+	require.True(t, h.Settled())
+}
+
+func TestEveryLayoutComesToRest(t *testing.T) {
+	for name, where := range layouts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(12) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				nodes := founders(40, 1+7*uint32(seed%2), where)
+				random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+				n := 1 + random.IntN(12)
+				h := newChronicle(t, nodes[:n])
+				for nodes = nodes[n:]; len(nodes) > 0; nodes = nodes[n:] {
+					n = min(random.IntN(5), len(nodes))
+					h.join(nodes[:n]...)
+					for active := h.active(); len(active) > 3 && random.IntN(2) == 0; active = h.active() {
+						h.lose(active[random.IntN(len(active))].Id)
+					}
+					h.settle()
+				}
+				for range 2 {
+					require.Equal(t, h.Groups(), new(Map).With(h.Changes...).Groups(), "read in one go, as at a restart")
+				}
+			}
+		})
+	}
+}
+
+func TestNoReplicaIsPlacedOnASilentNode(t *testing.T) {
+	for size := 3; size <= 12; size++ {
+		nodes := founders(size+2, 1, layouts["no zones"])
+		for dead := uint64(1); dead <= uint64(size); dead++ {
+			h := newChronicle(t, nodes[:size])
+			h.join(nodes[size:]...)
+			conditions := Conditions{Silent: map[uint64]bool{dead: true}}
+			for change := h.Plan(conditions); change != nil; change = h.Plan(conditions) {
+				h.commit(change)
+				for _, move := range change.Moves {
+					require.NotContains(t, NodesOf(move.To...), dead)
+					h.commit(&record.Change{Finished: []uint64{MoveID(move)}})
+				}
+			}
+			require.False(t, h.Member(dead).Gone)
+			h.settle()
+		}
+	}
+}
+
+func TestANewNodeReplacesOnlyOneSilentNode(t *testing.T) {
+	nodes := founders(32, 1, layouts["no zones"])
+	h := newChronicle(t, nodes[:30])
+	conditions := Conditions{Silent: map[uint64]bool{7: true, 8: true, 9: true, 32: true}, ReplaceSilent: true}
+	require.Nil(t, h.Plan(conditions), "silence alone moves nothing")
+
+	h.join(nodes[30:]...)
+	h.commit(h.Plan(conditions))
+	require.Len(t, h.active(), 31, "only one of the two new nodes is alive")
+	require.True(t, h.Member(7).Gone)
+	require.Empty(t, h.Plan(conditions).GetMembers())
+}

@@ -1,0 +1,145 @@
+package catalog
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/millrace-io/millrace/internal/model/dmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// firstResourceKey is far above any definition's key, so that a key alone says what it names.
+const firstResourceKey = 1 << 32
+
+// A Resource is one version of a DMN file, of a decision in one, or of a form.
+type Resource struct {
+	*record.Source
+	// Decision is set if the resource is one of the source's decisions, not the whole file.
+	Decision *api.Decision
+	// Graph parses a DMN file the first time it is needed.
+	Graph func() (*dmn.Graph, error)
+
+	tag        string
+	deployment *record.Change
+}
+
+// FileKey returns the key of the resource's file, which is what gets deleted.
+func (r *Resource) FileKey() uint64 { return r.Requirements.GetKey() | r.Form.GetKey() }
+
+// A lineage is all the versions of one thing.
+type lineage struct {
+	kind record.Binding_Kind
+	id   string
+}
+
+type resources struct {
+	byKey    map[uint64]*Resource
+	lineages map[lineage][]*Resource
+}
+
+// with returns r and the DMN files and forms of a change.
+func (r resources) with(c *record.Change) resources {
+	if len(c.Sources) == 0 {
+		return r
+	}
+	next := resources{map[uint64]*Resource{}, map[lineage][]*Resource{}}
+	maps.Copy(next.byKey, r.byKey)
+	maps.Copy(next.lineages, r.lineages)
+	for _, source := range c.Sources {
+		graph := sync.OnceValues(func() (*dmn.Graph, error) { return dmn.Parse(source.Requirements.GetResourceName(), source.Xml) })
+		for _, p := range partsOf(source) {
+			added := &Resource{source, p.decision, graph, p.tag, c}
+			next.byKey[*p.key], next.lineages[p.lineage] = added, append(slices.Clip(next.lineages[p.lineage]), added)
+		}
+	}
+	return next
+}
+
+// A part is something in a DMN file or a form that has a key and a version of its own.
+type part struct {
+	lineage
+	key      *uint64
+	version  *int32
+	tag      string
+	decision *api.Decision
+}
+
+func partsOf(source *record.Source) (parts []part) {
+	if r := source.Requirements; r != nil {
+		parts = append(parts, part{lineage{record.Binding_REQUIREMENTS, r.Id}, &r.Key, &r.Version, "", nil})
+	}
+	for _, d := range source.Decisions {
+		parts = append(parts, part{lineage{record.Binding_DECISION, d.Id}, &d.Key, &d.Version, d.VersionTag, d})
+	}
+	if f := source.Form; f != nil {
+		parts = append(parts, part{lineage{record.Binding_FORM, f.Id}, &f.Key, &f.Version, f.VersionTag, nil})
+	}
+	return parts
+}
+
+// Resource returns the resource with a key, or nil if there is none or it is deleted.
+func (m *Map) Resource(key uint64) *Resource {
+	if r := m.resources.byKey[key]; r != nil && !m.deleted[r.FileKey()] {
+		return r
+	}
+	return nil
+}
+
+// BoundResource returns the decision or form that a binding names, or nil.
+func (m *Map) BoundResource(b *record.Binding) *Resource {
+	for _, r := range slices.Backward(m.resources.lineages[lineage{b.Kind, b.Id}]) {
+		if !m.deleted[r.FileKey()] && m.binds(b, r.deployment, r.tag) {
+			return r
+		}
+	}
+	return nil
+}
+
+// Model returns what a shard logs in order to use a definition or a DMN file, deleted or not.
+func (m *Map) Model(key uint64) *record.Model {
+	if r := m.resources.byKey[key]; r != nil {
+		return &record.Model{Requirements: r.Requirements, Decisions: r.Decisions, Xml: r.Xml}
+	}
+	d := m.Definition(key)
+	return &record.Model{Definition: d.Definition, Xml: d.XML}
+}
+
+// unchanged returns the deployed source that is the same as a DMN file or form, if
+// that still has the latest version of all its parts.
+func (m *Map) unchanged(source *record.Source) (same *record.Source) {
+	for _, p := range partsOf(source) {
+		latest := m.BoundResource(&record.Binding{Kind: p.kind, Id: p.id})
+		if latest == nil || !bytes.Equal(latest.Xml, source.Xml) {
+			return nil
+		}
+		same = latest.Source
+	}
+	return same
+}
+
+// addResources lists the DMN files and forms among sources in a deployment's answer,
+// with new keys and versions if the deployment changed anything.
+func (m *Map) addResources(deployment *api.Deployment, sources []*record.Source, changed bool) {
+	key := firstResourceKey + uint64(len(m.resources.byKey))
+	for _, source := range sources {
+		if changed {
+			for _, p := range partsOf(source) {
+				*p.key, *p.version = key, int32(len(m.resources.lineages[p.lineage])+1)
+				key++
+			}
+			for _, d := range source.Decisions {
+				d.RequirementsKey = source.Requirements.GetKey()
+			}
+		} else {
+			source = m.unchanged(source)
+		}
+		if r := source.GetRequirements(); r != nil {
+			deployment.Requirements, deployment.Decisions = append(deployment.Requirements, r), append(deployment.Decisions, source.Decisions...)
+		} else if f := source.GetForm(); f != nil {
+			deployment.Forms = append(deployment.Forms, f)
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// This file is the catalog's side of message and signal start events. shard/start_events.go
+// explains how they reach the shards, and why a deployment waits for that.
+
+// StartEventsVersion returns the version of the last change that may have altered what some
+// message or signal starts, or zero.
+func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
+
+// StartEvents returns the start events that the shard of some slots must have: those of every
+// message name, and those of the signal names in its slots.
+func (m *Map) StartEvents(slots keys.Range) *record.StartEvents {
+	all := &record.StartEvents{CatalogVersion: m.startEventsVersion, Relays: m.relays}
+	for _, name := range slices.Sorted(maps.Keys(m.byMessage)) {
+		all.Events = append(all.Events, &record.StartEvent{Name: name, Definitions: m.byMessage[name], Caught: m.caught[name]})
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.bySignal)) {
+		if slots.Contains(keys.SlotOf(m.Salt, name)) {
+			all.Events = append(all.Events, &record.StartEvent{Signal: true, Name: name, Definitions: m.bySignal[name]})
+		}
+	}
+	return all
+}
+
+// fenceFor says which shards must have m's start events before a deployment or deletion of some
+// processes is acknowledged. It returns nil if none must.
+//
+// All versions of the processes count, not only the last two. An earlier change that dropped a
+// start event may never have been acknowledged, so some shard may still have that event.
+func (m *Map) fenceFor(processIDs []string) *record.Fence {
+	fence := &record.Fence{CatalogVersion: m.startEventsVersion}
+	for _, id := range processIDs {
+		for _, d := range m.versions[id] {
+			catchesStartingName := slices.ContainsFunc(d.MessageCatches, func(name string) bool { return m.everStarting[name] })
+			if len(d.MessageStarts) > 0 || catchesStartingName {
+				return &record.Fence{CatalogVersion: m.startEventsVersion, AllSlots: true}
+			}
+			for _, name := range d.SignalStarts {
+				fence.Slots = append(fence.Slots, keys.SlotOf(m.Salt, name))
+			}
+		}
+	}
+	if len(fence.Slots) == 0 {
+		return nil
+	}
+	slices.Sort(fence.Slots)
+	fence.Slots = slices.Compact(fence.Slots)
+	return fence
+}
+
+func (m *Map) noteMessageStarts(sources []*record.Source) {
+	for _, source := range sources {
+		for _, p := range source.Processes {
+			for _, name := range p.MessageStarts {
+				m.everStarting[name] = true
+			}
+		}
+	}
+}
+
+// processesIn returns the ids of the processes that some sources deploy, and that of the
+// definition with a deleted key, if it is one.
+func (m *Map) processesIn(sources []*record.Source, deleted uint64) (ids []string) {
+	for _, source := range sources {
+		for _, p := range source.Processes {
+			ids = append(ids, p.Definition.GetProcessId())
+		}
+	}
+	if d := m.Definition(deleted); d != nil {
+		ids = append(ids, d.Definition.GetProcessId())
+	}
+	return ids
+}

@@ -1,0 +1,60 @@
+package bpmn
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/model/feel"
+)
+
+// loopOf returns what makes an activity multi-instance, or nil.
+func loopOf(n *node) *node {
+	if !isActivity(n) {
+		return nil
+	}
+	return n.child(bpmnSpace, "multiInstanceLoopCharacteristics")
+}
+
+func (p *parser) loop(n *node, activity *Element) *Loop {
+	loop := &Loop{Activity: activity, Sequential: n.flag("isSequential", false)}
+	p.allowExtensions(n, "loopCharacteristics")
+	for child := range n.in(bpmnSpace) {
+		switch tag := child.Name.Local; {
+		case tag == "completionCondition" && child.content() != "":
+			loop.Until = p.expression(child, "completion condition", child.content())
+		case tag == "loopCardinality":
+			p.refuse(child, "loopCardinality is not supported: use an input collection such as =for i in 1..5 return i")
+		case tag != "completionCondition" && !isDrawing(tag):
+			p.refuseUnsupported(child)
+		}
+	}
+	settings := n.extension("loopCharacteristics")
+	if settings == nil {
+		p.refuse(n, `the activity has no input collection: add <zeebe:loopCharacteristics inputCollection="=..."/>`)
+		return loop
+	}
+	loop.Items = p.expression(settings, "input collection", settings.attr("inputCollection"))
+	if item := strings.TrimSpace(settings.attr("inputElement")); item != "" {
+		loop.Item = p.fixed(settings, "input element", item)
+	}
+	results, result := strings.TrimSpace(settings.attr("outputCollection")), strings.TrimSpace(settings.attr("outputElement"))
+	if results != "" || result != "" {
+		loop.Results, loop.Result = p.fixed(settings, "output collection", results), p.expression(settings, "output element", result)
+	}
+	loop.ItemsPath, loop.ResultPath = pathOf(loop.Items), pathOf(loop.Result)
+	return loop
+}
+
+var plainPath = regexp.MustCompile(`^[\pL_][\pL\d_]*(\.[\pL_][\pL\d_]*)*$`)
+
+// pathOf returns the names in an expression such as order.items, or nil for any other kind.
+func pathOf(expression *feel.Expression) []string {
+	if expression == nil {
+		return nil
+	}
+	source := strings.TrimSpace(expression.String())
+	if !plainPath.MatchString(source) || oneOf(source, "null", "true", "false") {
+		return nil
+	}
+	return strings.Split(source, ".")
+}

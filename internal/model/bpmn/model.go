@@ -1,0 +1,260 @@
+// Package bpmn turns BPMN 2.0 XML with Camunda 8's extensions into a checked
+// model. What the engine cannot run is refused here, never skipped later.
+package bpmn
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/feel"
+)
+
+// A Process is an executable process. It never changes once parsed, so
+// goroutines may share it.
+//
+// Journals name elements and flows by index, and the same XML is parsed again
+// after every restart and upgrade. The numbering is therefore a stored format:
+// both follow document order. A multi-instance body comes just before its activity,
+// and the flows that are not drawn come after those that are.
+type Process struct {
+	ID string
+	// Elements starts with the process itself, as the outermost scope.
+	Elements []*Element
+	Flows    []*Flow
+	// NoneStart is nil if only events start the process.
+	NoneStart *Element
+	// These hold the names of the messages and of the signals that start the process.
+	MessageStarts, SignalStarts []string
+	TimerStarts                 []*Element
+	VersionTag                  string
+	// Leads has the goals that any of its elements leads to.
+	Leads Goals
+
+	namedStarts map[namedStart]*Element
+	elements    map[string]*Element
+}
+
+// Element returns the element with an id, or nil. Of a multi-instance activity it
+// returns the body.
+func (p *Process) Element(id string) *Element { return p.elements[id] }
+
+// MessageCatches returns the fixed names of the messages that an instance can wait for, in order.
+func (p *Process) MessageCatches() (names []string) {
+	for _, e := range p.Elements {
+		for _, catch := range e.Catches {
+			if catch.Trigger.Kind == Message && catch.Trigger.Name.Static != "" {
+				names = append(names, catch.Trigger.Name.Static)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// StartFor returns the start event for a message's or a signal's name, or nil.
+func (p *Process) StartFor(kind TriggerKind, name string) *Element {
+	return p.namedStarts[namedStart{kind, name}]
+}
+
+type namedStart struct {
+	kind TriggerKind
+	name string
+}
+
+// Kind says how an element behaves, which is not always what its tag says: a
+// script task can be a JobTask.
+type Kind uint8
+
+// The kinds of element.
+const (
+	unsupported Kind = iota
+	Root
+	StartEvent
+	EndEvent
+	CatchEvent
+	BoundaryEvent
+	JobTask
+	ScriptTask
+	ReceiveTask
+	// PassThrough is a manual or undefined task, a none throw event or a link event.
+	PassThrough
+	ExclusiveGateway
+	ParallelGateway
+	EventGateway
+	InclusiveGateway
+	SubProcess
+	EventSubProcess
+	// MultiInstance is the body around the instances of an activity. It has the
+	// activity's id, flows and boundary events.
+	MultiInstance
+	TerminateEnd
+	// Throw is an error end event, or an escalation end or throw event.
+	Throw
+	// Compensate is a compensation end or throw event.
+	Compensate
+	CallActivity
+	// HumanTask is a Camunda user task. One that a job worker runs is a JobTask.
+	HumanTask
+	// SignalThrow is a signal end or throw event. One for a message is a JobTask.
+	SignalThrow
+	// DecisionTask is a business rule task that calls a decision. One that a job worker runs is a JobTask.
+	DecisionTask
+)
+
+// An Element is a node of the process graph.
+type Element struct {
+	Index int
+	ID    string
+	Kind  Kind
+	// Name and Type are for readers. The type is Camunda's word for the tag, such as SEND_TASK.
+	Name, Type         string
+	Incoming, Outgoing []*Flow
+	Inputs, Outputs    []Mapping
+	// Scope is the process, subprocess or multi-instance body around the element.
+	Scope *Element
+
+	// Trigger is what a start, catch or boundary event or a receive task reacts to,
+	// or what a Throw or a SignalThrow throws.
+	Trigger *Trigger
+	// Catches are the elements whose triggers are awaited while this one is
+	// active: its boundary events, the start events of its event subprocesses and
+	// then itself, or an event gateway's targets.
+	Catches []*Element
+	// Handlers are the error and escalation events of the same kinds of place, in
+	// the order in which they get their chance.
+	Handlers []*Element
+	// AttachedTo is a boundary event's activity.
+	AttachedTo *Element
+	// NonInterrupting marks a boundary or start event that leaves its activity or
+	// scope running.
+	NonInterrupting bool
+	// EntryLeads is what may follow from the element's activation, and Leads from the end of its wait.
+	EntryLeads, Leads Goals
+
+	// Start is a subprocess's start event.
+	Start *Element
+	// Joins are the inclusive gateways in this scope that have several incoming flows.
+	Joins []*Element
+	Loop  *Loop
+	// Entry is a flow that is not drawn. It leads to an activity from its body, to a
+	// compensation handler from whatever invokes it, and to one of Joins once it may go on.
+	Entry *Flow
+	// Undo is an activity's compensation handler.
+	Undo *Element
+	// Undoes is the only activity that a Compensate compensates, or nil for all.
+	Undoes *Element
+
+	Job      *Job
+	Script   *Script
+	Call     *Call
+	UserTask *UserTask
+	Decision *CalledDecision
+	// Default is the flow that a gateway takes if no condition holds.
+	Default *Flow
+}
+
+// IsScope reports whether other elements are drawn inside e, or repeated by it.
+func (e *Element) IsScope() bool {
+	return e.Kind == Root || e.Kind == SubProcess || e.Kind == EventSubProcess || e.Kind == MultiInstance
+}
+
+// Within reports whether e is outer, or at any depth inside it.
+func (e *Element) Within(outer *Element) bool {
+	for e != nil && e != outer {
+		e = e.Scope
+	}
+	return e != nil
+}
+
+// StartsEventSubProcess reports whether e is the start event of an event subprocess.
+func (e *Element) StartsEventSubProcess() bool {
+	return e.Kind == StartEvent && e.Scope.Kind == EventSubProcess
+}
+
+// A Flow is a sequence flow. One without an ID is not drawn: it is an element's
+// Entry, or joins two link events.
+type Flow struct {
+	Index          int
+	ID             string
+	Source, Target *Element
+	Condition      *feel.Expression
+}
+
+// A Loop says how a multi-instance body repeats its activity.
+type Loop struct {
+	Activity   *Element
+	Sequential bool
+	// Items gives a list, each of whose items is the variable Item of one instance.
+	Items *feel.Expression
+	Item  string
+	// Result gives what each instance adds to the list in the variable Results.
+	Result  *feel.Expression
+	Results string
+	// Until ends the loop early.
+	Until *feel.Expression
+
+	// These are set if Items or Result only names a variable or a property of one.
+	ItemsPath, ResultPath []string
+}
+
+// Text is an attribute that is either static or, after a "=", an expression.
+type Text struct {
+	Static     string
+	Expression *feel.Expression
+}
+
+// A Mapping copies a value to a variable or to a property nested in one.
+type Mapping struct {
+	Source Text
+	Target []string
+}
+
+// A Job describes the work that a task hands to a worker.
+type Job struct {
+	Type, Retries Text
+	// Headers is a JSON object of strings.
+	Headers []byte
+}
+
+// A Script is a script task's FEEL expression and the variable that it sets.
+type Script struct {
+	Expression *feel.Expression
+	Result     string
+}
+
+// TriggerKind is the kind of an event definition.
+type TriggerKind uint8
+
+// The kinds of trigger.
+const (
+	Message TriggerKind = iota
+	Signal
+	Duration
+	Date
+	Cycle
+	Error
+	Escalation
+	Compensation
+)
+
+// A Trigger is an event definition.
+type Trigger struct {
+	Kind TriggerKind
+	// Name is a message's or a signal's, and static if it starts a process. It is also
+	// the code of an error or escalation, without which a catch takes any.
+	Name           Text
+	CorrelationKey Text
+	// Time is a timer's duration, date or cycle.
+	Time Text
+}
+
+// StaticName returns the element's job type, message name or signal name if the
+// model fixes it, and otherwise "".
+func (e *Element) StaticName() string {
+	switch {
+	case e.Job != nil:
+		return e.Job.Type.Static
+	case e.Trigger != nil:
+		return e.Trigger.Name.Static
+	}
+	return ""
+}

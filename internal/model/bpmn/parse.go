@@ -1,0 +1,159 @@
+package bpmn
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/model/feel"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+const (
+	// maxProblems and maxProblemLength keep a refusal small enough to send and read.
+	maxProblems      = 50
+	maxProblemLength = 500
+	// maxFanOut bounds an element's flows, boundary events and mappings. A step
+	// can be cut short only between elements, so one element's work must be bounded.
+	maxFanOut = 250
+)
+
+// Parse returns the executable processes of a BPMN file. Its error lists every
+// problem, one a line, as "file:line: element: what is wrong: what to do".
+func Parse(resourceName string, xml []byte) ([]*Process, error) {
+	root, line, err := readXML(xml)
+	if err != nil {
+		return nil, fmt.Errorf("%s:%d: not a well-formed BPMN file: %w", resourceName, line, err)
+	}
+	if root.Name.Space != bpmnSpace || root.Name.Local != "definitions" {
+		return nil, fmt.Errorf("%s:%d: not a BPMN 2.0 file: its root must be <definitions xmlns=%q>", resourceName, root.line, bpmnSpace)
+	}
+	p := parser{
+		byID:       map[string]*node{},
+		named:      map[*node]*Trigger{},
+		keyed:      map[*node]bool{},
+		startNames: map[*feel.Expression]string{},
+		associated: map[string][]string{},
+	}
+	p.findAssociations(root)
+	processes := p.definitions(root)
+	if len(p.problems) > 0 {
+		return nil, p.refusal(resourceName)
+	}
+	return processes, nil
+}
+
+// A parser goes on after a problem, so that one deployment shows them all.
+type parser struct {
+	byID     map[string]*node
+	problems []problem
+	// These keep a message that many events share from being
+	// compiled, evaluated and complained about for each of them.
+	named      map[*node]*Trigger
+	keyed      map[*node]bool
+	startNames map[*feel.Expression]string
+	// associated has, by id, the ids that associations lead to.
+	associated map[string][]string
+}
+
+type problem struct {
+	at   *node
+	text string
+}
+
+func (p *parser) refuse(at *node, format string, args ...any) {
+	var text string
+	if len(p.problems) < maxProblems {
+		text = fmt.Sprintf(format, args...)
+	}
+	p.problems = append(p.problems, problem{at, text})
+}
+
+func (p *parser) refusal(resourceName string) error {
+	shown := p.problems[:min(len(p.problems), maxProblems)]
+	slices.SortStableFunc(shown, func(a, b problem) int { return cmp.Compare(a.at.line, b.at.line) })
+	var lines []string
+	for _, problem := range shown {
+		owner := problem.at.owner()
+		lines = append(lines, fmt.Sprintf("%s:%d: %.100s %.256q: %.*s",
+			resourceName, problem.at.line, owner.Name.Local, owner.attr("id"), maxProblemLength, problem.text))
+	}
+	if more := len(p.problems) - len(shown); more > 0 {
+		lines = append(lines, fmt.Sprintf("%s: and %d more problems", resourceName, more))
+	}
+	return errors.New(strings.Join(lines, "\n"))
+}
+
+func (p *parser) definitions(root *node) (processes []*Process) {
+	var executable []*node
+	for n := range root.in(bpmnSpace) {
+		switch tag := n.Name.Local; {
+		case oneOf(tag, "message", "signal", "error", "escalation"):
+			p.identify(n)
+		case tag == "process" && n.flag("isExecutable", false):
+			executable = append(executable, n)
+		}
+	}
+	if len(executable) == 0 {
+		p.refuse(root, `no process is executable: set isExecutable="true" on one`)
+	}
+	for _, n := range executable {
+		processes = append(processes, p.process(n))
+	}
+	return processes
+}
+
+// identify registers a node's id and returns it.
+func (p *parser) identify(n *node) string {
+	id := n.attr("id")
+	switch first := p.byID[id]; {
+	case id == "":
+		p.refuse(n, "a %s has no id: give it one", n.Name.Local)
+	case len(id) > api.MaxName:
+		p.refuse(n, "the id is longer than %d bytes: shorten it", api.MaxName)
+	case first != nil:
+		p.refuse(n, "the id is also used on line %d: change one of them", first.line)
+	default:
+		p.byID[id] = n
+	}
+	return id
+}
+
+// text reads a value that is static or an expression, and must not be blank.
+func (p *parser) text(at *node, what, value string) Text {
+	source, isExpression := strings.CutPrefix(strings.TrimSpace(value), "=")
+	if strings.TrimSpace(source) == "" {
+		p.refuse(at, "the %s is missing: enter one", what)
+		return Text{}
+	}
+	if !isExpression {
+		return Text{Static: value}
+	}
+	expression, err := feel.Compile(source)
+	if err != nil {
+		p.refuse(at, "the %s is not valid FEEL: %v", what, err)
+	}
+	return Text{Expression: expression}
+}
+
+// name reads a text within the limit on names.
+func (p *parser) name(at *node, what, value string) Text {
+	text := p.text(at, what, value)
+	if len(text.Static) > api.MaxName {
+		p.refuse(at, "the %s is longer than %d bytes: shorten it", what, api.MaxName)
+		return Text{}
+	}
+	return text
+}
+
+func (p *parser) expression(at *node, what, value string) *feel.Expression {
+	text := p.text(at, what, value)
+	if text.Static != "" {
+		p.refuse(at, `the %s is not an expression: write it in FEEL, starting with "="`, what)
+	}
+	return text.Expression
+}
+
+func oneOf(tag string, tags ...string) bool { return slices.Contains(tags, tag) }

@@ -1,0 +1,114 @@
+package bpmn
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/model/cycle"
+	"github.com/millrace-io/millrace/internal/model/feel"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// startEvent reads a start event of the process itself.
+func (p *parser) startEvent(e *Element, definition *node) {
+	switch {
+	case definition == nil:
+		e.Kind = StartEvent
+	case definition.is("messageEventDefinition"):
+		e.Kind, e.Trigger = StartEvent, p.namedStart(definition, "message", Message)
+	case definition.is("signalEventDefinition"):
+		e.Kind, e.Trigger = StartEvent, p.namedStart(definition, "signal", Signal)
+	case definition.is("timerEventDefinition"):
+		if e.Trigger = p.timer(definition); e.Trigger == nil {
+			return
+		}
+		if e.Kind = StartEvent; e.Trigger.Time.Expression != nil && !isTime(e.Trigger.Kind, constant(e.Trigger.Time.Expression)) {
+			p.refuse(definition, "the timer of a start event must give its date, duration or cycle without any variables: enter a fixed one")
+		}
+	default:
+		p.refuse(definition, "%.100s is not supported on a start event: use a none, message, signal or timer start event", definition.Name.Local)
+	}
+}
+
+func (p *parser) namedStart(definition *node, tag string, kind TriggerKind) *Trigger {
+	start := &Trigger{Kind: kind}
+	if _, trigger := p.referredTrigger(definition, tag); trigger != nil {
+		start.Name.Static = p.startName(definition, trigger.Name)
+	}
+	return start
+}
+
+// startName fixes a message or signal start's name now, since no instance exists yet
+// when that arrives.
+func (p *parser) startName(at *node, name Text) string {
+	if name.Expression == nil {
+		return name.Static
+	}
+	static, ok := p.startNames[name.Expression]
+	if !ok {
+		static, _ = constant(name.Expression).(string)
+		p.startNames[name.Expression] = static
+	}
+	if static == "" || len(static) > api.MaxName {
+		p.refuse(at, "the name that starts a process must give 1 to %d bytes of text without any variables: enter a fixed name", api.MaxName)
+		return ""
+	}
+	return static
+}
+
+type noVariables struct{}
+
+func (noVariables) Variable(string) ([]byte, bool) { return nil, false }
+
+// constant returns what an expression gives without an instance, or nil.
+func constant(expression *feel.Expression) feel.Value {
+	value, _, _ := expression.Eval(noVariables{}, time.Unix(0, 0).UTC())
+	return value
+}
+
+func isTime(kind TriggerKind, value feel.Value) bool {
+	var err error
+	switch value := value.(type) {
+	case feel.DateTime:
+		return kind == Date
+	case interface{ Period() feel.Period }:
+		return kind == Duration
+	case string:
+		switch kind {
+		case Date:
+			_, err = feel.ParseDateTime(value)
+		case Duration:
+			_, err = feel.ParsePeriod(value)
+		default:
+			_, err = cycle.Parse(value)
+		}
+		return err == nil
+	}
+	return false
+}
+
+func (g *graph) addStart(e *Element, n *node) {
+	switch {
+	case e.Trigger == nil && g.NoneStart != nil:
+		g.refuse(n, "the process already has the none start event %.256q: remove one or make it a message start event", g.NoneStart.ID)
+	case e.Trigger == nil:
+		g.NoneStart = e
+	case e.Trigger.Kind == Message:
+		g.MessageStarts = g.addNamedStart(e, n, "message", g.MessageStarts)
+	case e.Trigger.Kind == Signal:
+		g.SignalStarts = g.addNamedStart(e, n, "signal", g.SignalStarts)
+	case len(g.TimerStarts) == maxFanOut:
+		g.refuse(n, "a process can have at most %d timer start events: join some into a cycle", maxFanOut)
+	default:
+		g.TimerStarts = append(g.TimerStarts, e)
+	}
+}
+
+func (g *graph) addNamedStart(e *Element, n *node, what string, names []string) []string {
+	start := namedStart{e.Trigger.Kind, e.StaticName()}
+	if first := g.namedStarts[start]; first != nil {
+		g.refuse(n, "%s %q already starts the process at %.256q: remove one of them", what, start.name, first.ID)
+	} else if start.name != "" {
+		g.namedStarts[start] = e
+	}
+	return append(names, start.name)
+}

@@ -1,0 +1,68 @@
+package bpmn
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// userTaskJobType is the type of the job of a user task that is not Camunda's own.
+const userTaskJobType = "io.camunda.zeebe:userTask"
+
+// A UserTask describes the work that a task hands to a person. What the model leaves out is zero.
+type UserTask struct {
+	Name string
+	// The candidates are a list, or names with commas between them.
+	Assignee, CandidateUsers, CandidateGroups Text
+	DueDate, FollowUpDate, Priority           Text
+	// Form is a deployed form, and ExternalForm one that only the client can find.
+	Form         Binding
+	ExternalForm Text
+	// Headers is a JSON object of strings.
+	Headers []byte
+}
+
+func (p *parser) userTask(e *Element, n *node) {
+	assignment, schedule, form := n.extension("assignmentDefinition"), n.extension("taskSchedule"), n.extension("formDefinition")
+	task := &UserTask{
+		Name: n.attr("name"), Headers: p.headers(n.extension("taskHeaders")), Assignee: p.optional(assignment, "assignee"),
+		CandidateUsers: p.optional(assignment, "candidateUsers"), CandidateGroups: p.optional(assignment, "candidateGroups"),
+		DueDate: p.taskDate(schedule, "dueDate"), FollowUpDate: p.taskDate(schedule, "followUpDate"),
+		Priority:     p.priority(n.extension("priorityDefinition")),
+		ExternalForm: cmp.Or(p.optional(form, "externalReference"), p.optional(form, "formKey")),
+	}
+	if form != nil && form.attr("formId") != "" {
+		task.Form = p.binding(form, "formId")
+	}
+	if e.Kind, e.UserTask = HumanTask, task; n.extension("userTask") == nil {
+		e.Kind, e.Job = JobTask, &Job{Type: Text{Static: userTaskJobType}, Retries: Text{Static: "1"}, Headers: task.Headers}
+	}
+	p.allowExtensions(n, "ioMapping", "taskHeaders", "userTask", "assignmentDefinition", "taskSchedule", "formDefinition", "priorityDefinition")
+	p.mappings(e, n)
+}
+
+// optional reads an attribute that may be blank, of an extension that may be missing.
+func (p *parser) optional(n *node, attr string) Text {
+	if n == nil || strings.TrimSpace(n.attr(attr)) == "" {
+		return Text{}
+	}
+	return p.text(n, attr, n.attr(attr))
+}
+
+func (p *parser) taskDate(n *node, attr string) Text {
+	date := p.optional(n, attr)
+	if date.Static != "" && !isTime(Date, date.Static) {
+		p.refuse(n, "the %s %.60q is not ISO 8601: write it like 2030-01-31T00:00:00Z", attr, date.Static)
+	}
+	return date
+}
+
+func (p *parser) priority(n *node) Text {
+	priority := cmp.Or(p.optional(n, "priority"), Text{Static: "50"})
+	if value, err := strconv.ParseUint(priority.Static, 10, 31); priority.Static != "" && (err != nil || value > api.MaxPriority) {
+		p.refuse(n, "the priority %.40q is out of range: enter a whole number from 0 to %d", priority.Static, api.MaxPriority)
+	}
+	return priority
+}

@@ -1,0 +1,141 @@
+// Package cycle says when a repeating timer is due. Times are milliseconds since
+// the Unix epoch.
+//
+// A cycle needs no other state than its own text and the time that was last due:
+// Next returns what remains of it, to be stored in its place.
+package cycle
+
+import (
+	"fmt"
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/model/feel"
+)
+
+const (
+	// last is the end of the year 9999, the last time that RFC 3339 can show.
+	last      = 253402300799999
+	maxLength = 256
+	endless   = -1
+)
+
+// A Cycle is an ISO 8601 repeating interval or a cron expression.
+type Cycle struct {
+	// text is the cron expression, or the interval from its first slash on.
+	text string
+	cron *cron
+
+	repetitions int
+	start       *time.Time
+	period      feel.Period
+}
+
+// Parse reads R5/PT10S, R/P1D, R3/2030-01-31T09:00:00Z/P1M or 0 0 9 * * MON-FRI.
+func Parse(text string) (Cycle, error) {
+	text = strings.TrimSpace(text)
+	if len(text) > maxLength {
+		return Cycle{}, fmt.Errorf("the cycle is longer than %d bytes: shorten it", maxLength)
+	}
+	if strings.HasPrefix(text, "R") {
+		return parseInterval(text)
+	}
+	schedule, err := parseCron(text)
+	if err != nil {
+		return Cycle{}, fmt.Errorf("the cycle %q %w: write it like R5/PT10M, or in cron like 0 0 9 * * MON-FRI", text, err)
+	}
+	return Cycle{text: text, cron: schedule}, nil
+}
+
+func parseInterval(text string) (c Cycle, err error) {
+	wrong := func(what string) error {
+		return fmt.Errorf("the cycle %q %s: write it like R5/PT10M, R/P1D or R3/2030-01-31T09:00:00Z/P1M", text, what)
+	}
+	// A zone such as Europe/Berlin has a slash of its own.
+	first, final := strings.IndexByte(text, '/'), strings.LastIndexByte(text, '/')
+	if first < 0 {
+		return Cycle{}, wrong("has no duration")
+	}
+	c.text, c.repetitions = text[first:], endless
+	if count := text[1:first]; count != "" && count != "-1" {
+		n, err := strconv.ParseUint(count, 10, 31)
+		if err != nil {
+			return Cycle{}, wrong("has no whole number of repetitions")
+		}
+		c.repetitions = int(n)
+	}
+	if first < final {
+		start, err := feel.ParseDateTime(text[first+1 : final])
+		if err != nil {
+			return Cycle{}, wrong("does not start at an ISO 8601 date and time")
+		}
+		instant := start.Instant()
+		c.start = &instant
+	}
+	if c.period, err = feel.ParsePeriod(text[final+1:]); err != nil || !c.period.AtLeast(time.Millisecond) {
+		return Cycle{}, wrong("does not end in an ISO 8601 duration of a millisecond or more")
+	}
+	return c, nil
+}
+
+// String returns text that Parse turns into the same cycle.
+func (c Cycle) String() string {
+	switch {
+	case c.cron != nil:
+		return c.text
+	case c.repetitions == endless:
+		return "R" + c.text
+	}
+	return "R" + strconv.Itoa(c.repetitions) + c.text
+}
+
+// First returns when a cycle that is set at now is first due, if ever. One with fixed times,
+// which is cron or an interval with a start, owes those from since on. The others count from now.
+func (c Cycle) First(since, now int64) (due int64, ok bool) {
+	switch {
+	case c.start != nil:
+		return c.after(since-1, now)
+	case c.cron != nil:
+		return c.after(since, now)
+	}
+	return c.after(now, now)
+}
+
+// Next takes a cycle that has fired for a due time. It returns what remains of it, and
+// when that is due, if ever. No turn is left out, so after an outage that time may have passed.
+func (c Cycle) Next(due int64) (rest Cycle, next int64, ok bool) {
+	if c.repetitions > 0 {
+		c.repetitions--
+	}
+	next, ok = c.after(due, due)
+	return c, next, ok
+}
+
+// after returns the first time later than limit. An interval without a start of
+// its own counts from origin.
+func (c Cycle) after(limit, origin int64) (int64, bool) {
+	if c.cron != nil {
+		return c.cron.after(limit)
+	}
+	start := time.UnixMilli(origin).UTC()
+	if c.start != nil {
+		start = *c.start
+	}
+	// Multiplying, where adding would do, keeps the 31st from becoming the 28th for good.
+	nth := func(n int) int64 {
+		if period, ok := c.period.Times(int64(n)); ok {
+			if at, ok := period.AddTo(start); ok {
+				return at.Add(time.Millisecond - 1).UnixMilli() // Rounding down would fire early.
+			}
+		}
+		return last + 1
+	}
+	bound := 1
+	for nth(bound) <= min(limit, last) {
+		bound *= 2
+	}
+	due := nth(sort.Search(bound, func(n int) bool { return nth(n) > limit }))
+	return due, due <= last && c.repetitions != 0
+}

@@ -1,0 +1,135 @@
+// Package deployment checks the files of a deployment and says what they define.
+// It needs no cluster, so a node and an offline check give the same verdict.
+package deployment
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/dmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// maxDefined keeps a deployment's command small, however its files are filled.
+const maxDefined = 1000
+
+// maxStartableBytes bounds what a deployment makes a shard log. A shard stores a copy of the whole
+// file for each process that a message or a signal can start.
+const maxStartableBytes = 64 << 20
+
+// Parse returns a source for each file, without keys and versions. A name that ends
+// in .dmn or .form says so, and any other file is BPMN. The error lists every problem.
+func Parse(resources []*api.Resource) ([]*record.Source, error) {
+	p := parser{definedIn: map[name]string{}}
+	var sources []*record.Source
+	for _, r := range resources {
+		source := &record.Source{Xml: r.Content}
+		var err error
+		switch strings.ToLower(path.Ext(r.Name)) {
+		case ".dmn":
+			err = p.decisions(r, source)
+		case ".form":
+			err = p.form(r, source)
+		default:
+			err = p.processes(r, source)
+		}
+		sources, p.problems = append(sources, source), append(p.problems, err)
+	}
+	p.checkNeeds()
+	if n := len(p.definedIn); n > maxDefined {
+		p.problems = append(p.problems, fmt.Errorf("a deployment may define %d processes, decisions and forms, and this one has %d: deploy them in parts", maxDefined, n))
+	}
+	if p.startableBytes > maxStartableBytes {
+		p.problems = append(p.problems, fmt.Errorf("each process with a message or signal start event is stored with its whole file, which comes to %d MiB here "+
+			"and may be at most %d: put these processes into smaller files", p.startableBytes>>20, maxStartableBytes>>20))
+	}
+	return sources, errors.Join(p.problems...)
+}
+
+type parser struct {
+	definedIn map[name]string
+	problems  []error
+	needs     []need
+	// startableBytes is bounded by maxStartableBytes.
+	startableBytes int
+}
+
+type name struct{ kind, id string }
+
+func (p *parser) define(r *api.Resource, kind, id string) {
+	if other, twice := p.definedIn[name{kind, id}]; twice {
+		p.problems = append(p.problems, fmt.Errorf("%s: %s %q is also defined in %s: deploy only one of them", r.Name, kind, id, other))
+	}
+	p.definedIn[name{kind, id}] = r.Name
+}
+
+// A need is something that an element binds to the deployment.
+type need struct {
+	name
+	file, element string
+}
+
+func (p *parser) need(r *api.Resource, e *bpmn.Element, kind string, b bpmn.Binding) {
+	if b.Type == bpmn.SameDeployment && b.ID.Static != "" {
+		p.needs = append(p.needs, need{name{kind, b.ID.Static}, r.Name, e.ID})
+	}
+}
+
+// checkNeeds names only the first, and none if a broken file may be the reason.
+func (p *parser) checkNeeds() {
+	for _, n := range p.needs {
+		if _, ok := p.definedIn[n.name]; !ok && errors.Join(p.problems...) == nil {
+			p.problems = append(p.problems, fmt.Errorf("%s: %q is bound to the %s %q of this deployment, which has none: "+
+				"deploy the two together, or choose another binding type", n.file, n.element, n.kind, n.id))
+			return
+		}
+	}
+}
+
+func (p *parser) processes(r *api.Resource, source *record.Source) error {
+	processes, err := bpmn.Parse(r.Name, r.Content)
+	for _, process := range processes {
+		p.define(r, "process", process.ID)
+		deployed := &record.Deployed{
+			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, VersionTag: process.VersionTag,
+			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
+			MessageCatches:        process.MessageCatches(),
+			ListensAtStart:        process.ListensAtStart(),
+			ListensAtMessageStart: process.ListensAtMessageStart(),
+			ListensAfterCall:      process.ListensAfterCall(),
+		}
+		source.Processes = append(source.Processes, deployed)
+		if len(process.MessageStarts) > 0 || len(process.SignalStarts) > 0 {
+			p.startableBytes += len(r.Content)
+		}
+		for _, e := range process.Elements {
+			if e.Call != nil {
+				p.need(r, e, "process", e.Call.Process)
+				deployed.Calls = append(deployed.Calls, e.Call.Process.ID.Static)
+			} else if e.Decision != nil {
+				p.need(r, e, "decision", e.Decision.Binding)
+			} else if e.UserTask != nil {
+				p.need(r, e, "form", e.UserTask.Form)
+			}
+		}
+	}
+	return err
+}
+
+func (p *parser) decisions(r *api.Resource, source *record.Source) error {
+	graph, err := dmn.Parse(r.Name, r.Content)
+	if err != nil {
+		return err
+	}
+	p.define(r, "the decision requirements graph", graph.ID)
+	source.Requirements = &api.Requirements{Id: graph.ID, Name: graph.Name, ResourceName: r.Name}
+	for _, d := range graph.Decisions {
+		p.define(r, "decision", d.ID)
+		source.Decisions = append(source.Decisions, &api.Decision{Id: d.ID, Name: d.Name, VersionTag: d.VersionTag, RequirementsId: graph.ID})
+	}
+	return nil
+}

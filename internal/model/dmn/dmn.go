@@ -1,0 +1,112 @@
+// Package dmn reads and evaluates DMN files: decision tables and literal
+// expressions, and the decisions that they require.
+//
+// Like feel, on which it is built, it gives every replica the same result or the
+// same failure. All the decisions of one evaluation share the budget of a single
+// FEEL expression.
+package dmn
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/model/feel"
+)
+
+// A Graph is a DMN file. It is immutable, so goroutines may share it.
+type Graph struct {
+	ID, Name  string
+	Decisions []*Decision
+}
+
+// A Decision has either a table or a literal expression.
+type Decision struct {
+	ID, Name, VersionTag string
+
+	// variable, if set, is a second name for the result, besides the id.
+	variable string
+	requires []*Decision
+	table    *table
+	literal  *feel.Expression
+}
+
+// Decision returns the decision with an id, or nil.
+func (g *Graph) Decision(id string) *Decision {
+	for _, d := range g.Decisions {
+		if d.ID == id {
+			return d
+		}
+	}
+	return nil
+}
+
+// An Outcome is the end of an evaluation, good or bad.
+type Outcome struct {
+	// Output is JSON, or nil if there is a Failure.
+	Output  []byte
+	Failure error
+	// Steps is the work done, in the unit of feel.
+	Steps int
+
+	// trail has the decisions in the order in which they were evaluated. A failure is the last one's.
+	trail []*finding
+}
+
+// A finding is what one decision came to, and why.
+type finding struct {
+	decision *Decision
+	value    feel.Value
+	inputs   []feel.Value
+	matches  []match
+}
+
+type evaluation struct {
+	*feel.Series
+	trail []*finding
+	found map[*Decision]*finding
+}
+
+// Evaluate computes the decisions that d requires, each once, and then d.
+func (d *Decision) Evaluate(scope feel.Scope, now time.Time) Outcome {
+	e := evaluation{Series: feel.NewSeries(scope, now), found: map[*Decision]*finding{}}
+	var output []byte
+	value, err := e.decide(d)
+	if err == nil {
+		output, err = storable(value)
+	}
+	if err != nil {
+		err = fmt.Errorf("decision %q: %w", e.trail[len(e.trail)-1].decision.ID, err)
+	}
+	return Outcome{Output: output, Failure: err, Steps: e.Steps(), trail: e.trail}
+}
+
+func (e *evaluation) decide(d *Decision) (feel.Value, error) {
+	if f := e.found[d]; f != nil {
+		return f.value, nil
+	}
+	var names []string
+	var results []feel.Value
+	for _, required := range d.requires {
+		result, err := e.decide(required)
+		if err != nil {
+			return nil, err
+		}
+		names, results = append(names, required.ID), append(results, result)
+		if required.variable != "" {
+			names, results = append(names, required.variable), append(results, result)
+		}
+	}
+
+	f := &finding{decision: d}
+	e.found[d], e.trail = f, append(e.trail, f)
+	visible, err := e.Context(names, results)
+	if err != nil {
+		return nil, err
+	}
+	if e.Bind(visible); d.table != nil {
+		f.value, err = e.consult(d.table, f)
+	} else {
+		f.value, err = e.Eval(d.literal)
+	}
+	return f.value, err
+}

@@ -1,0 +1,216 @@
+package dmn
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/model/feel"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+const (
+	// maxProblems keeps a refusal small enough to send and read.
+	maxProblems = 50
+	// maxDecisions bounds a file's decisions, and so the depth of their requirements.
+	maxDecisions = 1000
+)
+
+// unsupported has the remedy for each kind of element that would change a result if it were skipped.
+var unsupported = map[string]string{
+	"import":                 "copy what it imports into this file",
+	"businessKnowledgeModel": "define the function in a FEEL context where it is used",
+	"decisionService":        "call its decisions themselves",
+	"context":                "write it as a literal expression, like {a: 1, b: a + 1}",
+	"list":                   "write it as a literal expression, like [1, 2]",
+	"relation":               "write it as a literal expression with a list of contexts",
+	"invocation":             "write it as a literal expression",
+	"functionDefinition":     "define the function in a FEEL context where it is used",
+	"conditional":            "write it as a literal expression with if",
+	"filter":                 "write it as a literal expression, like items[price > 5]",
+	"for":                    "write it as a literal expression with for",
+	"some":                   "write it as a literal expression with some",
+	"every":                  "write it as a literal expression with every",
+}
+
+// Parse reads a DMN file. Its error lists every problem, one a line, as
+// "file:line: element: what is wrong: what to do".
+func Parse(resourceName string, xml []byte) (*Graph, error) {
+	root, line, err := readXML(xml)
+	if err != nil {
+		return nil, fmt.Errorf("%s:%d: not a well-formed DMN file: %w", resourceName, line, err)
+	}
+	if root.Tag != "definitions" || !strings.Contains(root.XMLName.Space, "://www.omg.org/spec/DMN/") {
+		return nil, fmt.Errorf(`%s:%d: not a DMN file: its root must be <definitions xmlns="https://www.omg.org/spec/DMN/20191111/MODEL/">`,
+			resourceName, root.Line)
+	}
+	p := parser{owner: root.element, byID: map[string]*Decision{}}
+	graph := p.graph(root)
+	if len(p.problems) == 0 {
+		return graph, nil
+	}
+	slices.SortStableFunc(p.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
+	var problems []error
+	for _, problem := range p.problems {
+		problems = append(problems, fmt.Errorf("%s:%d: %s", resourceName, problem.line, problem.text))
+	}
+	if p.unshown > 0 {
+		problems = append(problems, fmt.Errorf("%s: and %d more problems", resourceName, p.unshown))
+	}
+	return nil, errors.Join(problems...)
+}
+
+// A parser goes on after a problem, so that one deployment shows them all.
+type parser struct {
+	// owner is what someone would click on in a modeler to mend a problem found now.
+	owner    element
+	byID     map[string]*Decision
+	problems []problem
+	unshown  int
+}
+
+type problem struct {
+	line int
+	text string
+}
+
+func (p *parser) refuse(at element, format string, args ...any) {
+	if len(p.problems) == maxProblems {
+		p.unshown++
+		return
+	}
+	text := fmt.Sprintf("%s %.256q: %.500s", p.owner.Tag, p.owner.ID, fmt.Sprintf(format, args...))
+	// An element that is missing has no line.
+	p.problems = append(p.problems, problem{cmp.Or(at.Line, p.owner.Line), text})
+}
+
+func (p *parser) graph(root *definitionsElement) *Graph {
+	g := &Graph{ID: p.id(root.element), Name: p.short(root.element, "name", root.Name)}
+	p.checkLanguage(root.element, root.Language)
+	p.refuseUnsupported(root.Others)
+	if n := len(root.Decisions); n == 0 || n > maxDecisions {
+		p.refuse(root.element, "the file has %d decisions: give it from 1 to %d", n, maxDecisions)
+		return nil
+	}
+	for _, e := range root.Decisions {
+		g.Decisions = append(g.Decisions, p.decision(e))
+	}
+	for i, e := range root.Decisions {
+		p.link(g.Decisions[i], e)
+	}
+	acyclic := map[*Decision]bool{}
+	for i, d := range g.Decisions {
+		if cyclic := findCycle(d, acyclic); cyclic != nil {
+			p.owner = root.Decisions[i].element
+			p.refuse(p.owner, "its requirements go round in a circle through %q: remove one of the arrows", cyclic.ID)
+			break
+		}
+	}
+	return g
+}
+
+func (p *parser) decision(e decisionElement) *Decision {
+	p.owner = e.element
+	d := &Decision{
+		ID:         p.id(e.element),
+		Name:       p.short(e.element, "name", e.Name),
+		VersionTag: p.short(e.element, "version tag", e.VersionTag.Value),
+		variable:   p.short(e.Variable, "variable's name", e.Variable.Name),
+	}
+	if d.ID != "" && p.byID[d.ID] != nil {
+		p.refuse(e.element, "another decision has this id: change one of them")
+	}
+	p.byID[d.ID] = d
+	switch {
+	case p.refuseUnsupported(e.Others):
+	case len(e.Tables)+len(e.Literals) != 1:
+		p.refuse(e.element, "it needs one decision table or one literal expression: choose which in the modeler")
+	case len(e.Tables) == 1:
+		d.table = p.table(e.Tables[0])
+	default:
+		d.literal = p.required(e.Literals[0], "the literal expression")
+	}
+	return d
+}
+
+func (p *parser) link(d *Decision, e decisionElement) {
+	p.owner = e.element
+	for _, r := range e.Requires {
+		if id, local := strings.CutPrefix(r.Href, "#"); !local || p.byID[id] == nil {
+			p.refuse(r.element, "it requires %q, which is not a decision of this file: draw the arrow again", r.Href)
+		} else if !slices.Contains(d.requires, p.byID[id]) {
+			d.requires = append(d.requires, p.byID[id])
+		}
+	}
+}
+
+// findCycle returns a decision that d requires and that requires itself, or nil.
+// In acyclic, false marks the decisions on the way here.
+func findCycle(d *Decision, acyclic map[*Decision]bool) *Decision {
+	if done, seen := acyclic[d]; done {
+		return nil
+	} else if seen {
+		return d
+	}
+	acyclic[d] = false
+	for _, required := range d.requires {
+		if cyclic := findCycle(required, acyclic); cyclic != nil {
+			return cyclic
+		}
+	}
+	acyclic[d] = true
+	return nil
+}
+
+func (p *parser) refuseUnsupported(elements []element) (found bool) {
+	for _, e := range elements {
+		if remedy := unsupported[e.Tag]; remedy != "" {
+			p.refuse(e, "<%s> is not supported: %s", e.Tag, remedy)
+			found = true
+		}
+	}
+	return found
+}
+
+func (p *parser) id(e element) string {
+	if e.ID == "" {
+		p.refuse(e, "it has no id: give it one")
+	}
+	return p.short(e, "id", e.ID)
+}
+
+func (p *parser) short(at element, what, text string) string {
+	if len(text) > api.MaxName {
+		p.refuse(at, "the %s is longer than %d bytes: shorten it", what, api.MaxName)
+	}
+	return text
+}
+
+func (p *parser) checkLanguage(at element, language string) bool {
+	isFEEL := language == "" || strings.Contains(strings.ToLower(language), "feel")
+	if !isFEEL {
+		p.refuse(at, "the expression language is %q: rewrite it in FEEL", language)
+	}
+	return isFEEL
+}
+
+func (p *parser) required(c cellElement, what string) *feel.Expression {
+	if strings.TrimSpace(c.Text) == "" {
+		p.refuse(c.element, "%s is empty: enter one", what)
+	}
+	return p.compile(c, what, feel.Compile)
+}
+
+// compile returns nil for an empty cell.
+func (p *parser) compile(c cellElement, what string, compile func(string) (*feel.Expression, error)) *feel.Expression {
+	if strings.TrimSpace(c.Text) == "" || !p.checkLanguage(c.element, c.Language) {
+		return nil
+	}
+	expression, err := compile(c.Text)
+	if err != nil {
+		p.refuse(c.element, "%s is not valid FEEL: %v", what, err)
+	}
+	return expression
+}

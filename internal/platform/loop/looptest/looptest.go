@@ -1,0 +1,66 @@
+// Package looptest has a Runtime that a unit test steps by hand.
+package looptest
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+)
+
+// Epoch is what Wall shows at first.
+var Epoch = time.Date(2026, time.March, 1, 12, 0, 0, 0, time.UTC)
+
+// Manual is a Runtime and all of its loops at once. Nothing runs, and no time
+// passes, except in Advance. The zero value is ready to use.
+type Manual struct {
+	now   time.Duration
+	queue []task
+}
+
+type task struct {
+	at  time.Duration
+	run func()
+}
+
+// Now implements loop.Runtime.
+func (m *Manual) Now() time.Duration { return m.now }
+
+// Wall implements loop.Runtime.
+func (m *Manual) Wall() time.Time { return Epoch.Add(m.now) }
+
+// Beat implements loop.Runtime.
+func (*Manual) Beat() time.Duration { return 4 * time.Millisecond }
+
+// NewLoop implements loop.Runtime.
+func (m *Manual) NewLoop(loop.Kind) loop.Loop { return m }
+
+// Post implements loop.Loop.
+func (m *Manual) Post(f func()) { m.After(0, f) }
+
+// After implements loop.Loop.
+func (m *Manual) After(d time.Duration, f func()) {
+	at := m.now + max(0, d)
+	m.queue = slices.Insert(m.queue, sort.Search(len(m.queue), func(i int) bool { return m.queue[i].at > at }), task{at, f})
+}
+
+// Advance lets d pass, and runs what falls due in it.
+func (m *Manual) Advance(d time.Duration) {
+	until := m.now + d
+	for len(m.queue) > 0 && m.queue[0].at <= until {
+		next := m.queue[0]
+		m.now, m.queue = next.at, m.queue[1:]
+		next.run()
+	}
+	m.now = until
+}
+
+// Breathe implements loop.Runtime.
+func (*Manual) Breathe() {}
+
+// Rush implements loop.Runtime.
+func (*Manual) Rush(f func()) { f() }
+
+// Unhurried implements loop.Runtime.
+func (*Manual) Unhurried(f func(giveWay func())) { f(func() {}) }

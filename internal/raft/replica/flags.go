@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"github.com/cockroachdb/errors/oserror"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/storage/folder"
+)
+
+// A flag is an empty file beside a replica's store. It tells the next start what the
+// replica was in the middle of, which the store and the log alone do not show.
+type flag string
+
+const (
+	// flagInstalling is set while a snapshot has put the store ahead of the log, which
+	// would look like a log that has lost its end.
+	flagInstalling flag = ".installing"
+)
+
+func (a *applier) flagged(f flag) bool {
+	_, err := a.host.Store.FS.Stat(a.group.dir + string(f))
+	return !oserror.IsNotExist(err)
+}
+
+// note sets or clears a flag, and then goes on on the control loop.
+func (a *applier) note(f flag, set bool, then func()) {
+	a.Post(func() {
+		if err := a.setFlag(f, set); err != nil {
+			a.group.logger.Error("cannot note the replica's state; trying again", "error", err)
+			a.After(retryDiskAfter, func() { a.note(f, set, then) })
+			return
+		}
+		a.tell(func(*group) { then() })
+	})
+}
+
+func (a *applier) setFlag(f flag, set bool) error {
+	fs, path := a.host.Store.FS, a.group.dir+string(f)
+	var err error
+	if set {
+		var file vfs.File
+		if file, err = fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+			err = file.Close()
+		}
+	} else if err = fs.Remove(path); oserror.IsNotExist(err) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return folder.Sync(fs, fs.PathDir(path))
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/storage/store"
+)
+
+// A Machine is what a group replicates. All its methods run on its Seat's loop.
+type Machine interface {
+	// Apply runs the commands of one committed entry. replies is empty, unless
+	// this replica proposed the entry: then it has one for each command.
+	Apply(at Stamp, commands [][]byte, replies []Reply)
+	// Query answers a READ, a FIRST_ANSWER or a LEASE. It is only called between Lead and Follow,
+	// and for the first two only once all that was acknowledged before it has been applied.
+	Query(call *wire.Call, reply Reply)
+	// Lead says that this replica leads and has applied all that earlier leaders did.
+	Lead()
+	// Follow ends that, before any entry of a later leader is applied. It must not use
+	// the store, which may have failed.
+	Follow()
+	// Seal says that the group has ended, and its heirs go on from its rows. No other method is called after it.
+	Seal()
+}
+
+// A Reply is called once with the outcome of a call, on any loop.
+type Reply func(*wire.Reply)
+
+// A Stamp bounds the time at which an entry was proposed, in milliseconds, by the
+// clocks of a majority of the replicas.
+type Stamp struct{ Earliest, Latest int64 }
+
+// A Seat is what a Machine is given to work with.
+type Seat interface {
+	// Loop stops running the machine's functions once the replica is closed. A
+	// store.Failure that escapes from one has the replica reopened. For other panics, see halt.go.
+	Loop() loop.Loop
+	Store() *store.Store
+	// Propose logs a command of the machine's own, if this replica still leads. It is
+	// never refused for load. reply is called on Loop.
+	Propose(command []byte, reply Reply)
+	// Behaviour is the latest that the group has switched to; see record.Behaviour.
+	Behaviour() uint32
+	// Now estimates the Earliest of a stamp taken now. It is only good on a leader.
+	Now() int64
+	// BackedUp reports whether the store holds more in memory than checkpoints can keep up with.
+	BackedUp() bool
+	// NearlyFull reports whether starts are refused for want of room on the disk.
+	NearlyFull() bool
+	// Breathe is for Apply to call every millisecond or so, to let other loops run.
+	Breathe()
+	// Crowded reports whether any of the node's replicas is short of time to apply its log.
+	Crowded() bool
+	// ReportBurst says that the machine is working off a storm or a fan-out, so that a somewhat
+	// longer queue is no sign of too many starts.
+	ReportBurst()
+	// ReportLateness says how far the machine's own work has fallen behind.
+	ReportLateness(time.Duration)
+}
+
+// entryFormat is the first byte of an entry. The stamp and the commands follow.
+const entryFormat = 1
+
+func encodeEntry(at Stamp, commands [][]byte, size int) []byte {
+	data := append(make([]byte, 0, 32+size+4*len(commands)), entryFormat)
+	data = binary.AppendVarint(binary.AppendVarint(data, at.Earliest), at.Latest-at.Earliest)
+	for _, command := range commands {
+		data = append(binary.AppendUvarint(data, uint64(len(command))), command...)
+	}
+	return data
+}
+
+// decodeEntry appends the commands of an entry, which has passed its checksum.
+func decodeEntry(data []byte, commands [][]byte) (Stamp, [][]byte, error) {
+	if data[0] != entryFormat {
+		return Stamp{}, nil, errors.New("the log has an entry in a newer format: run a newer build")
+	}
+	earliest, n := binary.Varint(data[1:])
+	doubt, m := binary.Varint(data[1+n:])
+	for data = data[1+n+m:]; len(data) > 0; {
+		length, n := binary.Uvarint(data)
+		commands, data = append(commands, data[n:][:length]), data[n+int(length):]
+	}
+	return Stamp{earliest, earliest + doubt}, commands, nil
+}

@@ -1,0 +1,19 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// The applier has no machine and no store, so applying any of an entry would panic.
+func TestEntriesOfANewerBuildAreRefused(t *testing.T) {
+	later, err := (&record.Note{Behaviour: record.Behaviour + 1}).MarshalVT()
+	require.NoError(t, err)
+	for _, data := range [][]byte{{entryFormat + 1, 0, 0}, append([]byte{noteFormat}, later...)} {
+		require.ErrorContains(t, new(applier).applyEntry(committedEntry{Entry: &raftpb.Entry{Data: data}}), "run a newer build")
+	}
+}

@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/raft/wal"
+	"github.com/millrace-io/millrace/internal/storage/store"
+)
+
+// A follower reads few of its rows, so a damaged file could lie unnoticed until the day when it
+// is the last copy. The scrubber therefore reads all of the node's files again and again, one
+// store or the log at a time. It only detects: a damaged store is handed to group.recover, as
+// if a request had met the damage, and the log deletes a damaged segment by itself.
+//
+// Damage is likeliest while a node is down, and an operator takes readiness as leave to stop the
+// next node. So each store is scrubbed at start-up at full speed, and the node is not ready until
+// that is done. A restart must also be quick however large the stores are, so readiness waits
+// no longer than startupScrubLimit. The replicas vote and serve meanwhile, which is safe because
+// every read verifies its own blocks.
+
+const (
+	// startupScrubLimit counts from the start of the process.
+	startupScrubLimit = 6 * time.Second
+	// After that, a store's first pass goes on at firstScrubBytesPerSecond. Later passes are
+	// slower, and take about a hundredth of a core while they last.
+	firstScrubBytesPerSecond = 32 << 20
+	scrubBytesPerSecond      = 4 << 20
+	// After a pass, its files rest for a second for each scrubBytesPerRestSecond, between
+	// Config.ScrubEvery and longestScrubRest. So the average cost does not grow with their size.
+	scrubBytesPerRestSecond = 256 << 10
+	longestScrubRest        = 24 * time.Hour
+)
+
+// scrubSchedule is the scrubber's record of one store, or of the log.
+type scrubSchedule struct {
+	// verified says that a pass has found no damage since the node started.
+	verified bool
+	due      time.Duration
+}
+
+// A scrubber belongs to the control loop.
+type scrubber struct {
+	host *Host
+	busy bool
+	// bytes is how much the pass under way has read, and speed its bytes a second.
+	bytes, speed int64
+	log          scrubSchedule
+	Scrubbed
+}
+
+// Scrubbed counts the scrubber's work since the node started.
+type Scrubbed struct{ ScrubbedBytes, DamagedFiles uint64 }
+
+// Scrubbed returns the counts.
+func (h *Host) Scrubbed() Scrubbed { return h.scrubber.Scrubbed }
+
+func newScrubber(h *Host) *scrubber {
+	// Opening the log has just verified it.
+	log := scrubSchedule{verified: true, due: h.Runtime.Now() + h.ScrubEvery}
+	return &scrubber{host: h, log: log}
+}
+
+func (s *scrubber) startingUp() bool { return s.host.Runtime.Now() < startupScrubLimit }
+
+// trouble says why a replica's files keep the node from being ready, or is empty.
+func (s *scrubber) trouble(g *group) string {
+	switch {
+	case s.host.Log.Ailing():
+		return "its node is replacing a damaged part of the log"
+	case s.host.ScrubEvery > 0 && !g.scrub.verified && s.startingUp():
+		return "verifying its files"
+	default:
+		return ""
+	}
+}
+
+// beginPassIfDue begins the pass that has been due for longest.
+func (s *scrubber) beginPassIfDue() {
+	if s.busy || s.host.ScrubEvery == 0 {
+		return
+	}
+	var next *group
+	due := s.log.due
+	for _, g := range s.host.groups {
+		if g.scrub.due < due {
+			next = g
+			due = g.scrub.due
+		}
+	}
+	if due > s.host.Runtime.Now() {
+		return
+	}
+	s.busy = true
+	s.bytes = 0
+	s.speed = scrubBytesPerSecond
+	if next != nil && !next.scrub.verified {
+		s.speed = firstScrubBytesPerSecond
+	}
+	if next != nil {
+		s.beginStore(next)
+	} else {
+		s.scrubLog(s.host.Log.Checks())
+	}
+}
+
+func (s *scrubber) beginStore(g *group) {
+	a := g.applier
+	// The applier's own Post would drop this if the store has failed, and the pass would never end.
+	g.applyLoop.Post(func() {
+		if a.closed || a.store == nil {
+			s.host.Loop.Post(func() { s.endStore(a, store.ErrClosed) })
+		} else {
+			s.scrubStore(a, a.store.Scrub())
+		}
+	})
+}
+
+// scrubStore verifies the next file, and goes on until there is none. It is safe on any loop.
+func (s *scrubber) scrubStore(a *applier, scrub *store.Scrub) {
+	s.host.verifying.Post(func() {
+		bytes, more, err := scrub.Next(s.pace())
+		s.afterReading(bytes, func() {
+			if more {
+				s.scrubStore(a, scrub)
+			} else {
+				s.endStore(a, err)
+			}
+		})
+	})
+}
+
+func (s *scrubber) endStore(a *applier, err error) {
+	g := a.group
+	if err == nil {
+		s.endPass(&g.scrub)
+		return
+	}
+	s.busy = false
+	g.scrub.due = s.host.Runtime.Now() + retryDiskAfter
+	switch {
+	case g.applier != a || g.removed || errors.Is(err, store.ErrClosed):
+	case errors.Is(err, store.ErrCorrupt):
+		s.DamagedFiles++
+		g.recover(err)
+	default:
+		g.logger.Warn("cannot verify this replica's files", "error", err)
+		g.scrub.due += s.host.ScrubEvery
+	}
+}
+
+func (s *scrubber) scrubLog(checks []wal.SegmentCheck) {
+	if len(checks) == 0 {
+		s.endPass(&s.log)
+		return
+	}
+	s.host.verifying.Post(func() {
+		result := checks[0].Run(s.pace())
+		s.afterReading(checks[0].Bytes, func() {
+			if s.host.Log.Report(checks[0], result) {
+				s.DamagedFiles++
+			}
+			s.scrubLog(checks[1:])
+		})
+	})
+}
+
+// pace returns the function that makes the reading of one file give way to requests.
+func (s *scrubber) pace() func() {
+	if s.startingUp() {
+		return s.host.Runtime.Breathe
+	}
+	return s.host.beginPacedWork()
+}
+
+// beginPacedWork returns the function for a piece of background work to call as it goes.
+func (h *Host) beginPacedWork() (pace func()) {
+	if h.Store.Pacer == nil {
+		return func() {}
+	}
+	return h.Store.Pacer.Begin()
+}
+
+// afterReading goes on on the control loop, after a pause that keeps the pass to its speed.
+func (s *scrubber) afterReading(bytes int64, then func()) {
+	s.host.Loop.Post(func() {
+		s.bytes += bytes
+		s.ScrubbedBytes += uint64(bytes)
+		if s.startingUp() {
+			then()
+		} else {
+			s.host.Loop.After(time.Duration(bytes)*time.Second/time.Duration(s.speed), then)
+		}
+	})
+}
+
+func (s *scrubber) endPass(schedule *scrubSchedule) {
+	rest := time.Duration(s.bytes/scrubBytesPerRestSecond) * time.Second
+	schedule.due = s.host.Runtime.Now() + max(s.host.ScrubEvery, min(rest, longestScrubRest))
+	schedule.verified = true
+	s.busy = false
+	s.beginPassIfDue()
+}

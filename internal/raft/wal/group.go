@@ -1,0 +1,307 @@
+package wal
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A Group is one Raft group's part of the log. Its readers, which include four of
+// raft.Storage's methods, see only finished batches.
+type Group struct {
+	log *Log
+	id  uint64
+
+	hard     hardState
+	recovery uint64
+	// base is the entry before the first; slots[i] is entry base.index+1+i.
+	base  entryID
+	slots []slot
+	// cached holds the entries of the last len(cached) slots.
+	cached     []*raftpb.Entry
+	released   uint64
+	proven     bool
+	rolledBack bool
+	err        error
+
+	staged staged
+}
+
+type hardState struct{ term, vote, commit uint64 }
+
+type entryID struct{ index, term uint64 }
+
+// A slot locates an entry. It has no pointers, for there can be millions.
+type slot struct {
+	term     uint64
+	position int64
+	size     uint32
+}
+
+// staged is what a group will be after its next batch.
+type staged struct {
+	hard     hardState
+	recovery uint64
+	proven   bool
+
+	hardChanged bool
+	reset       *entryID
+	entries     []*raftpb.Entry
+}
+
+// FirstIndex is the index of the oldest entry held, or the next to come.
+func (g *Group) FirstIndex() (uint64, error) { return g.base.index + 1, nil }
+
+// LastIndex is the index of the newest entry, or FirstIndex-1.
+func (g *Group) LastIndex() (uint64, error) { return g.last(), nil }
+
+func (g *Group) last() uint64 { return g.base.index + uint64(len(g.slots)) }
+
+// Term returns the term of an entry from FirstIndex-1 to LastIndex.
+func (g *Group) Term(index uint64) (uint64, error) {
+	switch {
+	case index < g.base.index:
+		return 0, raft.ErrCompacted
+	case index > g.last():
+		return 0, raft.ErrUnavailable
+	}
+	return g.idAt(index).term, nil
+}
+
+func (g *Group) idAt(index uint64) entryID {
+	if index == g.base.index {
+		return g.base
+	}
+	return entryID{index, g.slots[index-g.base.index-1].term}
+}
+
+// Entries returns those from lo up to hi that fit in maxSize, and at least one.
+//
+// If an entry cannot be read back, the log gives up on it and those before it and
+// returns raft.ErrCompacted, so that a follower gets a snapshot instead. See Err.
+func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= g.base.index {
+		return nil, raft.ErrCompacted
+	}
+	if hi > g.last()+1 {
+		return nil, raft.ErrUnavailable
+	}
+	var entries []*raftpb.Entry
+	var size uint64
+	for index := lo; index < hi; index++ {
+		i := int(index - g.base.index - 1)
+		if size += uint64(g.slots[i].size); size > maxSize && index > lo {
+			break
+		}
+		entry, err := g.entry(i)
+		if err != nil {
+			g.lose(index, err)
+			return nil, raft.ErrCompacted
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+func (g *Group) entry(i int) (*raftpb.Entry, error) {
+	if uncached := len(g.slots) - len(g.cached); i >= uncached {
+		return g.cached[i-uncached], nil
+	}
+	at := g.slots[i]
+	return g.log.segmentAt(at.position).readEntry(at, g.base.index+1+uint64(i))
+}
+
+func (g *Group) lose(index uint64, cause error) {
+	g.log.options.Logger.Error("a Raft log entry is unreadable; check the disk",
+		"group", g.id, "index", index, "error", cause)
+	if index > g.released && g.err == nil {
+		g.err = fmt.Errorf("group %d lost entry %d and must be restored from a peer: %w", g.id, index, cause)
+	}
+	g.forget(int(index - g.base.index))
+}
+
+// Err reports the loss of an entry that was not yet released. Reset clears it.
+func (g *Group) Err() error { return g.err }
+
+// HardState returns the term and vote, and a commit index within the log's bounds.
+func (g *Group) HardState() *raftpb.HardState {
+	return &raftpb.HardState{
+		Term:   new(g.hard.term),
+		Vote:   new(g.hard.vote),
+		Commit: new(max(g.hard.commit, g.base.index)),
+	}
+}
+
+// Proven reports whether the group is known to have forgotten nothing: SetProven
+// said so, and the mark has matched at every Open since.
+func (g *Group) Proven() bool { return g.proven }
+
+// RolledBack reports whether the mark showed, at Open, that the group may have promised more than this log holds.
+func (g *Group) RolledBack() bool { return g.rolledBack }
+
+// Append stages consecutive entries, which replace any from the same index on.
+// The entries must not be changed afterwards.
+func (g *Group) Append(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	kept, first := g.staged.entries, entries[0].GetIndex()
+	for len(kept) > 0 && kept[len(kept)-1].GetIndex() >= first {
+		kept = kept[:len(kept)-1]
+	}
+	g.staged.entries = append(kept, entries...)
+	g.log.pending = true
+}
+
+// SetHardState stages a hard state. Raft can learn a commit index again, so a
+// change to that alone waits for a batch that something else needs.
+func (g *Group) SetHardState(term, vote, commit uint64) {
+	before, after := g.staged.hard, hardState{term, vote, commit}
+	if term != before.term || vote != before.vote {
+		g.log.pending = true
+	}
+	if after != before {
+		g.staged.hard, g.staged.hardChanged = after, true
+	}
+}
+
+// Reset stages the removal of all entries: the log continues after (index, term),
+// as after a snapshot, and index is committed. Reset(0, 0) blanks the log. The term
+// and vote stay.
+func (g *Group) Reset(index, term uint64) {
+	g.staged.reset, g.staged.entries = &entryID{index, term}, nil
+	g.staged.hard.commit = index
+	g.Keep(index)
+	g.err = nil
+	g.log.pending = true
+}
+
+// Blank stages the loss of everything: entries, term, vote and proof.
+func (g *Group) Blank() {
+	g.Reset(0, 0)
+	g.SetHardState(0, 0, 0)
+	g.SetRecovery(0)
+	g.SetProven(false)
+}
+
+// Recovery returns what SetRecovery last staged, durable or not, or zero in a blank log.
+func (g *Group) Recovery() uint64 { return g.staged.recovery }
+
+// SetRecovery stages a word of the caller's, which is stored together with the hard state.
+func (g *Group) SetRecovery(word uint64) {
+	if word != g.staged.recovery {
+		g.staged.recovery = word
+		g.staged.hardChanged = true
+		g.log.pending = true
+	}
+}
+
+// Replacing reports whether a change that is not yet durable removes entries that readers still see.
+func (g *Group) Replacing() bool {
+	if g.staged.reset != nil || len(g.staged.entries) > 0 && g.staged.entries[0].GetIndex() <= g.last() {
+		return true
+	}
+	return g.log.outstanding != nil && slices.ContainsFunc(g.log.outstanding.changes, func(c *change) bool {
+		return c.group == g.id && (c.reset || c.after.index < g.last())
+	})
+}
+
+// SetProven stages what Proven will report.
+func (g *Group) SetProven(proven bool) {
+	if proven != g.staged.proven {
+		g.staged.proven, g.log.pending = proven, true
+	}
+}
+
+// Release allows entries up to index to be deleted, because the state machine is
+// durable that far. It is not remembered across Open.
+func (g *Group) Release(index uint64) {
+	g.released = max(g.released, index)
+	// Only a batch frees the space, and on a disk so full that starts are refused none may come.
+	g.log.pending = g.log.pending || g.log.canDropOldest()
+}
+
+// Keep takes back the release of the entries after index, for a state machine that has gone back that far.
+func (g *Group) Keep(index uint64) { g.released = min(g.released, index) }
+
+// Pins reports whether the group's unreleased entries keep the log above SpareBytes.
+func (g *Group) Pins() bool { return g.needsBefore(g.log.excessEnd()) }
+
+func (g *Group) needsBefore(position int64) bool {
+	released := max(g.released, g.base.index)
+	return released < g.last() && g.slots[released-g.base.index].position < position
+}
+
+func (g *Group) countBefore(position int64) int {
+	return sort.Search(len(g.slots), func(i int) bool { return g.slots[i].position >= position })
+}
+
+// forget drops the oldest count entries.
+func (g *Group) forget(count int) {
+	g.base = g.idAt(g.base.index + uint64(count))
+	g.slots = g.slots[count:]
+	g.keepCached(len(g.slots))
+}
+
+func (g *Group) evictBefore(position int64) {
+	keep := min(len(g.cached), cachedEntries)
+	for keep > 0 && g.slots[len(g.slots)-keep].position < position {
+		keep--
+	}
+	g.keepCached(keep)
+}
+
+func (g *Group) keepCached(count int) {
+	if evict := len(g.cached) - count; evict > 0 {
+		clear(g.cached[:evict])
+		g.cached = g.cached[evict:]
+	}
+}
+
+func (g *Group) changed() bool {
+	return g.staged.hardChanged || g.staged.reset != nil || len(g.staged.entries) > 0
+}
+
+// takeChange empties the stage. No batch is outstanding, so what was staged
+// follows directly on what the group holds.
+func (g *Group) takeChange() *change {
+	s := g.staged
+	g.staged = staged{hard: s.hard, recovery: s.recovery, proven: s.proven}
+
+	c := &change{group: g.id, hard: s.hard, recovery: s.recovery, after: g.idAt(g.last()), entries: s.entries}
+	c.promises = len(s.entries) > 0 || s.reset != nil || s.hard.term != g.hard.term || s.hard.vote != g.hard.vote
+	floor := g.base.index
+	if s.reset != nil {
+		c.reset, c.after, floor = true, *s.reset, s.reset.index
+	}
+	for len(c.entries) > 0 && c.entries[0].GetIndex() <= floor {
+		c.entries = c.entries[1:]
+	}
+	if len(c.entries) > 0 && c.entries[0].GetIndex() <= c.after.index {
+		c.after = g.idAt(c.entries[0].GetIndex() - 1)
+	}
+	for i, entry := range c.entries {
+		if want := c.after.index + 1 + uint64(i); entry.GetIndex() != want {
+			panic(fmt.Sprintf("wal: group %d: appending entry %d after %d", g.id, entry.GetIndex(), want-1))
+		}
+	}
+	return c
+}
+
+// apply is the one way in which a durable change reaches a group, live or in replay.
+func (g *Group) apply(c *change) {
+	// A change can follow an entry that is not held when that entry's segment was
+	// deleted. It names the entry's term for that reason.
+	if c.reset || c.after.index < g.base.index || c.after.index > g.last() {
+		g.base, g.slots, g.cached = c.after, nil, nil
+	}
+	replaced := int(g.last() - c.after.index)
+	g.slots = append(g.slots[:len(g.slots)-replaced], c.slots...)
+	g.cached = append(slices.Delete(g.cached, max(0, len(g.cached)-replaced), len(g.cached)), c.entries...)
+	g.hard = c.hard
+	g.recovery = c.recovery
+	g.hard.commit = min(c.hard.commit, g.last())
+}

@@ -1,0 +1,233 @@
+// Package wal keeps the Raft logs of all of a node's groups in shared,
+// append-only segment files, so that one fdatasync serves them all.
+//
+// Groups stage changes. Take gathers them into a Batch, Batch.Write makes it
+// durable, and Finish lets the groups' readers see it. A crash keeps a batch
+// whole or not at all. Everything but Batch.Write belongs to one goroutine. The
+// package has no goroutine, clock or randomness of its own.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	defaultSegmentBytes = 16 << 20
+	defaultSpareBytes   = 256 << 20
+
+	// cachedSegments is how much of the log's end stays in memory, in segments.
+	cachedSegments = 2
+	// cachedEntries bounds each group's share of that when entries are so small
+	// that their Go objects outweigh their bytes on disk.
+	cachedEntries = 4096
+)
+
+// Options say where a log lives and how much it keeps.
+type Options struct {
+	FS vfs.FS
+	// Dir is the log's own folder. A damaged log is moved to Dir + ".damaged".
+	Dir string
+	// MarkFS and MarkPath place the high-water mark, which must not be copied or
+	// restored together with Dir.
+	MarkFS   vfs.FS
+	MarkPath string
+	// Nonce must be drawn at random for each Open.
+	Nonce uint64
+	// SegmentBytes is the size at which a new file is begun; 16 MiB by default.
+	SegmentBytes int64
+	// SpareBytes is the size up to which released entries are kept for followers
+	// that lag; 256 MiB by default.
+	SpareBytes int64
+	Logger     *slog.Logger
+}
+
+// A Log holds the entries and hard states of a node's Raft groups.
+type Log struct {
+	options Options
+	damaged bool
+	intact  bool
+	belied  bool
+
+	groups   []*Group   // by id
+	segments []*segment // oldest first; batches go to the last
+	// end is the position after the last finished batch. Positions count bytes
+	// across segments, and mean nothing after Close.
+	end int64
+	// chain is the last finished batch's chain value, or zero in a blank log.
+	chain uint64
+	// carriedTo is about where the entries end that were last carried forward.
+	carriedTo int64
+	// damagedSegment is the number of the newest segment in which a check has found damage, or zero.
+	damagedSegment uint64
+
+	pending     bool
+	outstanding *Batch
+	// mark and buffer belong to the outstanding batch while there is one.
+	mark   mark
+	buffer []byte
+}
+
+// Damaged reports whether Open set a damaged log aside and started blank.
+func (l *Log) Damaged() bool { return l.damaged }
+
+// Intact reports whether the mark showed, at Open, that this log is the one that
+// was last open here. Only Group.Proven says that no earlier Open found otherwise.
+func (l *Log) Intact() bool { return l.intact }
+
+// Belied reports whether the mark showed, at Open, that this log is not the one
+// that was last open here: it is an older copy, or has lost its end.
+func (l *Log) Belied() bool { return l.belied }
+
+// Group returns a group's log, which is blank if the id is new.
+func (l *Log) Group(id uint64) *Group {
+	i, found := slices.BinarySearchFunc(l.groups, id, func(g *Group, id uint64) int {
+		return cmp.Compare(g.id, id)
+	})
+	if !found {
+		l.groups = slices.Insert(l.groups, i, &Group{log: l, id: id})
+	}
+	return l.groups[i]
+}
+
+// Groups returns the ids of the groups that the log has heard of.
+func (l *Log) Groups() (ids []uint64) {
+	for _, g := range l.groups {
+		ids = append(ids, g.id)
+	}
+	return ids
+}
+
+// Forget stops restating a group that has durably been made Blank.
+func (l *Log) Forget(id uint64) {
+	l.groups = slices.DeleteFunc(l.groups, func(g *Group) bool { return g.id == id })
+}
+
+// Pending reports whether something is staged that needs a batch.
+func (l *Log) Pending() bool { return l.pending }
+
+// Bytes is the size of the finished batches that the log still holds.
+func (l *Log) Bytes() int64 {
+	if len(l.segments) == 0 {
+		return 0
+	}
+	return l.end - l.segments[0].start
+}
+
+// Take gathers everything staged. The batch must be finished before the next is
+// taken; staging may go on meanwhile.
+func (l *Log) Take() *Batch {
+	if l.outstanding != nil {
+		panic("wal: Take called before the previous batch was finished")
+	}
+	b := &Batch{log: l, previous: l.chain, start: l.end}
+	if b.segment, b.opensSegment = l.segmentFor(l.stagedBytes()); b.opensSegment {
+		l.carryForward()
+	}
+	for _, g := range l.groups {
+		// A segment's first batch restates every group, so that replay can begin there.
+		if b.opensSegment || g.changed() {
+			b.changes = append(b.changes, g.takeChange())
+		}
+		b.addProof(g)
+	}
+	b.dropped = l.dropReleased()
+	b.oldest = b.segment.number
+	if len(l.segments) > 0 {
+		b.oldest = l.segments[0].number
+	}
+	l.pending, l.outstanding = false, b
+	return b
+}
+
+func (l *Log) stagedBytes() int64 {
+	size := int64(recordHeaderBytes)
+	for _, g := range l.groups {
+		if g.changed() {
+			size += changeBytes(g.staged.entries)
+		}
+	}
+	return size
+}
+
+func (l *Log) segmentFor(size int64) (s *segment, isNew bool) {
+	if len(l.segments) == 0 {
+		return newSegment(1, l.end, l.options.Nonce), true
+	}
+	last := l.segments[len(l.segments)-1]
+	if l.end-last.start+size > l.options.SegmentBytes || l.condemned(last) {
+		return newSegment(last.number+1, l.end, l.options.Nonce), true
+	}
+	return last, false
+}
+
+// dropReleased forgets the oldest segments that nobody needs. Doing so before the
+// batch deletes them keeps readers away from files that another goroutine owns.
+func (l *Log) dropReleased() []*segment {
+	var dropped []*segment
+	for l.canDropOldest() {
+		for _, g := range l.groups {
+			g.forget(g.countBefore(l.segments[1].start))
+		}
+		dropped = append(dropped, l.segments[0])
+		l.segments = l.segments[1:]
+	}
+	return dropped
+}
+
+func (l *Log) canDropOldest() bool {
+	return len(l.segments) > 1 && (l.Bytes() > l.options.SpareBytes || l.Ailing()) &&
+		!slices.ContainsFunc(l.groups, func(g *Group) bool { return g.needsBefore(l.segments[1].start) })
+}
+
+// excessEnd is the position before which dropReleased would drop everything, were
+// it all released.
+func (l *Log) excessEnd() int64 {
+	for i, s := range l.segments {
+		if l.end-s.start <= l.options.SpareBytes && !l.condemned(s) || i == len(l.segments)-1 {
+			return s.start
+		}
+	}
+	return 0
+}
+
+func (l *Log) segmentAt(position int64) *segment {
+	after := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].start > position })
+	return l.segments[after-1]
+}
+
+// Finish makes a batch visible once its Write has succeeded.
+func (l *Log) Finish(b *Batch) {
+	if b != l.outstanding || !b.written {
+		panic("wal: Finish needs the outstanding batch, after a successful Write")
+	}
+	if b.opensSegment {
+		l.segments = append(l.segments, b.segment)
+	}
+	l.end, l.chain, l.outstanding = b.end, b.chain, nil
+	for _, c := range b.changes {
+		l.Group(c.group).apply(c)
+	}
+	for _, g := range l.groups {
+		_, g.proven = slices.BinarySearch(b.proven, g.id)
+		g.evictBefore(b.start - cachedSegments*l.options.SegmentBytes)
+	}
+}
+
+// Close closes the files, and discards what is only staged. No Write may be running.
+func (l *Log) Close() error {
+	open := l.segments
+	if b := l.outstanding; b != nil {
+		open = slices.Concat(open, b.dropped, []*segment{b.segment})
+	}
+	err := l.mark.close()
+	for _, s := range open {
+		err = errors.Join(err, s.close())
+	}
+	return err
+}

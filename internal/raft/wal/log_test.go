@@ -1,0 +1,196 @@
+package wal
+
+import (
+	"math"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestBoundsAndSizeLimit(t *testing.T) {
+	r := newRig(t)
+	g := r.Group(1)
+	require.Empty(t, allEntries(t, g))
+	g.Reset(10, 1)
+	r.commit()
+	r.grow(1, 5)
+
+	_, err := g.Term(9)
+	require.Equal(t, raft.ErrCompacted, err)
+	_, err = g.Term(16)
+	require.Equal(t, raft.ErrUnavailable, err)
+	_, err = g.Entries(10, 12, math.MaxUint64)
+	require.Equal(t, raft.ErrCompacted, err)
+	_, err = g.Entries(11, 17, math.MaxUint64)
+	require.Equal(t, raft.ErrUnavailable, err)
+	for maxSize, want := range map[uint64]int{0: 1, 2500: 2, 1 << 20: 5} {
+		entries, err := g.Entries(11, 16, maxSize)
+		require.NoError(t, err)
+		require.Len(t, entries, want)
+	}
+}
+
+func TestGapInEntriesPanics(t *testing.T) {
+	r := newRig(t)
+	r.grow(1, 2)
+	r.Group(1).Append([]*raftpb.Entry{testEntry(4, 1, 0)})
+	require.PanicsWithValue(t, "wal: group 1: appending entry 4 after 2", func() { r.Take() })
+}
+
+func TestCommitIndexRidesAlongAndIsClamped(t *testing.T) {
+	r := newRig(t)
+	r.Group(1).SetHardState(1, 2, 0)
+	require.True(t, r.Pending())
+	r.grow(1, 3)
+	r.Group(1).SetHardState(1, 2, 9)
+	require.False(t, r.Pending())
+
+	r.grow(2, 1)
+	r.restart()
+	require.EqualValues(t, 3, r.Group(1).HardState().GetCommit())
+	r.grow(1, 1)
+	require.EqualValues(t, 3, r.Group(1).HardState().GetCommit(), "a new entry was committed by the old index")
+}
+
+func TestOnlyUnreleasedEntriesPinTheLog(t *testing.T) {
+	r := newRig(t)
+	idle, busy, late := r.Group(1), r.Group(2), r.Group(3)
+	idle.SetHardState(7, 3, 1)
+	r.grow(1, 1)
+	r.grow(2, 40)
+	require.False(t, idle.Pins(), "the log is still small")
+
+	r.grow(2, 100)
+	busy.Release(140)
+	r.grow(3, 1)
+	require.Equal(t, []bool{true, false, false}, []bool{idle.Pins(), busy.Pins(), late.Pins()})
+	require.Len(t, allEntries(t, busy), 140)
+
+	require.False(t, r.Pending())
+	idle.Release(1)
+	require.True(t, r.Pending(), "an idle log would keep its space")
+	require.False(t, idle.Pins())
+	r.grow(3, 1)
+	require.InDelta(t, 56<<10, r.Bytes(), 10<<10)
+	require.Len(t, r.files(), len(r.segments))
+
+	r.restore(r.backup())
+	want := groupModel{hard: hardState{7, 3, 1}, base: entryID{1, 1}}
+	require.NoError(t, want.differsFrom(t, r.Group(1)))
+}
+
+func TestKeptEntriesOutliveTheirRelease(t *testing.T) {
+	r := newRig(t)
+	r.grow(1, 10)
+	r.Group(1).Release(10)
+	r.Group(1).Keep(0)
+	r.grow(2, 200)
+	r.Group(2).Release(200)
+	r.grow(2, 1)
+	require.Len(t, allEntries(t, r.Group(1)), 10)
+}
+
+func TestAStuckGroupDoesNotKeepTheOthersEntries(t *testing.T) {
+	r := newRig(t)
+	r.Group(1).SetHardState(7, 3, 0)
+	r.grow(1, 5)
+	r.Group(1).SetHardState(7, 3, 3)
+	r.Group(1).Release(2)
+	want := groupModel{hard: hardState{7, 3, 3}, base: entryID{2, 1}, entries: allEntries(t, r.Group(1))[2:]}
+	for range 700 {
+		r.grow(2, 1)
+		r.Group(2).Release(r.Group(2).last())
+		require.Less(t, r.Bytes(), (stuckFactor+1)*r.settings.SpareBytes)
+	}
+	require.NoError(t, want.differsFrom(t, r.Group(1)))
+	r.restore(r.backup())
+	require.NoError(t, want.differsFrom(t, r.Group(1)))
+}
+
+func TestOnlyRecentEntriesAreServedFromMemory(t *testing.T) {
+	r := newRig(t)
+	r.grow(1, 100)
+	reads := 0
+	r.onDisk = func(errorfs.Op) error { reads++; return nil }
+
+	_, err := r.Group(1).Entries(75, 101, math.MaxUint64)
+	require.NoError(t, err)
+	require.Zero(t, reads)
+	_, err = r.Group(1).Entries(1, 61, math.MaxUint64)
+	require.NoError(t, err)
+	require.Equal(t, 60, reads)
+}
+
+func TestEntryThatRotsIsSkipped(t *testing.T) {
+	r := newRig(t)
+	r.grow(1, 100)
+	g := r.Group(1)
+	g.Release(10)
+
+	for _, index := range []uint64{10, 11} {
+		require.NoError(t, g.Err())
+		r.spoilEntry(1, index)
+		first, _ := g.FirstIndex()
+		_, err := g.Entries(first, 20, math.MaxUint64)
+		require.Equal(t, raft.ErrCompacted, err)
+		require.Equal(t, index+1, allEntries(t, g)[0].GetIndex())
+	}
+	require.ErrorContains(t, g.Err(), "lost entry 11")
+}
+
+// Linux marks pages clean when their fsync fails, and the next fsync then succeeds
+// without them. Zeroing them here stands for that.
+func TestRetryAfterFailedSyncWritesAgain(t *testing.T) {
+	r := newRig(t)
+	r.grow(1, 1)
+	r.Group(1).Append([]*raftpb.Entry{testEntry(2, 1, 100)})
+	b := r.Take()
+	r.onDisk = failing(errorfs.OpFileSyncData)
+	require.ErrorIs(t, b.Write(), errorfs.ErrInjected)
+	require.Panics(t, func() { r.Finish(b) })
+
+	pages, err := r.disk.UnsafeGetFileDataBuffer(r.files()[0])
+	require.NoError(t, err)
+	clear(pages[r.end:])
+	r.onDisk = nil
+	require.NoError(t, b.Write())
+	r.restore(r.backup())
+	require.Len(t, allEntries(t, r.Group(1)), 2)
+}
+
+// Under the race detector, this shows that Write shares nothing with the readers.
+func TestRealFilesWithConcurrentWriter(t *testing.T) {
+	dir := t.TempDir()
+	options := Options{
+		FS: vfs.Default, Dir: filepath.Join(dir, "a", "raft"), MarkFS: vfs.Default, MarkPath: filepath.Join(dir, "b", "mark"),
+		SegmentBytes: 16 << 10, SpareBytes: 128 << 10,
+	}
+	l, err := Open(options)
+	require.NoError(t, err)
+	g := l.Group(1)
+	g.SetProven(true)
+	for index := uint64(1); index <= 200; index++ {
+		b, written := l.Take(), make(chan error)
+		go func() { written <- b.Write() }()
+		g.Append([]*raftpb.Entry{testEntry(index, 1, 3000)})
+		g.Release(g.last())
+		allEntries(t, g)
+		require.NoError(t, <-written)
+		l.Finish(b)
+	}
+	held := allEntries(t, g)
+	require.NoError(t, l.Close())
+
+	l, err = Open(options)
+	require.NoError(t, err)
+	require.True(t, l.Group(1).Proven())
+	require.True(t, slices.EqualFunc(held, allEntries(t, l.Group(1)), sameEntry))
+	require.Less(t, len(held), 50)
+	require.NoError(t, l.Close())
+}

@@ -1,0 +1,176 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The mark's file is as follows, and then whatever is left of a longer mark. The magic's
+// last byte is the version.
+//
+//	mark       magic:8 chain:8 groups count:8 displaced... sum:8
+//	displaced  chain:8 groups
+//	groups     count:8 group:8...
+const (
+	markMagic = "millmrk2"
+	// The mark remembers so many displaced logs, each until so many groups have gone on without it.
+	maxDisplaced, maxMovedOn = 4, 256
+)
+
+// A mark is the log's high-water mark: the chain value of the last durable batch,
+// and the groups that were proven then.
+//
+// An older copy of a log looks valid from within, and a replica that voted from it
+// could undo commits. So the mark is kept apart from the log, in memory that
+// outlives the process. It is never synced. Losing it is safe, as it only ever
+// vouches; a stale one is not, as it would vouch for an older copy.
+type mark struct {
+	fs     vfs.FS
+	path   string
+	logger *slog.Logger
+
+	file   vfs.File
+	buffer []byte
+	// exists is set once a valid mark has been read or written.
+	exists    bool
+	abandoned bool
+	// displaced are the latest logs whose place another has taken, oldest first.
+	displaced []displacedLog
+}
+
+// A displacedLog is one that was in use here until its disk was emptied or replaced. If an
+// operator puts that disk back, it is an older copy only for the groups that have moved on since.
+type displacedLog struct {
+	chain   uint64
+	movedOn []uint64
+}
+
+// displace notes that the log which ended at a chain value is no longer the one in use.
+func (m *mark) displace(chain uint64) {
+	m.displaced = append(m.displaced, displacedLog{chain: chain})
+	m.displaced = m.displaced[max(0, len(m.displaced)-maxDisplaced):]
+}
+
+// noteMovedOn records that a group has promised something which no displaced log holds.
+func (m *mark) noteMovedOn(group uint64) {
+	for i, d := range m.displaced {
+		if !slices.Contains(d.movedOn, group) {
+			m.displaced[i].movedOn = append(d.movedOn, group)
+		}
+	}
+	m.displaced = slices.DeleteFunc(m.displaced, func(d displacedLog) bool { return len(d.movedOn) > maxMovedOn })
+}
+
+// read returns a zero chain value if there is no valid mark.
+func (m *mark) read() (chain uint64, proven []uint64) {
+	file, err := m.fs.Open(m.path)
+	if err != nil {
+		return 0, nil
+	}
+	defer file.Close()
+	data, err := readWhole(file, nil)
+	if err != nil {
+		return 0, nil
+	}
+	chain, proven, m.displaced = decodeMark(data)
+	m.exists = chain != 0
+	return chain, proven
+}
+
+func appendGroups(data []byte, groups []uint64) []byte {
+	return appendWords(appendWords(data, uint64(len(groups))), groups...)
+}
+
+// A wordReader yields zeros once it has run out, and then says that it has.
+type wordReader struct {
+	rest  []byte
+	short bool
+}
+
+func (r *wordReader) word() uint64 {
+	if len(r.rest) < 8 {
+		r.short = true
+		return 0
+	}
+	word := le.Uint64(r.rest)
+	r.rest = r.rest[8:]
+	return word
+}
+
+func (r *wordReader) groups() (groups []uint64) {
+	for left := r.word(); left > 0 && !r.short; left-- {
+		groups = append(groups, r.word())
+	}
+	return groups
+}
+
+func decodeMark(data []byte) (chain uint64, proven []uint64, displaced []displacedLog) {
+	body, ok := bytes.CutPrefix(data, []byte(markMagic))
+	r := wordReader{rest: body, short: !ok}
+	chain = r.word()
+	proven = r.groups()
+	for left := r.word(); left > 0 && !r.short; left-- {
+		displaced = append(displaced, displacedLog{r.word(), r.groups()})
+	}
+	sum := xxhash.Sum64(data[:len(data)-len(r.rest)])
+	if r.word() != sum || r.short {
+		return 0, nil, nil
+	}
+	return chain, proven, displaced
+}
+
+// write replaces the mark, or else does without one from now on. It fails only if
+// the old mark can be neither replaced nor removed.
+func (m *mark) write(chain uint64, proven []uint64) error {
+	if m.abandoned {
+		return nil
+	}
+	m.buffer = appendWords(append(m.buffer[:0], markMagic...), chain)
+	m.buffer = appendGroups(m.buffer, proven)
+	m.buffer = appendWords(m.buffer, uint64(len(m.displaced)))
+	for _, d := range m.displaced {
+		m.buffer = appendGroups(appendWords(m.buffer, d.chain), d.movedOn)
+	}
+	m.buffer = appendWords(m.buffer, xxhash.Sum64(m.buffer))
+	if err := m.overwrite(m.buffer); err != nil {
+		return m.abandon(err)
+	}
+	m.exists = true
+	return nil
+}
+
+func (m *mark) overwrite(data []byte) error {
+	if m.file == nil {
+		if err := m.fs.MkdirAll(m.fs.PathDir(m.path), 0o755); err != nil {
+			return err
+		}
+		file, err := m.fs.OpenReadWrite(m.path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		m.file = file
+	}
+	_, err := m.file.WriteAt(data, 0)
+	return err
+}
+
+func (m *mark) abandon(cause error) error {
+	cause = errors.Join(cause, m.close())
+	if err := m.fs.Remove(m.path); err != nil && m.exists && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the high-water mark %s can be neither written nor removed; delete it: %w",
+			m.path, errors.Join(cause, err))
+	}
+	m.abandoned = true
+	m.logger.Warn("cannot write the high-water mark; after a restart this node must ask its peers before it votes",
+		"path", m.path, "error", cause)
+	return nil
+}
+
+func (m *mark) close() error { return closeOnce(&m.file) }

@@ -1,0 +1,197 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"syscall"
+
+	"github.com/millrace-io/millrace/internal/storage/folder"
+)
+
+// Open replays the log in o.Dir, or starts a blank one, and makes what it found
+// durable. It cuts off a torn last batch. Any other damage is no error: see Damaged.
+//
+// The loss of the newest batches or segments looks just like a torn write or an
+// earlier moment. Only the mark reveals it: see Group.Proven.
+func Open(o Options) (*Log, error) {
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes)
+	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+
+	l, err := open(o)
+	if errors.Is(err, errDamaged) {
+		l, err = startOver(o, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the Raft log in %s: %w", o.Dir, err)
+	}
+	return l, nil
+}
+
+func open(o Options) (*Log, error) {
+	if err := folder.Make(o.FS, o.Dir); err != nil {
+		return nil, err
+	}
+	l := &Log{options: o, mark: mark{fs: o.MarkFS, path: o.MarkPath, logger: o.Logger}}
+	r := replay{Log: l}
+	err := r.run()
+	if err == nil {
+		err = l.checkMark(r.last.previous)
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	for _, g := range l.groups {
+		g.staged = staged{hard: g.hard, recovery: g.recovery, proven: g.proven}
+	}
+	return l, nil
+}
+
+func startOver(o Options, damage error) (*Log, error) {
+	aside := o.FS.PathJoin(o.Dir) + ".damaged"
+	o.Logger.Error("the Raft log is damaged; starting blank", "moved_to", aside, "error", damage)
+	if err := o.FS.RemoveAll(aside); err != nil {
+		return nil, err
+	}
+	if err := o.FS.Rename(o.Dir, aside); err != nil {
+		return nil, err
+	}
+	l, err := open(o)
+	if err == nil {
+		l.damaged = true
+	}
+	return l, err
+}
+
+// checkMark also accepts the chain value before the last: the process died between
+// a batch's fsync and its mark, so nobody was told of that batch.
+func (l *Log) checkMark(previous uint64) error {
+	chain, proven := l.mark.read()
+	l.intact = chain != 0 && (chain == l.chain || chain == previous)
+	l.belied = chain != 0 && !l.intact
+	if l.belied {
+		l.findRolledBack(previous)
+		l.mark.displace(chain)
+		// The mark stays until the first batch, in which the caller records what it has shown.
+		return nil
+	}
+	for _, id := range proven {
+		l.Group(id).proven = true
+	}
+	return l.mark.write(l.chain, proven)
+}
+
+// findRolledBack marks the groups of which this log, which is not the last one used here, may lack something.
+func (l *Log) findRolledBack(previous uint64) {
+	at := slices.IndexFunc(l.mark.displaced, func(d displacedLog) bool { return d.chain == l.chain || d.chain == previous })
+	for _, g := range l.groups {
+		g.rolledBack = at < 0 || slices.Contains(l.mark.displaced[at].movedOn, g.id)
+	}
+}
+
+// A replay rebuilds a Log from its files.
+type replay struct {
+	*Log
+	// file holds the segment last loaded.
+	file []byte
+	last storedRecord
+}
+
+func (r *replay) run() error {
+	numbers, err := r.options.segmentNumbers()
+	if err != nil || len(numbers) == 0 {
+		return err
+	}
+	oldest, err := r.oldestNeeded(numbers[len(numbers)-1])
+	if err != nil {
+		return err
+	}
+	stale, found := slices.BinarySearch(numbers, oldest)
+	if !found {
+		return fmt.Errorf("%w: segment %d is missing", errDamaged, oldest)
+	}
+	for _, number := range numbers[stale:] {
+		if err := r.addSegment(number); err != nil {
+			return err
+		}
+	}
+	for _, number := range numbers[:stale] {
+		if err := r.options.FS.Remove(r.options.segmentPath(number)); err != nil {
+			return err
+		}
+	}
+	// The last batch may be in the page cache only, even marked clean if its fsync
+	// failed. Writing it again is the one way to be sure of it.
+	newest := r.segments[len(r.segments)-1]
+	return newest.writeSynced(r.file[r.last.offset:r.last.end()], int64(r.last.offset))
+}
+
+// oldestNeeded asks the newest segment where the log begins, after checking that
+// its records end in at most one torn batch.
+func (r *replay) oldestNeeded(newest uint64) (oldest uint64, err error) {
+	s := &segment{number: newest}
+	defer func() { err = errors.Join(err, s.close()) }()
+	records, err := r.load(s)
+	if err != nil {
+		return 0, err
+	}
+	last := records[len(records)-1]
+	// A batch is begun only once the one before is durable.
+	if s.hasHeaderAfter(r.file, last.end()) {
+		return 0, fmt.Errorf("%w: segment %d has a bad record at byte %d, and more after it", errDamaged, newest, last.end())
+	}
+	return last.oldest, nil
+}
+
+func (r *replay) load(s *segment) (records []storedRecord, err error) {
+	if err := s.open(r.options.FS, r.options.segmentPath(s.number)); err != nil {
+		return nil, err
+	}
+	r.file, err = readWhole(s.file, r.file)
+	if errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	if err == nil {
+		records, err = s.parse(r.file)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("segment %d: %w", s.number, err)
+	}
+	return records, nil
+}
+
+func (r *replay) addSegment(number uint64) error {
+	s := &segment{number: number, start: r.end}
+	r.segments = append(r.segments, s)
+	records, err := r.load(s)
+	if err != nil {
+		return err
+	}
+	for _, next := range records {
+		// This also finds a bad record in an earlier segment, and a missing segment.
+		if r.chain != 0 && next.previous != r.chain {
+			return fmt.Errorf("%w: records are lost before byte %d of segment %d", errDamaged, next.offset, number)
+		}
+		if !r.applyChanges(next.body, s.start+int64(next.offset+recordHeaderBytes)) {
+			return fmt.Errorf("%w: the record at byte %d of segment %d is malformed", errDamaged, next.offset, number)
+		}
+		r.last, r.chain, r.end = next, next.chain, s.start+int64(next.end())
+	}
+	return nil
+}
+
+func (r *replay) applyChanges(body []byte, position int64) (ok bool) {
+	var c change
+	for len(body) > 0 {
+		size, ok := c.decode(body, position)
+		if !ok {
+			return false
+		}
+		r.Group(c.group).apply(&c)
+		body, position = body[size:], position+int64(size)
+	}
+	return true
+}

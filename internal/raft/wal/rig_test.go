@@ -1,0 +1,142 @@
+package wal
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A rig is a machine with a log on its disk and a mark in its memory.
+type rig struct {
+	*Log
+	t            testing.TB
+	disk, memory *vfs.MemFS
+	settings     Options
+	// onDisk and onMemory, if set, see each file operation first and may fail it.
+	onDisk, onMemory errorfs.InjectorFunc
+}
+
+func newRig(t testing.TB) *rig {
+	r := &rig{t: t, disk: vfs.NewCrashableMem(), memory: vfs.NewMem()}
+	r.settings = Options{Dir: "data/node/raft", MarkPath: "shm/mark", SegmentBytes: 16 << 10, SpareBytes: 64 << 10}
+	r.restart()
+	return r
+}
+
+func hooked(fs vfs.FS, hook *errorfs.InjectorFunc) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if *hook == nil {
+			return nil
+		}
+		return (*hook)(op)
+	}))
+}
+
+func failing(kinds ...errorfs.OpKind) errorfs.InjectorFunc {
+	return func(op errorfs.Op) error {
+		if slices.Contains(kinds, op.Kind) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}
+}
+
+// tryRestart opens the log without closing it, as after a kill.
+func (r *rig) tryRestart() (err error) {
+	r.settings.Nonce++
+	r.settings.FS, r.settings.MarkFS = hooked(r.disk, &r.onDisk), hooked(r.memory, &r.onMemory)
+	r.Log, err = Open(r.settings)
+	return err
+}
+
+func (r *rig) restart() {
+	r.t.Helper()
+	require.NoError(r.t, r.tryRestart())
+}
+
+// backup copies what is durable.
+func (r *rig) backup() *vfs.MemFS { return r.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (r *rig) restore(disk *vfs.MemFS) {
+	r.t.Helper()
+	r.disk = disk
+	r.restart()
+}
+
+func (r *rig) commit() {
+	r.t.Helper()
+	b := r.Take()
+	require.NoError(r.t, b.Write())
+	r.Finish(b)
+}
+
+// grow commits a batch of one 1000-byte entry to a group, count times.
+func (r *rig) grow(group uint64, count int) {
+	r.t.Helper()
+	for range count {
+		g := r.Group(group)
+		g.Append([]*raftpb.Entry{testEntry(g.last()+1, 1, 1000)})
+		r.commit()
+	}
+}
+
+func (r *rig) files() []string {
+	numbers, err := r.settings.segmentNumbers()
+	require.NoError(r.t, err)
+	var paths []string
+	for _, number := range numbers {
+		paths = append(paths, r.settings.segmentPath(number))
+	}
+	return paths
+}
+
+func (r *rig) read(path string) []byte {
+	data, err := r.disk.UnsafeGetFileDataBuffer(path)
+	require.NoError(r.t, err)
+	return bytes.Clone(data)
+}
+
+func (r *rig) replace(fs vfs.FS, path string, data []byte) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(r.t, err)
+	_, err = file.WriteAt(data, 0)
+	require.NoError(r.t, err)
+	require.NoError(r.t, file.Close())
+}
+
+// flip inverts a byte in place, so that open files see it too.
+func (r *rig) flip(fs *vfs.MemFS, path string, offset int64) {
+	data, err := fs.UnsafeGetFileDataBuffer(path)
+	require.NoError(r.t, err)
+	data[offset] ^= 0xff
+}
+
+func (r *rig) spoilEntry(group, index uint64) {
+	g := r.Group(group)
+	at := g.slots[index-g.base.index-1]
+	s := r.segmentAt(at.position)
+	r.flip(r.disk, r.settings.segmentPath(s.number), at.position-s.start+int64(at.size)-1)
+}
+
+func testEntry(index, term uint64, size int) *raftpb.Entry {
+	return &raftpb.Entry{
+		Index: &index, Term: &term, Type: new(raftpb.EntryType(index % 3)),
+		Data: bytes.Repeat([]byte{byte(index*7 + term)}, size),
+	}
+}
+
+func allEntries(t testing.TB, g *Group) []*raftpb.Entry {
+	t.Helper()
+	first, _ := g.FirstIndex()
+	last, _ := g.LastIndex()
+	entries, err := g.Entries(first, last+1, math.MaxUint64)
+	require.NoError(t, err)
+	require.Len(t, entries, int(last+1-first))
+	return entries
+}

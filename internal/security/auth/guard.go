@@ -1,0 +1,112 @@
+// Package auth finds out which role a credential has. It knows two kinds: API
+// tokens, whose hashes are listed in a file, and the tokens of an OIDC provider.
+// Each node judges by itself, so no service sees every request.
+package auth
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/security/reload"
+)
+
+// Config names the sources of credentials. Either, both or neither may be set.
+type Config struct {
+	// Tokens is the file that AddToken writes.
+	Tokens string
+	// Issuer is the URL of an OIDC provider. Its tokens must be for Audience, and
+	// list their roles under RolesClaim, which may be a path with dots.
+	Issuer, Audience, RolesClaim string
+}
+
+// Guarded reports whether callers need a credential.
+func (c Config) Guarded() bool { return c.Tokens != "" || c.Issuer != "" }
+
+// A Guard judges credentials. It is safe on any goroutine.
+type Guard struct {
+	tokens   func() map[digest]grant
+	provider *provider
+}
+
+// A grant is what a genuine token allows.
+type grant struct {
+	role api.Role
+	// until is zero for a token that does not expire.
+	until time.Time
+}
+
+// NewGuard follows the file of tokens until ctx ends. It does not wait for the
+// provider, since a node must be able to restart while that is down.
+func NewGuard(ctx context.Context, c Config, logger *slog.Logger) (g *Guard, err error) {
+	g = &Guard{tokens: func() map[digest]grant { return nil }}
+	if c.Tokens != "" {
+		if g.tokens, err = reload.Every(ctx, logger, func() (map[digest]grant, error) { return readTokens(c.Tokens) }); err != nil {
+			return nil, fmt.Errorf("--tokens: %w", err)
+		}
+	}
+	if c.Issuer != "" {
+		g.provider, err = newProvider(c, logger)
+	}
+	return g, err
+}
+
+// Identify judges the value of an Authorization header.
+func (g *Guard) Identify(ctx context.Context, authorization string) api.Caller {
+	found, err := g.lookUp(ctx, tokenIn(authorization))
+	if err == nil && !found.until.IsZero() && !time.Now().Before(found.until) {
+		err = errExpired
+	}
+	switch {
+	case errors.Is(err, errProviderSilent):
+		return api.Caller{Doubt: api.RefuseForNow(api.Code_UNAVAILABLE, "%v", err)}
+	case err != nil:
+		return api.Caller{Doubt: api.Failure(api.Code_UNAUTHENTICATED, "%v", err)}
+	}
+	return api.Caller{Role: found.role}
+}
+
+var errExpired = errors.New("the token has expired: get a new one")
+
+func (g *Guard) lookUp(ctx context.Context, token string) (grant, error) {
+	if token == "" {
+		return grant{}, errors.New("this cluster needs a token: send it as Authorization: Bearer TOKEN, or give --token")
+	}
+	if found, ok := g.tokens()[digestOf(token)]; ok {
+		return found, nil
+	}
+	if g.provider == nil || strings.HasPrefix(token, tokenPrefix) {
+		return grant{}, errors.New("this node does not know the token: it is mistyped or revoked, or not in this node's --tokens file")
+	}
+	return g.provider.verify(ctx, token)
+}
+
+// tokenIn also takes the password of Basic authentication, which is all that a
+// browser can ask a person for. The user's name is ignored.
+func tokenIn(authorization string) string {
+	scheme, value, _ := strings.Cut(authorization, " ")
+	switch {
+	case strings.EqualFold(scheme, "Bearer"):
+		return value
+	case strings.EqualFold(scheme, "Basic"):
+		pair, _ := base64.StdEncoding.DecodeString(value)
+		_, password, _ := strings.Cut(string(pair), ":")
+		return password
+	}
+	return ""
+}
+
+// ParseRole reads the name of a role that a token can have.
+func ParseRole(name string) (api.Role, error) {
+	for role := api.RoleRead; role <= api.RoleAdmin; role++ {
+		if role.String() == name {
+			return role, nil
+		}
+	}
+	return 0, fmt.Errorf("the role is %q: it must be read, write or admin", name)
+}

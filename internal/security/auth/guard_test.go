@@ -1,0 +1,103 @@
+package auth
+
+import (
+	"encoding/base64"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/security/auth/authtest"
+)
+
+type claims = map[string]any
+
+func newGuard(t *testing.T, c Config) (judge func(authorization string) string) {
+	g, err := NewGuard(t.Context(), c, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	return func(authorization string) string {
+		if caller := g.Identify(t.Context(), authorization); caller.Doubt == nil {
+			return caller.Role.String()
+		} else {
+			return caller.Doubt.Code.String()
+		}
+	}
+}
+
+func TestAPITokens(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "tokens")
+	add := func(role api.Role, until time.Time) string {
+		token, err := AddToken(file, "test", role, until)
+		require.NoError(t, err)
+		return token
+	}
+	writer, lapsed := add(api.RoleWrite, time.Now().Add(time.Hour)), add(api.RoleAdmin, time.Now().Add(-time.Second))
+	judge := newGuard(t, Config{Tokens: file})
+	text, err := os.ReadFile(file)
+	require.NoError(t, err)
+	require.NotContains(t, string(text), writer)
+
+	require.Equal(t, "write", judge("Bearer "+writer))
+	require.Equal(t, "write", judge("basic "+base64.StdEncoding.EncodeToString([]byte("anybody:"+writer))))
+	for _, bad := range []string{"", "Bearer ", writer, "Bearer " + lapsed, "Bearer " + writer + "A", "Basic ?", "Bearer " + strings.Fields(string(text))[3]} {
+		require.Equal(t, "UNAUTHENTICATED", judge(bad), bad)
+	}
+
+	require.NoError(t, os.Remove(file))
+	reader := add(api.RoleRead, time.Time{})
+	require.Eventually(t, func() bool { return judge("Bearer "+reader) == "read" }, time.Minute, 20*time.Millisecond)
+	require.Equal(t, "UNAUTHENTICATED", judge("Bearer "+writer), "its line is gone")
+}
+
+func TestBadSettingsAreRefused(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "tokens")
+	refusal := func(c Config) error {
+		_, err := NewGuard(t.Context(), c, slog.New(slog.DiscardHandler))
+		return err
+	}
+	for line, want := range map[string]string{
+		"ci write never": "NAME ROLE EXPIRY HASH", "ci root never 00": "read, write or admin", "ci read soon 00": "the expiry", "ci read never 00": "SHA-256",
+	} {
+		require.NoError(t, os.WriteFile(file, []byte("# A comment.\n"+line), 0o600))
+		require.Regexp(t, "tokens:2: .*"+want, refusal(Config{Tokens: file}))
+	}
+	require.ErrorContains(t, refusal(Config{Issuer: "http://login.example.com", Audience: "a"}), "https://")
+	require.ErrorContains(t, refusal(Config{Issuer: "https://login.example.com"}), "--oidc-audience")
+}
+
+func TestOIDCTokens(t *testing.T) {
+	provider, impostor := authtest.Start(t, time.Hour), authtest.Start(t, time.Hour)
+	judge := newGuard(t, Config{Issuer: provider.URL, Audience: authtest.Audience, RolesClaim: "realm.roles"})
+	admin := claims{"roles": []string{"millrace:admin", "millrace:read"}}
+	unsigned := base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + strings.Split(provider.Sign(claims{"realm": admin}), ".")[1] + "."
+	for name, c := range map[string]struct{ token, want string }{
+		"a list":             {provider.Sign(claims{"realm": admin}), "admin"},
+		"a scope":            {provider.Sign(claims{"realm.roles": "openid millrace:write"}), "write"},
+		"others' roles":      {provider.Sign(claims{"realm.roles": "admin millrace:root", "roles": "millrace:admin"}), "anyone"},
+		"expired":            {provider.Sign(claims{"realm": admin, "exp": time.Now().Unix() - 1}), "UNAUTHENTICATED"},
+		"without an expiry":  {provider.Sign(claims{"realm": admin, "exp": nil}), "UNAUTHENTICATED"},
+		"another audience":   {provider.Sign(claims{"realm": admin, "aud": "billing"}), "UNAUTHENTICATED"},
+		"another issuer":     {provider.Sign(claims{"realm": admin, "iss": impostor.URL}), "UNAUTHENTICATED"},
+		"signed by a forger": {impostor.Sign(claims{"realm": admin, "iss": provider.URL}), "UNAUTHENTICATED"},
+		"not signed":         {unsigned, "UNAUTHENTICATED"},
+	} {
+		require.Equal(t, c.want, judge("Bearer "+c.token), name)
+	}
+}
+
+func TestAnOutageOfTheProviderIsNoVerdict(t *testing.T) {
+	provider := authtest.Start(t, time.Hour)
+	provider.Down.Store(true)
+	judge := newGuard(t, Config{Issuer: provider.URL, Audience: authtest.Audience, RolesClaim: "roles"})
+	reader := "Bearer " + provider.Sign(claims{"roles": "millrace:read"})
+	require.Equal(t, "UNAVAILABLE", judge(reader))
+	provider.Down.Store(false)
+	require.Equal(t, "read", judge(reader))
+	provider.Down.Store(true)
+	require.Equal(t, "write", judge("Bearer "+provider.Sign(claims{"roles": "millrace:write"})), "the key is known by now")
+}

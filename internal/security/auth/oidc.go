@@ -1,0 +1,162 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+const (
+	// rolePrefix keeps an "admin" of some other application from being one here.
+	rolePrefix      = "millrace:"
+	providerTimeout = 5 * time.Second
+	// maxVerified bounds the tokens whose signature need not be checked again.
+	maxVerified = 4096
+)
+
+var errProviderSilent = errors.New("the token cannot be checked now, because this node has no answer from the OIDC provider")
+
+// A provider checks the tokens of one issuer against the keys that it publishes.
+type provider struct {
+	Config
+	logger *slog.Logger
+	web    *http.Client
+	// pace holds back requests to the issuer, since any forged token prompts one.
+	pace *rate.Limiter
+	// silent says whether the last of them failed.
+	silent atomic.Bool
+
+	discovery singleflight.Group
+	verifier  atomic.Pointer[oidc.IDTokenVerifier]
+
+	mu       sync.Mutex
+	verified map[digest]grant
+}
+
+func newProvider(c Config, logger *slog.Logger) (*provider, error) {
+	issuer, err := url.Parse(c.Issuer)
+	switch {
+	case err != nil || issuer.Scheme != "https" && !(issuer.Scheme == "http" && IsLoopback(issuer.Hostname())):
+		return nil, fmt.Errorf("--oidc-issuer is %q: give an https:// URL", c.Issuer)
+	case c.Audience == "":
+		return nil, errors.New("--oidc-issuer needs --oidc-audience, or the tokens of every other application would be good here")
+	}
+	p := &provider{Config: c, logger: logger, pace: rate.NewLimiter(1, 4), verified: map[digest]grant{}}
+	p.web = &http.Client{Timeout: providerTimeout, Transport: p}
+	return p, nil
+}
+
+// IsLoopback reports whether a host can only be this machine.
+func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// RoundTrip carries the requests to the issuer.
+func (p *provider) RoundTrip(req *http.Request) (resp *http.Response, err error) {
+	if err = p.pace.Wait(req.Context()); err == nil {
+		resp, err = http.DefaultTransport.RoundTrip(req)
+	}
+	p.silent.Store(err != nil || resp.StatusCode >= http.StatusBadRequest)
+	return resp, err
+}
+
+func (p *provider) verify(ctx context.Context, token string) (grant, error) {
+	hash := digestOf(token)
+	p.mu.Lock()
+	g, known := p.verified[hash]
+	p.mu.Unlock()
+	if known {
+		return g, nil
+	}
+	g, err := p.check(ctx, token)
+	if err == nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if len(p.verified) == maxVerified {
+			clear(p.verified)
+		}
+		p.verified[hash] = g
+	}
+	return g, err
+}
+
+func (p *provider) check(ctx context.Context, token string) (grant, error) {
+	verifier, err := p.discover()
+	if err != nil {
+		return grant{}, errProviderSilent
+	}
+	genuine, err := verifier.Verify(ctx, token)
+	var claims map[string]any
+	if err == nil {
+		err = genuine.Claims(&claims)
+	}
+	switch _, expired := errors.AsType[*oidc.TokenExpiredError](err); {
+	case expired:
+		return grant{}, errExpired
+	case err != nil && p.silent.Load():
+		return grant{}, errProviderSilent
+	case err != nil:
+		return grant{}, fmt.Errorf("the token is not one of %s for %s: %w", p.Issuer, p.Audience, err)
+	}
+	return grant{strongestRole(claimAt(claims, p.RolesClaim)), genuine.Expiry}, nil
+}
+
+// discover asks the issuer where its keys are, until it has once answered.
+func (p *provider) discover() (*oidc.IDTokenVerifier, error) {
+	if verifier := p.verifier.Load(); verifier != nil {
+		return verifier, nil
+	}
+	_, err, _ := p.discovery.Do("", func() (any, error) {
+		found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), p.web), p.Issuer)
+		if err != nil {
+			p.logger.Error("cannot reach the OIDC provider; check --oidc-issuer", "error", err)
+			return nil, err
+		}
+		p.verifier.Store(found.Verifier(&oidc.Config{ClientID: p.Audience}))
+		return nil, nil
+	})
+	return p.verifier.Load(), err
+}
+
+// claimAt prefers a claim of that very name, since some are URLs with dots in them.
+func claimAt(claims map[string]any, path string) any {
+	if value, ok := claims[path]; ok {
+		return value
+	}
+	outer, rest, _ := strings.Cut(path, ".")
+	if inner, ok := claims[outer].(map[string]any); ok {
+		return claimAt(inner, rest)
+	}
+	return nil
+}
+
+// strongestRole reads a list of names, or names between spaces as in a scope.
+func strongestRole(claim any) api.Role {
+	strongest := api.RoleAnyone
+	switch claim := claim.(type) {
+	case []any:
+		for _, item := range claim {
+			strongest = max(strongest, strongestRole(item))
+		}
+	case string:
+		for word := range strings.FieldsSeq(claim) {
+			if name, ours := strings.CutPrefix(word, rolePrefix); ours {
+				role, _ := ParseRole(name)
+				strongest = max(strongest, role)
+			}
+		}
+	}
+	return strongest
+}

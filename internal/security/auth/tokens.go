@@ -1,0 +1,84 @@
+package auth
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+const (
+	// tokenPrefix lets a scanner for leaked secrets recognise one.
+	tokenPrefix = "millrace_"
+	never       = "never"
+)
+
+// A token is 130 random bits, so a fast hash without salt hides it well enough.
+type digest [sha256.Size]byte
+
+func digestOf(token string) digest { return sha256.Sum256([]byte(token)) }
+
+// AddToken makes a token and appends a line for it to file, which need not exist.
+// The line does not give the token away. A zero until means for ever.
+func AddToken(file, name string, role api.Role, until time.Time) (token string, err error) {
+	if name == "" || name[0] == '#' || strings.ContainsFunc(name, unicode.IsSpace) {
+		return "", fmt.Errorf("the token's name is %q: give one word", name)
+	}
+	expiry := never
+	if !until.IsZero() {
+		expiry = until.UTC().Format(time.RFC3339)
+	}
+	f, err := os.OpenFile(file, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return "", err
+	}
+	token = tokenPrefix + rand.Text()
+	_, err = fmt.Fprintf(f, "%s %s %s %x\n", name, role, expiry, digestOf(token))
+	return token, errors.Join(err, f.Close())
+}
+
+func readTokens(file string) (map[digest]grant, error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	tokens := map[digest]grant{}
+	for i, line := range strings.Split(string(text), "\n") {
+		fields := strings.Fields(line)
+		if len(fields) == 0 || fields[0][0] == '#' {
+			continue
+		}
+		hash, granted, err := parseToken(fields)
+		if err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", file, i+1, err)
+		}
+		tokens[hash] = granted
+	}
+	return tokens, nil
+}
+
+func parseToken(fields []string) (hash digest, g grant, err error) {
+	if len(fields) != 4 {
+		return hash, g, errors.New("a line must be NAME ROLE EXPIRY HASH, as `millrace token` writes it")
+	}
+	if g.role, err = ParseRole(fields[1]); err != nil {
+		return hash, g, err
+	}
+	if fields[2] != never {
+		if g.until, err = time.Parse(time.RFC3339, fields[2]); err != nil {
+			return hash, g, fmt.Errorf("the expiry must be %q or a time such as 2030-01-31T00:00:00Z", never)
+		}
+	}
+	decoded, err := hex.DecodeString(fields[3])
+	if err != nil || len(decoded) != len(hash) {
+		return hash, g, errors.New("the hash must be a token's SHA-256, in 64 hexadecimal digits")
+	}
+	return digest(decoded), g, nil
+}

@@ -1,0 +1,132 @@
+package shardhost
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/storage/store"
+)
+
+const (
+	// roundTrip is how long the rig takes at first to commit what is proposed.
+	roundTrip = 30 * time.Millisecond
+	// midnight is how long a parcel waits before it needs a job done.
+	midnight = time.Minute
+)
+
+// A rig is a leader's seat and node, on a clock that the test moves.
+type rig struct {
+	t       *testing.T
+	clock   *looptest.Manual
+	rows    *store.Store
+	steward *Steward
+
+	latency  time.Duration
+	commands [][]byte
+	replies  []replica.Reply
+	requests int
+
+	crowded          bool
+	bursts, expected int
+	supplied         map[string]bool
+}
+
+func newRig(t *testing.T) *rig {
+	rows, err := store.Open("shard", store.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, rows.Close()) })
+	r := &rig{t: t, clock: new(looptest.Manual), rows: rows, latency: roundTrip, supplied: map[string]bool{}}
+	r.steward, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Meter: new(Meter)})
+	require.NoError(t, err)
+	r.steward.Lead()
+	r.log(&record.Command{Model: &record.Model{
+		Definition: &api.Definition{Key: 1, ProcessId: "parcel", Version: 1},
+		Xml: bpmntest.Sketch("parcel", `
+			midnight: intermediateCatchEvent; duration PT1M
+			release: serviceTask; job release
+			start -> midnight -> release`),
+	}})
+	return r
+}
+
+func (r *rig) log(cmd *record.Command) {
+	command, _ := cmd.MarshalVT()
+	r.Propose(command, func(reply *wire.Reply) { require.Equal(r.t, api.Code_OK, reply.Response.Code, reply.Response.Detail) })
+}
+
+// store starts parcels in one commit, so that their timers are due at one instant.
+func (r *rig) store(parcels int) {
+	for range parcels {
+		r.requests++
+		start := &api.Request{RequestId: fmt.Sprint(r.requests), Op: &api.Request_Start{Start: &api.Start{Variables: []byte("{}")}}}
+		r.log(&record.Command{Request: start, Fingerprint: 1, Definitions: []uint64{1}})
+	}
+	r.clock.Advance(roundTrip)
+}
+
+// work takes all the jobs that are on offer, every millisecond for a while, and returns how many there were.
+func (r *rig) work(span time.Duration) (jobs int) {
+	body, _ := (&wire.Lease{Activate: &api.ActivateJobs{Type: "release", MaxJobs: 256, Timeout: time.Hour.Milliseconds()}}).MarshalVT()
+	for range span / time.Millisecond {
+		for r.clock.Advance(time.Millisecond); r.supplied["release"]; {
+			r.steward.Query(&wire.Call{Kind: wire.Call_LEASE, Body: body}, func(reply *wire.Reply) { jobs += len(reply.Response.GetJobs().Jobs) })
+		}
+	}
+	return jobs
+}
+
+func (r *rig) timersLeft() bool { return r.steward.shard.Backlog().NextTimer != shard.Never }
+
+func (r *rig) Propose(command []byte, reply replica.Reply) {
+	if r.commands == nil {
+		r.clock.After(r.latency, r.commit)
+	}
+	r.commands = append(r.commands, command)
+	r.replies = append(r.replies, func(answer *wire.Reply) { r.clock.Post(func() { reply(answer) }) })
+}
+
+func (r *rig) commit() {
+	commands, replies := r.commands, r.replies
+	r.commands, r.replies = nil, nil
+	r.steward.Apply(replica.Stamp{Earliest: r.Now(), Latest: r.Now()}, commands, replies)
+}
+
+func (r *rig) Loop() loop.Loop            { return r.clock }
+func (r *rig) Store() *store.Store        { return r.rows }
+func (r *rig) Now() int64                 { return r.clock.Wall().UnixMilli() }
+func (r *rig) Crowded() bool              { return r.crowded }
+func (r *rig) ReportBurst()               { r.bursts++ }
+func (*rig) Behaviour() uint32            { return record.Behaviour }
+func (*rig) BackedUp() bool               { return false }
+func (*rig) NearlyFull() bool             { return false }
+func (*rig) Breathe()                     {}
+func (*rig) ReportLateness(time.Duration) {}
+
+func (*rig) Owner(uint32) keys.Range { return keys.Range{Last: keys.Slots - 1} }
+
+func (r *rig) Deliver(uint32, *record.Binding, []byte, func(*record.Receipt, Outcome)) {
+	r.t.Error("a shard that has every slot has sent mail")
+}
+
+func (*rig) Schedules(keys.Range, uint64) ([]*record.Schedule, uint64) { return nil, 0 }
+
+func (*rig) StartEvents(keys.Range, uint64) *record.StartEvents { return nil }
+
+func (*rig) Model(uint64) *record.Model { return nil }
+
+func (r *rig) Expect(bytes int) { r.expected += bytes }
+
+func (r *rig) Supply(_ uint64, jobType string, available bool) { r.supplied[jobType] = available }

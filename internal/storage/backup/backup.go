@@ -1,0 +1,142 @@
+// Package backup is how a backup lies on a disk: a folder with one file for the
+// catalog, and one part for each shard. There is no list of the parts, which somebody
+// would have to write last. A backup is whole if they cover every slot.
+//
+// replica/cut.go says why the parts fit together.
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+const (
+	catalogName = "catalog"
+	partLayout  = "slots-%06d-%06d"
+)
+
+// A Folder is where one backup is.
+type Folder struct {
+	FS  vfs.FS
+	Dir string
+	// Name is the backup's, whatever Dir is called.
+	Name string
+}
+
+// In returns where a cluster puts one of its backups under root.
+func In(fs vfs.FS, root string, cluster, id uint64) Folder {
+	name := fmt.Sprintf("%016x-%06d", cluster, id)
+	return Folder{fs, fs.PathJoin(root, name), name}
+}
+
+func partName(slots keys.Range) string { return fmt.Sprintf(partLayout, slots.First, slots.Last) }
+
+// WriteCatalog saves the catalog's history, on behalf of a node.
+func (f Folder) WriteCatalog(changes []*record.Change, node uint64) error {
+	w, err := create(f.FS, f.Dir, catalogName, f.Name, node)
+	if err != nil {
+		return err
+	}
+	for _, change := range changes {
+		data, _ := change.MarshalVT()
+		if err := w.Add(data); err != nil {
+			w.Abort()
+			return err
+		}
+	}
+	return w.Finish()
+}
+
+// CreatePart begins the file of a shard, whose records are the chunks of a store's export.
+func (f Folder) CreatePart(slots keys.Range, node uint64) (*Writer, error) {
+	return create(f.FS, f.Dir, partName(slots), f.Name+" "+partName(slots), node)
+}
+
+// OpenPart refuses a file that was made for other slots or another backup.
+func (f Folder) OpenPart(slots keys.Range) (*Reader, error) {
+	r, label, err := open(f.FS, f.FS.PathJoin(f.Dir, partName(slots)))
+	if want := f.Name + " " + partName(slots); err == nil && label != want {
+		r.Close()
+		return nil, fmt.Errorf("%s holds %q, not %q: do not mix backups", r.path, label, want)
+	}
+	return r, err
+}
+
+// A Backup is a Folder that has all its files.
+type Backup struct {
+	Folder
+	Changes []*record.Change
+	// Parts are in order of slot.
+	Parts []keys.Range
+}
+
+// Open reads the catalog in dir, and makes sure that no part is missing.
+func Open(fs vfs.FS, dir string) (*Backup, error) {
+	r, name, err := open(fs, fs.PathJoin(dir, catalogName))
+	if err != nil {
+		return nil, fmt.Errorf("%s is no whole backup: %w", dir, err)
+	}
+	b := &Backup{Folder: Folder{fs, dir, name}}
+	if err := r.each(func(data []byte) error {
+		b.Changes = append(b.Changes, new(record.Change))
+		return b.Changes[len(b.Changes)-1].UnmarshalVT(data)
+	}); err != nil {
+		return nil, err
+	}
+	return b, b.findParts()
+}
+
+func (b *Backup) findParts() error {
+	names, err := b.FS.List(b.Dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	var next uint32
+	for _, name := range names {
+		var part keys.Range
+		if _, err := fmt.Sscanf(name, partLayout, &part.First, &part.Last); err == nil && name == partName(part) && part.First == next {
+			b.Parts, next = append(b.Parts, part), part.Last+1
+		}
+	}
+	if next != keys.Slots {
+		return fmt.Errorf("%s has no part that begins with slot %d: the backup failed, or that file is still in another node's --backup-dir", b.Dir, next)
+	}
+	return nil
+}
+
+// Verify reads every part to its end.
+func (b *Backup) Verify() error {
+	var all error
+	for _, slots := range b.Parts {
+		r, err := b.OpenPart(slots)
+		if err == nil {
+			err = r.each(func([]byte) error { return nil })
+		}
+		all = errors.Join(all, err)
+	}
+	return all
+}
+
+// each visits the remaining records, and closes the file.
+func (r *Reader) each(visit func(data []byte) error) error {
+	defer r.Close()
+	for {
+		data, err := r.Next()
+		if err == io.EOF {
+			return nil
+		} else if err == nil {
+			err = visit(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+var halves = []keys.Range{{Last: 99}, {First: 100, Last: keys.Slots - 1}}
+
+func write(t *testing.T, id uint64) Folder {
+	f := In(vfs.Default, t.TempDir(), 7, id)
+	require.NoError(t, f.WriteCatalog([]*record.Change{{Cluster: 7}, {}}, 1))
+	for _, slots := range halves {
+		w, err := f.CreatePart(slots, 1)
+		require.NoError(t, err)
+		require.NoError(t, w.Add([]byte("rows")))
+		require.NoError(t, w.Finish())
+	}
+	return f
+}
+
+func verify(f Folder) error {
+	b, err := Open(f.FS, f.Dir)
+	if err != nil {
+		return err
+	}
+	return b.Verify()
+}
+
+func TestABackupIsWholeOnlyWithEveryPart(t *testing.T) {
+	f, other := write(t, 1), write(t, 2)
+	b, err := Open(f.FS, f.Dir)
+	require.NoError(t, err)
+	require.NoError(t, b.Verify())
+	require.Equal(t, halves, b.Parts)
+	require.Len(t, b.Changes, 2)
+
+	last := partName(halves[1])
+	require.NoError(t, os.Rename(filepath.Join(other.Dir, last), filepath.Join(f.Dir, last)))
+	require.ErrorContains(t, verify(f), "do not mix backups")
+
+	unfinished, err := other.CreatePart(halves[1], 1)
+	require.NoError(t, err)
+	defer unfinished.Abort()
+	require.ErrorContains(t, verify(other), "no part that begins with slot 100")
+}
+
+func TestAnyDamageIsNoticed(t *testing.T) {
+	f := write(t, 1)
+	for _, name := range []string{catalogName, partName(halves[0])} {
+		path := filepath.Join(f.Dir, name)
+		sound, err := os.ReadFile(path)
+		require.NoError(t, err)
+		with := func(content []byte) error {
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+			return verify(f)
+		}
+		for at := range sound {
+			flipped := bytes.Clone(sound)
+			flipped[at] ^= 2
+			require.Error(t, with(flipped), "byte %d of %s is flipped", at, name)
+			require.Error(t, with(sound[:at]), "%s ends at byte %d", name, at)
+			require.Error(t, with(append(bytes.Clone(sound[:at]), make([]byte, len(sound)-at)...)), "%s is zero from byte %d", name, at)
+			if at == len(magic) {
+				require.ErrorContains(t, with(flipped), "is in format 3 and this build knows only 1")
+			}
+		}
+		require.NoError(t, with(sound))
+	}
+}

@@ -1,0 +1,155 @@
+package backup
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
+
+	"github.com/millrace-io/millrace/internal/storage/folder"
+)
+
+// A file of a backup is laid out as
+//
+//	| magic | format: 1 | record | record | … | trailer |
+//
+// where a record is its length and CRC-32C, 4 bytes each, and then data packed with S2.
+// The first record is a label: what the file belongs to, and which part it is.
+const (
+	magic  = "millrace backup\n"
+	format = 1
+	// trailer is not all zeros, as the end of a file may be after a crash.
+	trailer = "\x00\x00\x00\x00end\n"
+
+	recordHeaderBytes = 8
+	// maxRecord keeps a damaged length from claiming all memory.
+	maxRecord = 64 << 20
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A Writer makes one file, which has its name only once it is whole and durable.
+type Writer struct {
+	fs          vfs.FS
+	file        vfs.File
+	draft, path string
+	// Bytes is the size of the file so far.
+	Bytes uint64
+}
+
+// create takes the writer's node, since two replicas may write one part to a shared folder.
+func create(fs vfs.FS, dir, name, label string, node uint64) (w *Writer, err error) {
+	w = &Writer{fs: fs, path: fs.PathJoin(dir, name), draft: fs.PathJoin(dir, fmt.Sprintf(".%s.node-%d", name, node))}
+	if err := folder.Make(fs, dir); err != nil {
+		return nil, err
+	}
+	if w.file, err = fs.Create(w.draft, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(w.write(append([]byte(magic), format)), w.Add([]byte(label))); err != nil {
+		w.Abort()
+		return nil, err
+	}
+	return w, nil
+}
+
+// Add appends a record.
+func (w *Writer) Add(data []byte) error {
+	packed := s2.Encode(nil, data)
+	header := binary.BigEndian.AppendUint32(nil, uint32(len(packed)))
+	header = binary.BigEndian.AppendUint32(header, crc32.Checksum(packed, castagnoli))
+	return w.write(append(header, packed...))
+}
+
+func (w *Writer) write(data []byte) error {
+	n, err := w.file.Write(data)
+	w.Bytes += uint64(n)
+	return err
+}
+
+// Finish ends the file and names it. After an error nothing is left of it.
+func (w *Writer) Finish() error {
+	err := errors.Join(w.write([]byte(trailer)), w.file.Sync(), w.file.Close())
+	if err == nil {
+		err = w.fs.Rename(w.draft, w.path)
+	}
+	if err != nil {
+		_ = w.fs.Remove(w.draft) // A draft that stays is never read.
+		return err
+	}
+	return folder.Sync(w.fs, w.fs.PathDir(w.path))
+}
+
+// Abort removes what was written, if it can.
+func (w *Writer) Abort() {
+	_ = w.file.Close()
+	_ = w.fs.Remove(w.draft)
+}
+
+// A Reader gives back the records of a file.
+type Reader struct {
+	file vfs.File
+	path string
+}
+
+func open(fs vfs.FS, path string) (r *Reader, label string, err error) {
+	r = &Reader{path: path}
+	if r.file, err = fs.Open(path); err != nil {
+		return nil, "", err
+	}
+	var first []byte
+	if err = r.checkFormat(); err == nil {
+		first, err = r.Next()
+	}
+	if err != nil {
+		r.Close()
+		return nil, "", err
+	}
+	return r, string(first), nil
+}
+
+func (r *Reader) checkFormat() error {
+	head := make([]byte, len(magic)+1)
+	if _, err := io.ReadFull(r.file, head); err != nil || string(head[:len(magic)]) != magic {
+		return fmt.Errorf("%s is not a file of a Millrace backup", r.path)
+	}
+	if found := head[len(magic)]; found != format {
+		return fmt.Errorf("%s is in format %d and this build knows only %d: use the build that wrote it, or a newer one", r.path, found, format)
+	}
+	return nil
+}
+
+// Next returns the next record, or io.EOF after the last.
+func (r *Reader) Next() ([]byte, error) {
+	var header [recordHeaderBytes]byte
+	if _, err := io.ReadFull(r.file, header[:]); err != nil {
+		return nil, r.damaged(err)
+	}
+	if string(header[:]) == trailer {
+		return nil, io.EOF
+	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size == 0 || size > maxRecord {
+		return nil, r.damaged(fmt.Errorf("a record of %d bytes", size))
+	}
+	packed := make([]byte, size)
+	if _, err := io.ReadFull(r.file, packed); err != nil {
+		return nil, r.damaged(err)
+	}
+	if crc32.Checksum(packed, castagnoli) != binary.BigEndian.Uint32(header[4:]) {
+		return nil, r.damaged(errors.New("wrong checksum"))
+	}
+	return s2.Decode(nil, packed)
+}
+
+// damaged does not wrap its cause, which may be io.EOF.
+func (r *Reader) damaged(cause error) error {
+	return fmt.Errorf("%s is damaged or cut short (%v): copy it again, or use another backup", r.path, cause)
+}
+
+// Close releases the file.
+func (r *Reader) Close() { _ = r.file.Close() }

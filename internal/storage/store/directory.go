@@ -1,0 +1,161 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/storage/folder"
+)
+
+// The directories that may lie beside a store's.
+const (
+	importSuffix   = ".import"   // a snapshot being received
+	replacedSuffix = ".replaced" // the old store, while an import takes its place
+	damagedSuffix  = ".damaged"  // the last store discarded, kept for a post-mortem
+)
+
+const (
+	formatVersion = 1
+	formatFile    = "FORMAT"
+	formatLayout  = "millrace store %d %x\n"
+	lockFile      = "LOCK" // Pebble's
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// formatText has a checksum so that a flipped bit cannot pass for a newer format.
+func formatText(version int) string {
+	return fmt.Sprintf(formatLayout, version, crc32.Checksum(fmt.Append(nil, version), castagnoli))
+}
+
+// checkFormat reports whether dir holds a store. The format file is the last
+// step of creating one and comes before any row, so without it dir is either
+// half created, and is emptied, or damaged.
+func checkFormat(files vfs.FS, dir string) (exists bool, err error) {
+	file, err := files.Open(files.PathJoin(dir, formatFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, clearHalfCreated(files, dir)
+	}
+	if err != nil {
+		return false, err
+	}
+	text, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return false, err
+	}
+	var version, sum int
+	if _, err := fmt.Sscanf(string(text), formatLayout, &version, &sum); err != nil || string(text) != formatText(version) {
+		return false, corrupt(fmt.Errorf("its %s file is unreadable", formatFile))
+	}
+	if version > formatVersion {
+		return false, fmt.Errorf("format %d is beyond %d: %w", version, formatVersion, ErrFormat)
+	}
+	return true, nil
+}
+
+func clearHalfCreated(files vfs.FS, dir string) error {
+	names, err := files.List(dir)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(names, withSuffix(".sst")) {
+		return corrupt(fmt.Errorf("its %s file is missing", formatFile))
+	}
+	// An import writes its parts before it creates the store.
+	return removeFiles(files, dir, func(name string) bool {
+		return name != lockFile && !strings.HasSuffix(name, partSuffix)
+	})
+}
+
+func withSuffix(suffix string) func(name string) bool {
+	return func(name string) bool { return strings.HasSuffix(name, suffix) }
+}
+
+func removeFiles(files vfs.FS, dir string, unwanted func(name string) bool) error {
+	names, err := files.List(dir)
+	for _, name := range names {
+		if err == nil && unwanted(name) {
+			err = files.Remove(files.PathJoin(dir, name))
+		}
+	}
+	return err
+}
+
+func writeFormat(files vfs.FS, dir string) error {
+	path := files.PathJoin(dir, formatFile)
+	file, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte(formatText(formatVersion)))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return rename(files, path+".new", path)
+}
+
+// settle undoes or completes an Install that was interrupted, and removes what
+// imports have left behind.
+func settle(files vfs.FS, dir string) error {
+	_, err := files.Stat(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = rename(files, dir+replacedSuffix, dir); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	}
+	if err == nil {
+		// A crash must not undo the rename that made the old store dispensable.
+		err = folder.Make(files, dir)
+	}
+	if err == nil {
+		err = errors.Join(files.RemoveAll(dir+replacedSuffix), files.RemoveAll(dir+importSuffix))
+	}
+	if err != nil {
+		return fmt.Errorf("prepare store %s: %w", dir, err)
+	}
+	return nil
+}
+
+// Discard moves the closed store in dir aside, in place of the one discarded
+// before it, so that Open starts blank.
+func Discard(dir string, opts Options) error {
+	files := opts.withDefaults().FS
+	err := settle(files, dir)
+	if err == nil {
+		err = moveAside(files, dir, damagedSuffix)
+	}
+	if err != nil {
+		return fmt.Errorf("discard store %s: %w", dir, err)
+	}
+	return nil
+}
+
+// moveAside renames dir, if it exists, over whatever has the suffix.
+func moveAside(files vfs.FS, dir, suffix string) error {
+	if _, err := files.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := files.RemoveAll(dir + suffix); err != nil {
+		return err
+	}
+	// Had an earlier removal beside dir not lasted, a crash could revive a store.
+	if err := folder.Sync(files, files.PathDir(dir)); err != nil {
+		return err
+	}
+	return rename(files, dir, dir+suffix)
+}
+
+// rename durably renames within one directory.
+func rename(files vfs.FS, from, to string) error {
+	if err := files.Rename(from, to); err != nil {
+		return err
+	}
+	return folder.Sync(files, files.PathDir(to))
+}

@@ -1,0 +1,140 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/millrace-io/millrace/internal/storage/folder"
+)
+
+// An Import builds a store from an Export's chunks, beside the store that it
+// is to replace. Its methods may be called from any goroutine.
+type Import struct {
+	dir     string
+	staging string
+	opts    Options
+
+	mu      sync.Mutex
+	stage   importStage
+	parts   *parts
+	chunks  uint32
+	at      Position // of the export that the chunks come from
+	lastKey []byte
+}
+
+type importStage string
+
+const (
+	receiving importStage = "still receiving"
+	received  importStage = "fully received"
+	sealed    importStage = "sealed"
+	ended     importStage = "over"
+)
+
+// NewImport begins an import, and clears what any earlier one has staged.
+func NewImport(dir string, opts Options) (*Import, error) {
+	i := &Import{dir: dir, staging: dir + importSuffix, opts: opts.withDefaults(), stage: receiving}
+	i.parts = newParts(i.opts.FS, i.staging, func() {}) // A replica that waits for its rows has nothing more urgent.
+	if err := i.step("begin", receiving, i.clearStaging); err != nil {
+		return nil, err
+	}
+	return i, nil
+}
+
+func (i *Import) clearStaging() error {
+	if err := i.opts.FS.RemoveAll(i.staging); err != nil {
+		return err
+	}
+	return folder.Make(i.opts.FS, i.staging)
+}
+
+func (i *Import) step(verb string, from importStage, work func() error) (err error) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.stage == from {
+		err = work()
+	} else {
+		err = fmt.Errorf("it is %s", i.stage)
+	}
+	if err != nil {
+		return fmt.Errorf("%s the import into %s: %w", verb, i.dir, err)
+	}
+	return nil
+}
+
+// Add takes the next chunk. One that is damaged or out of turn changes nothing.
+func (i *Import) Add(chunk []byte) error {
+	return i.step("add to", receiving, func() error {
+		h, rows, err := openChunk(chunk)
+		if err != nil {
+			return err
+		}
+		if h.number != i.chunks || i.chunks > 0 && h.at != i.at {
+			return fmt.Errorf("got chunk %d of %v, not chunk %d of %v", h.number, h.at, i.chunks, i.at)
+		}
+		if _, err := eachRow(rows, i.lastKey, func(_, _ []byte) {}); err != nil {
+			return err
+		}
+		lastKey, err := eachRow(rows, i.lastKey, i.addRow)
+		i.chunks, i.at, i.lastKey = i.chunks+1, h.at, bytes.Clone(lastKey)
+		if h.last {
+			i.stage = received
+		}
+		return errors.Join(err, i.parts.err)
+	})
+}
+
+// addRow ends a file with a big table, so that the rows appended to the table
+// later do not fall within it.
+func (i *Import) addRow(key, value []byte) {
+	if i.parts.bytes >= ownFileBytes && key[0] != i.lastKey[0] {
+		i.parts.cut()
+	}
+	i.parts.add(key, value)
+	i.lastKey = key
+}
+
+// Seal makes the received rows durable, as the state at the given position.
+// After an error, Abort.
+func (i *Import) Seal(at Position) error {
+	return i.step("seal", received, func() error {
+		d, err := openDisk(i.staging, i.opts)
+		if err != nil {
+			return err
+		}
+		if err = errors.Join(d.ingest(i.parts, at), d.close()); err != nil {
+			i.parts.err = err // A second attempt could not know what the first did.
+			return err
+		}
+		i.stage = sealed
+		return nil
+	})
+}
+
+// Install replaces the store, which must be closed, by the sealed import. After
+// a crash or an error, Open finds either the whole old store or the whole new.
+func (i *Import) Install() error {
+	return i.step("install", sealed, func() error {
+		i.stage = ended
+		if err := moveAside(i.opts.FS, i.dir, replacedSuffix); err != nil {
+			return err
+		}
+		return rename(i.opts.FS, i.staging, i.dir) // Open removes the old store.
+	})
+}
+
+// Abort removes what was staged. After Install it does nothing.
+func (i *Import) Abort() {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.stage == ended {
+		return
+	}
+	i.stage = ended
+	i.parts.cut()
+	if err := i.opts.FS.RemoveAll(i.staging); err != nil {
+		i.opts.Logger.Warn("store: an aborted import stays until the next one", "dir", i.staging, "error", err)
+	}
+}

@@ -1,0 +1,81 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/security/login"
+)
+
+// The protocols over which the measured requests can travel.
+const (
+	Stream = "stream"
+	REST   = "rest"
+)
+
+// Config is what the flags of the bench command say.
+type Config struct {
+	// Addresses are the HTTP addresses of a running cluster. Without any, the
+	// benchmark starts Nodes of its own, in Dir or else a temporary folder.
+	Addresses []string
+	Nodes     int
+	Dir       string
+	// Binary is the build that those nodes run; by default, this one.
+	Binary string
+	// Login is for a running cluster. Secure gives its own nodes TLS and tokens.
+	Login  login.Flags
+	Secure bool
+	// CPUs are the cores that the generator and its own nodes may use; by
+	// default, all. Unpinned lets them share those cores.
+	CPUs     []int
+	Unpinned bool
+	// ServerCores counts the cores of a running cluster, which it cannot be asked.
+	ServerCores int
+	Protocol    string
+
+	// Rate is offered by all generators together. Zero searches for the score.
+	Rate     float64
+	Duration time.Duration
+	// Guess is a rate near the score's, for a search to begin from.
+	Guess float64
+	// Residents is for each node.
+	Residents int
+	Seed      uint64
+	// Timers is the size of a storm, and Subscribers that of a signal.
+	Timers, Subscribers int
+
+	// This is generator number Generator, from zero, of Generators.
+	Generator, Generators int
+	// Meet is where the first of them listens for the others.
+	Meet string
+	// StartAt is when the clock starts; by default, once loading is done.
+	StartAt time.Time
+
+	Progress io.Writer
+}
+
+func (c Config) validate() error {
+	several := c.Generators > 1
+	switch {
+	case c.Protocol != Stream && c.Protocol != REST:
+		return fmt.Errorf("--protocol is %s or %s, not %q", Stream, REST, c.Protocol)
+	case c.Duration <= 0:
+		return errors.New("--duration must be positive")
+	case c.Rate < 0 || c.Guess < 0 || c.Residents < 0 || c.Timers < 0 || c.Subscribers < 0:
+		return errors.New("--rate, --guess, --residents, --timers and --subscribers cannot be negative")
+	case c.Generator < 0 || c.Generator >= c.Generators:
+		return errors.New("--generator is i/n with i from 1 to n, such as 2/4")
+	case several && (len(c.Addresses) == 0 || c.Meet == "" && c.StartAt.IsZero()):
+		return errors.New("several generators need --address, and the same --meet or --start-at")
+	case c.Rate == 0 && !c.StartAt.IsZero():
+		return errors.New("a search cannot begin at a set time: give --rate, or leave --start-at out")
+	}
+	return nil
+}
+
+// share is this generator's part of total.
+func (c Config) share(total int) int {
+	return (total + c.Generators - 1 - c.Generator) / c.Generators
+}

@@ -1,0 +1,160 @@
+// Package lint holds the rules of the architecture that a compiler cannot check.
+package lint
+
+import (
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const module = "github.com/millrace-io/millrace/"
+
+// layers lists the packages from the bottom up, without "internal/". A package
+// may import those on earlier lines only.
+var layers = [][]string{
+	{"gateway/console", "storage/folder", "platform/nap", "security/reload", "raft/recovery", "security/auth/authtest"},
+	{"schema/api", "security/certs", "schema/keys", "model/variables", "model/feel", "platform/loop", "transport/tcp", "raft/wal", "storage/store", "examples/models", "model/bpmn/bpmntest", "model/dmn/dmntest"},
+	{"model/cycle", "gateway/tracing"},
+	{"schema/record", "security/auth", "gateway/serve", "model/bpmn", "model/dmn", "view/index", "view/search", "transport/mesh", "platform/loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
+	{"schema/wire", "storage/backup", "model/deployment", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
+	{"shard", "raft/replica", "security/login"},
+	{"view", "view/export", "transport/router"},
+	{"shardhost", "cluster/catalog"},
+	{"cluster/dispatch"},
+	{"engine"},
+	{"node"},
+	{"testing/localcluster", "testing/verify/record"},
+	{"testing/bench", "testing/demo", "testing/verify/check", "testing/verify/faults", "testing/verify/workload"},
+	{"testing/verify"},
+	{"testing/sim"},
+	{"examples/workers/go", "cmd/millrace"},
+}
+
+var (
+	// Every replica must get the same result from these, so they have no way out.
+	pure        = []string{"model/variables", "model/feel", "model/cycle", "model/bpmn", "model/dmn", "process", "shard", "view/index", "view/search", "view", "raft/recovery"}
+	impureRoots = []string{"os", "net", "syscall", "math/rand", "crypto/rand", "sync"}
+	// FEEL reuses machines and loads zones lazily, neither of which can change a result.
+	harmless = map[string][]string{"model/feel": {"sync.Pool", "sync.OnceValue", "sync.OnceValues"}}
+
+	// A seed must replay these, so their time and concurrency come from a loop.Runtime.
+	replayed = append([]string{"transport/mesh", "raft/replica", "transport/router", "cluster/catalog", "cluster/dispatch", "shardhost", "engine"}, pure...)
+	timely   = []string{
+		"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTicker", "time.NewTimer",
+		module + "internal/platform/nap.For", "context.WithTimeout", "context.WithDeadline", "context.AfterFunc", "sync.WaitGroup", "golang.org/x/sync/errgroup.Group",
+		"golang.org/x/sync/errgroup.WithContext",
+	}
+)
+
+func layerOf(pkg string) int {
+	pkg = strings.TrimPrefix(pkg, "internal/")
+	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, pkg) })
+}
+
+// A file is one source file, and the rules that it breaks.
+type file struct {
+	pkg     string
+	imports map[string]string
+	broken  []string
+}
+
+func check(t *testing.T, name string, source []byte) []string {
+	syntax, err := parser.ParseFile(token.NewFileSet(), name, source, parser.SkipObjectResolution)
+	require.NoError(t, err)
+	f := &file{pkg: strings.TrimPrefix(path.Dir(name), "internal/"), imports: map[string]string{}}
+	if layerOf(f.pkg) < 0 {
+		return []string{"its package is in no layer: add it to the list"}
+	}
+	for _, spec := range syntax.Imports {
+		f.checkImport(spec)
+	}
+	if slices.Contains(replayed, f.pkg) {
+		ast.Inspect(syntax, f.checkNode)
+	}
+	return f.broken
+}
+
+func (f *file) breaks(format string, args ...any) {
+	f.broken = append(f.broken, fmt.Sprintf(format, args...))
+}
+
+func (f *file) checkImport(spec *ast.ImportSpec) {
+	imported, _ := strconv.Unquote(spec.Path.Value)
+	if spec.Name != nil {
+		f.imports[spec.Name.Name] = imported
+	} else {
+		f.imports[path.Base(strings.TrimSuffix(imported, "/v2"))] = imported
+	}
+	if ours, ok := strings.CutPrefix(imported, module); ok && layerOf(ours) >= layerOf(f.pkg) {
+		f.breaks("imports %s, which is not below it", ours)
+	}
+}
+
+func (f *file) checkNode(node ast.Node) bool {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		f.breaks("starts a goroutine")
+	case *ast.SelectorExpr:
+		if qualifier, ok := node.X.(*ast.Ident); ok && f.imports[qualifier.Name] != "" {
+			f.checkUse(f.imports[qualifier.Name], node.Sel.Name)
+		}
+	}
+	return true
+}
+
+func (f *file) checkUse(imported, name string) {
+	use := imported + "." + name
+	impure := slices.ContainsFunc(impureRoots, func(root string) bool { return strings.HasPrefix(imported+"/", root+"/") })
+	if slices.Contains(timely, use) || impure && slices.Contains(pure, f.pkg) && !slices.Contains(harmless[f.pkg], use) {
+		f.breaks("uses %s", use)
+	}
+}
+
+func TestTheSourcesKeepTheRules(t *testing.T) {
+	root, seen := os.DirFS("../../.."), map[string]bool{}
+	require.NoError(t, fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && name != "." && (entry.Name()[0] == '.' || entry.Name() == "testdata" || entry.Name() == "node_modules"):
+			return fs.SkipDir
+		case !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go"):
+			return nil
+		}
+		source, err := fs.ReadFile(root, name)
+		for _, broken := range check(t, name, source) {
+			t.Errorf("%s: %s", name, broken)
+		}
+		seen[path.Dir(name)] = true
+		return err
+	}))
+	for _, pkg := range replayed {
+		require.True(t, seen["internal/"+pkg], "there are rules for %s, but no such package", pkg)
+	}
+}
+
+func TestEachRuleCanBeBroken(t *testing.T) {
+	for _, c := range []struct{ pkg, source, want string }{
+		{"unheard-of", ``, "its package is in no layer: add it to the list"},
+		{"shard", `import _ "` + module + `internal/engine"`, "imports internal/engine, which is not below it"},
+		{"shard", `import _ "` + module + `internal/raft/replica"`, "imports internal/raft/replica, which is not below it"},
+		{"shard", `import "math/rand/v2"; var _ = rand.Int()`, "uses math/rand/v2.Int"},
+		{"view", `import "sync"; var _ sync.Pool`, "uses sync.Pool"},
+		{"model/feel", `import "sync"; var _ sync.Mutex`, "uses sync.Mutex"},
+		{"model/bpmn", `import "os"; var _ = os.Getenv("")`, "uses os.Getenv"},
+		{"transport/router", `import clock "time"; var _ = clock.Now`, "uses time.Now"},
+		{"engine", `func f() { go f() }`, "starts a goroutine"},
+	} {
+		require.Equal(t, []string{c.want}, check(t, "internal/"+c.pkg+"/a.go", []byte("package a; "+c.source)))
+	}
+}

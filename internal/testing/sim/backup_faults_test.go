@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/storage/backup"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// beginWithout begins a backup while one node's disk for backups hangs.
+func (w *world) beginWithout(hung *node, d time.Duration) uint64 {
+	hung.process.archiveLoop().stall(d)
+	_, response := w.exchange(w.others(hung)[0], &api.Request{Op: &api.Request_BeginBackup{BeginBackup: new(api.BeginBackup)}})
+	w.must(response.Code == api.Code_OK, "a backup got %v", response)
+	w.sleep(2 * time.Second)
+	b := w.readBackup(response.Key).GetBackup()
+	w.must(b.ShardsDone < b.Shards && b.Failure == "", "the hung node leads no shard: %v", b)
+	return response.Key
+}
+
+func TestABackupOutlivesALeader(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "killed", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 3), func(w *world) {
+			w.startWaiters()
+			id := w.beginWithout(w.nodes[0], time.Hour)
+			defer w.stop(record.Kill, w.nodes[0])()
+			b := w.awaitBackup(id)
+			w.must(b.Failure == "", "the next leader did not write its part: %s", b.Failure)
+		})
+	})
+}
+
+func TestABackupThatCannotEndFailsAndHindersNoOther(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "hung", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 3), func(w *world) {
+			b := w.awaitBackup(w.beginWithout(w.nodes[0], 70*time.Second))
+			w.must(strings.Contains(b.Failure, "stuck"), "the backup ended as %v", b)
+			w.sleep(15 * time.Second)
+
+			overtaken := w.beginWithout(w.nodes[0], 10*time.Second)
+			b = w.awaitBackup(w.beginBackup())
+			w.must(b.Failure == "" && w.readBackup(overtaken).Code == api.Code_INVALID_STATE, "the later backup ended as %v", b)
+			w.must(w.readBackup(b.Id+1).Code == api.Code_NOT_FOUND, "a backup that never began has a state")
+		})
+	})
+}
+
+func TestADamagedPartIsNeverServed(t *testing.T) {
+	t.Parallel()
+	p, name := reliablePlan(1, 3), ""
+	mustHold(t, p, func(w *world) {
+		w.startWaiters()
+		name = w.awaitBackup(w.beginBackup()).Name
+	})
+	p.restore = backupDir + "/" + name
+	b, err := backup.Open(p.archive, p.restore)
+	require.NoError(t, err)
+	files, err := p.archive.List(b.Dir)
+	require.NoError(t, err)
+	part, err := p.archive.OpenReadWrite(b.Dir+"/"+slices.Max(files), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = part.WriteAt([]byte("rot"), 200)
+	require.NoError(t, errors.Join(err, part.Close()))
+
+	require.Empty(t, simulate(t, p, logs(), func(w *world) {
+		w.sleep(time.Minute)
+		for _, n := range w.nodes {
+			health, _ := n.health()
+			w.must(strings.Contains(health.Trouble, "shard 3: waits for its rows"), "%s says %q", n, health.Trouble)
+		}
+	}).failures)
+}

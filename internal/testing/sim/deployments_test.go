@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// An outpost is a cell that has no part in the catalog.
+type outpost struct {
+	keepers, cell []*node
+	// older is the first node's data from before the second version.
+	older *inode
+}
+
+// newOutpost deploys a first version, which all nodes get.
+func (w *world) newOutpost() outpost {
+	keepers := w.groups()[0].nodes
+	at := slices.IndexFunc(w.groups(), func(g group) bool { return len(w.others(slices.Concat(keepers, g.nodes)...)) == len(w.nodes)-6 })
+	w.must(at >= 0, "every cell has a part in the catalog")
+	o := outpost{keepers: keepers, cell: w.groups()[at].nodes}
+	w.revise(keepers[0], 1)
+	o.older = o.cell[0].backUp()
+	return o
+}
+
+func (w *world) revise(via *node, revision int) *record.Call {
+	c := w.call(via, w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: revision}))
+	w.must(c.OK(), "a deployment got %s", c.Exchange)
+	return c
+}
+
+func (w *world) stopAll(kind record.Kind, nodes ...*node) (restart func()) {
+	var restarts []func()
+	for _, n := range nodes {
+		restarts = append(restarts, w.stop(kind, n))
+	}
+	return func() {
+		for _, restart := range restarts {
+			restart()
+		}
+	}
+}
+
+// comeBack restarts a node with other data, or with none.
+func (w *world) comeBack(stop record.Kind, n *node, data *inode) {
+	kind := record.Rollback
+	if data == nil {
+		kind = record.Wipe
+	}
+	defer w.stop(stop, n)()
+	defer w.logFault(kind, "", []*node{n}, nil)()
+	n.disk.replace(dataDir, data)
+}
+
+// startRevised sends enough starts for some to meet a live shard, and returns those that did.
+func (w *world) startRevised(via *node) (started []*record.Call) {
+	all(w, make([]int, 30), func(int) {
+		if c := w.call(via, w.identify(record.Request{Op: record.Start, Process: revised})); c.OK() {
+			started = append(started, c)
+		}
+	})
+	return started
+}
+
+// Only the catalog's nodes, X and perhaps one of X's cell have the second version. X forgets
+// it, and all that it then hears from have never had it.
+func TestAForgetfulNodeDoesNotBelieveStalePeers(t *testing.T) {
+	t.Parallel()
+	for _, stop := range []record.Kind{record.Kill, record.Reboot} {
+		for _, disk := range []record.Kind{record.Wipe, record.Rollback} {
+			for reached := 1; reached <= 2; reached++ {
+				eachSeed(t, fmt.Sprint(stop, "-", disk, "-", reached), func(t *testing.T, seed uint64) {
+					p := reliablePlan(seed, 12)
+					p.joinList = p.size
+					mustHold(t, p, func(w *world) {
+						o := w.newOutpost()
+						x, restartStale := o.cell[0], w.stopAll(record.Kill, w.others(slices.Concat(o.keepers, o.cell[:reached])...)...)
+						deploy := w.revise(o.keepers[0], 2)
+						named := slices.Contains(deploy.Unreached, int(w.catalog().MemberAt(x.address).Id))
+						w.must(!named || reached == 1, "%s is named, though it and another of its cell were reached", x)
+
+						restartRest := w.stopAll(record.Kill, slices.Concat(o.keepers, o.cell[1:reached])...)
+						w.comeBack(stop, x, map[record.Kind]*inode{record.Rollback: o.older}[disk])
+						restartStale()
+						w.sleep(15 * time.Second)
+						for _, c := range w.startRevised(x) {
+							w.must(named || c.Version == deploy.Version, "%s started version %d", x, c.Version)
+						}
+						restartRest()
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestANodeThatCanKnowWhatIsDeployedStartsItWithoutTheCatalog(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*world, outpost) (end func()){
+		"restarted": func(w *world, o outpost) func() {
+			defer w.stop(record.Kill, o.cell[0])()
+			return w.stop(record.Kill, o.cell[1])
+		},
+		"restarted-older": func(w *world, o outpost) func() {
+			defer w.comeBack(record.Kill, o.cell[0], o.older)
+			return w.stop(record.Kill, o.cell[1])
+		},
+		"rebooted-and-trusted": func(w *world, o outpost) func() {
+			defer w.stop(record.Reboot, o.cell[0])()
+			return w.stop(record.Kill, o.cell[1])
+		},
+		"rebooted-older": func(w *world, o outpost) func() {
+			w.comeBack(record.Reboot, o.cell[0], o.older)
+			return func() {}
+		},
+		"blackout": func(w *world, o outpost) func() {
+			w.stopAll(record.Reboot, w.others(o.keepers...)...)()
+			return func() {}
+		},
+	} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			p := reliablePlan(seed, 12)
+			p.trustDisks = name == "rebooted-and-trusted"
+			mustHold(t, p, func(w *world) {
+				o := w.newOutpost()
+				deploy := w.revise(o.keepers[0], 2)
+				restartKeepers := w.stopAll(record.Kill, o.keepers...)
+				end := befall(w, o)
+				w.sleep(5 * time.Second)
+				started := w.startRevised(o.cell[0])
+				w.must(len(started) > 0 && started[0].Version == deploy.Version, "%s does not start the latest version", o.cell[0])
+				end()
+				restartKeepers()
+			})
+		})
+	}
+}

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// clientPatience is how long a client waits for an answer.
+const clientPatience = 20 * time.Second
+
+// statusOf gives each code the status by which the record knows it.
+var statusOf = map[api.Code]int{
+	api.Code_OK: http.StatusOK, api.Code_UNKNOWN: http.StatusGatewayTimeout, api.Code_NOT_FOUND: http.StatusNotFound,
+	api.Code_ALREADY_EXISTS: http.StatusConflict, api.Code_INVALID_STATE: http.StatusConflict,
+	api.Code_REQUEST_ID_REUSED:  http.StatusUnprocessableEntity,
+	api.Code_RESOURCE_EXHAUSTED: http.StatusServiceUnavailable, api.Code_UNAVAILABLE: http.StatusServiceUnavailable,
+}
+
+// exchange sends one request to one node. The response is nil if none came.
+func (w *world) exchange(to *node, req *api.Request) (record.Exchange, *api.Response) {
+	e := record.Exchange{Node: to.address, Sent: w.moment(), Status: record.NotSent}
+	w.sleep(w.between(10*time.Microsecond, w.linkLatency))
+	var response *api.Response
+	if to.process != nil {
+		e.Status, response = record.NoAnswer, to.process.submit(req)
+	}
+	w.sleep(w.between(10*time.Microsecond, w.linkLatency))
+	if e.Done = w.moment(); response != nil {
+		e.Status, e.Detail = cmp.Or(statusOf[response.Code], http.StatusBadRequest), response.Detail
+		encoded, _ := response.MarshalVT()
+		w.observe(encoded)
+	}
+	return e, response
+}
+
+func (p *process) submit(req *api.Request) *api.Response {
+	answered := false
+	response, inTime := await(&p.scheduler, clientPatience, func(give func(*api.Response)) {
+		p.mourners = append(p.mourners, func() { give(nil) })
+		p.door.Post(func() {
+			p.backend.Submit(context.Background(), req, func(response *api.Response) {
+				if answered {
+					p.failf("%s answered %v twice", p.node, req)
+				}
+				answered = true
+				give(response)
+			})
+		})
+	})
+	p.must(inTime || p.everPaused, "%s did not answer %v in %s", p.node, req, clientPatience)
+	return response
+}
+
+// ask sends a read through one node after another until the answer is conclusive.
+func (w *world) ask(req *api.Request) (record.Exchange, *api.Response) {
+	var response *api.Response
+	e := w.persist(func(via *node) (e record.Exchange) {
+		e, response = w.exchange(via, req)
+		return e
+	})
+	return e, response
+}
+
+// persist repeats an exchange until it is conclusive. No fault lasts, so one that
+// never is shows a cluster that has stopped for good.
+func (w *world) persist(try func(via *node) record.Exchange) record.Exchange {
+	const limit = 5 * time.Minute
+	for began, pause := w.now, 20*time.Millisecond; ; pause = min(2*pause, 2*time.Second) {
+		e := try(w.anyNode())
+		if e.Conclusive() {
+			return e
+		}
+		w.must(w.now-began < limit, "a request has had no conclusive answer for %s; the last was %s", limit, e)
+		w.sleep(w.between(pause/2, pause))
+	}
+}

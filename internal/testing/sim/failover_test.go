@@ -1,0 +1,255 @@
+package sim
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+func TestTimersAreOnTimeThroughAFailover(t *testing.T) {
+	t.Parallel()
+	// The trouble outlasts the 5 s that a timer has, for all the timers.
+	const timers, timerGap, trouble = 150, 40 * time.Millisecond, 14 * time.Second
+	for name, strike := range map[string]func(w *world, leader, follower *node){
+		"killed": func(w *world, leader, _ *node) {
+			leader.kill()
+			w.keepDown(record.Kill, "", leader, trouble)
+		},
+		"paused": func(w *world, leader, _ *node) { w.pause(leader, trouble) },
+		"deaf":   func(w *world, leader, _ *node) { w.block(record.OneWay, w.others(leader), []*node{leader}, trouble) },
+		"mute":   func(w *world, leader, _ *node) { w.block(record.OneWay, []*node{leader}, w.others(leader), trouble) },
+		"one-follower": func(w *world, leader, other *node) {
+			w.block(record.Partition, []*node{leader}, []*node{other}, trouble)
+		},
+		"slow-disk":    func(w *world, leader, _ *node) { w.slowDisk(leader, 900*time.Millisecond, trouble) },
+		"stuck-disk":   func(w *world, leader, _ *node) { w.slowDisk(leader, 30*time.Second, trouble) },
+		"third-flaps":  func(w *world, _, follower *node) { w.flap(follower, trouble) },
+		"leader-flaps": func(w *world, leader, _ *node) { w.flap(leader, trouble) },
+	} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			p := plainPlan(seed, 3)
+			p.length = trouble
+			v := mustHold(t, p, func(w *world) {
+				// Requests are only held to a cluster that has been live for 5 s.
+				w.sleep(5 * time.Second)
+				for i := range timers {
+					w.meanwhile(0, func() {
+						start := record.Request{Op: record.Start, Process: lateReader, Box: w.fresh("box"), Delay: time.Second + time.Duration(i)*timerGap}
+						w.follow(w.insist(w.identify(start)).Key, trouble)
+					})
+				}
+				w.meanwhile(0, w.tellStories)
+				w.sleep(time.Second)
+				leader := w.byAddress[w.layout().Address(w.layout().Shards[0].Leader)]
+				strike(w, leader, oneOf(w.rand, w.others(leader)...))
+			})
+			require.GreaterOrEqual(t, v.rules["timer-within-5s"].Cases, timers)
+			t.Logf("the latest timer: %d ms, the longest wait: %d ms", v.report.TimerLateMaxMs, v.report.LongestWaitMs)
+		})
+	}
+}
+
+// Spells this short depose nobody, and most tries through them lose the call or its reply.
+func TestALeaderThatFlapsFastStillAnswers(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "200ms", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		p.linkLatency, p.syncLatency = 10*time.Millisecond, 20*time.Millisecond
+		p.storyGap, p.length = 100*time.Millisecond, time.Minute
+		mustHold(t, p, func(w *world) {
+			w.sleep(5 * time.Second)
+			w.meanwhile(0, w.tellStories)
+			w.flapWithin(200*time.Millisecond, w.byAddress[w.layout().Address(w.layout().Shards[0].Leader)], p.length)
+		})
+	})
+}
+
+func TestAHandOverIsNotUndone(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "slow-syncs", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		p.syncLatency = 50 * time.Millisecond
+		mustHold(t, p, func(w *world) {
+			n := w.nodes[0]
+			term := func() uint64 {
+				health, _ := n.health()
+				return health.Replicas[1].Term
+			}
+			for range 10 {
+				w.pause(n, 2*time.Second)
+				w.sleep(2 * time.Second)
+				before := term()
+				w.sleep(10 * time.Second)
+				w.must(term() == before+1, "%s took from term %d to %d to get its shard back", n, before, term())
+			}
+		})
+	})
+}
+
+// Machines without NTP drift that far apart within the hour.
+func TestTwoClocksALittleApartTakeWrites(t *testing.T) {
+	for _, skew := range []time.Duration{400 * time.Millisecond, -400 * time.Millisecond} {
+		eachSeed(t, skew.String(), func(t *testing.T, seed uint64) {
+			mustHold(t, reliablePlan(seed, 3), func(w *world) {
+				n := w.nodes[0]
+				n.clockError = skew
+				mend := w.logFault(record.Clock, skew.String(), []*node{n}, nil)
+				restart := w.stop(record.Kill, w.nodes[2])
+				w.sleep(3 * time.Second)
+				all(w, make([]int, 20), func(int) {
+					w.sleep(w.between(0, 3*time.Second))
+					c := w.call(n, w.identify(record.Request{Op: record.Start, Process: lateReader, Box: w.fresh("box"), Delay: time.Second}))
+					w.must(c.OK(), "a start got %s", c.Exchange)
+					w.follow(c.Key, 10*time.Second)
+				})
+				n.clockError = 0
+				mend()
+				restart()
+			})
+		})
+	}
+}
+
+// Random faults seldom leave one shard dead and another alive for long enough.
+func TestLiveShardsDeliverASignalPastADeadOne(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		v := mustHold(t, reliablePlan(seed, 6), func(w *world) {
+			var signals []record.Request
+			var listeners []record.Key
+			for range 10 {
+				name := w.fresh("signal")
+				signals = append(signals, w.identify(record.Request{Op: record.Signal, Name: name}))
+				for range 12 {
+					listeners = append(listeners, w.start(record.Request{Process: patrol, Name: name, Box: w.fresh("box")}))
+				}
+			}
+			w.sleep(5 * time.Second) // One rule asks that the live shards have been so for a while.
+			dead := w.groups()[1].nodes[:2]
+			restarts := []func(){w.stop(record.Kill, dead[0]), w.stop(record.Kill, dead[1])}
+			w.sleep(3 * time.Second)
+			all(w, signals, func(signal record.Request) { w.call(w.others(dead...)[0], signal) })
+			for _, restart := range restarts {
+				restart()
+			}
+			all(w, signals, func(signal record.Request) { w.insist(signal) })
+			all(w, listeners, func(key record.Key) { w.cancel(key) })
+		})
+		for _, rule := range scriptedRules {
+			require.NotZero(t, v.rules[rule].Cases, rule)
+		}
+	})
+}
+
+func TestAReusedSignalIDIsRefusedAfterADetour(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 6), func(w *world) {
+			var impostors []record.Request
+			for range 10 {
+				signal := w.identify(record.Request{Op: record.Signal, Name: w.fresh("signal")})
+				w.insist(signal)
+				signal.Token = w.identify(signal).Token
+				impostors = append(impostors, signal)
+			}
+			dead := w.groups()[1].nodes[:2]
+			for _, n := range dead {
+				restart := w.stop(record.Kill, n)
+				w.meanwhile(0, func() {
+					w.sleep(2 * time.Second)
+					restart()
+				})
+			}
+			all(w, impostors, func(signal record.Request) {
+				c := w.call(w.others(dead...)[0], signal)
+				w.must(c.Status == http.StatusUnprocessableEntity, "a reused id got %s", c.Exchange)
+			})
+		})
+	})
+}
+
+func TestANodeThatReachesNoReplicaGoesThroughANeighbour(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 6), func(w *world) {
+			cell := w.groups()[1].nodes
+			outsider := w.others(cell...)[0]
+			w.meanwhile(0, func() { w.block(record.Partition, []*node{outsider}, cell, time.Minute) })
+			w.sleep(2 * time.Second)
+			for range 20 {
+				c := w.call(outsider, w.waiter())
+				w.must(c.OK(), "a start got %s", c.Exchange)
+			}
+		})
+	})
+}
+
+// Only its two neighbours can relay for the outsider. Each dies in turn, while starts are on their way.
+func TestADeadRelayCostsNoAnswer(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 6), func(w *world) {
+			cell := w.groups()[1].nodes
+			outsider, relays := w.others(cell...)[0], w.others(cell...)[1:]
+			w.meanwhile(0, func() { w.block(record.Partition, []*node{outsider}, cell, time.Minute) })
+			w.sleep(2 * time.Second)
+			for _, relay := range relays {
+				var restart func()
+				callers := crew{scheduler: &w.scheduler}
+				for i := range 200 {
+					callers.spawn(func() {
+						c := w.call(outsider, w.waiter())
+						w.must(c.OK(), "with %s killed, a start got %s", relay, c.Exchange)
+					})
+					if w.sleep(w.linkLatency); i == 100 {
+						restart = w.stop(record.Kill, relay)
+					}
+				}
+				w.eventually(time.Minute, callers.idle)
+				restart()
+				w.sleep(5 * time.Second)
+			}
+		})
+	})
+}
+
+// The node that has relayed most is killed, while starts between the others go through it.
+func TestLosingABusyRelayCostsAMoment(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "12-nodes", func(t *testing.T, seed uint64) {
+		p := reliablePlan(seed, 12)
+		p.sizes.RelayFrom = 0
+		mustHold(t, p, func(w *world) {
+			relayed := func(n *node) uint64 {
+				health, _ := n.health()
+				return health.Relayed
+			}
+			startEverywhere := func(but *node) {
+				callers := crew{scheduler: &w.scheduler}
+				for range 40 {
+					for _, n := range w.others(but) {
+						callers.spawn(func() {
+							c := w.call(n, w.waiter())
+							w.must(c.OK(), "a start through %s got %s", n, c.Exchange)
+						})
+					}
+					w.sleep(20 * time.Millisecond)
+				}
+				w.eventually(time.Minute, callers.idle)
+			}
+			w.sleep(5 * time.Second)
+			startEverywhere(nil)
+			busiest := slices.MaxFunc(w.nodes, func(a, b *node) int { return cmp.Compare(relayed(a), relayed(b)) })
+			w.must(relayed(busiest) > 20, "only %d frames were relayed", relayed(busiest))
+			restart := w.stop(record.Kill, busiest)
+			startEverywhere(busiest)
+			restart()
+		})
+	})
+}

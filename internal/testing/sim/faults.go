@@ -1,0 +1,324 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// A fault is a task that does some harm, undoes it, and logs it. Faults overlap
+// freely, except where the contract's promises end: at two wrong clocks, and at
+// two bad disks under one shard that no operator mends.
+type fault struct {
+	leastNodes int
+	strike     func(*world)
+}
+
+var faults = []fault{
+	{1, func(w *world) { w.crash(record.Kill, w.anyNode()) }},
+	{1, func(w *world) { w.crash(record.Reboot, w.anyNode()) }},
+	{1, (*world).blackout},
+	{1, func(w *world) { w.pause(w.anyNode(), w.spell()) }},
+	{1, func(w *world) { w.slowDisk(w.anyNode(), w.between(100*time.Millisecond, 4*time.Second), w.spell()) }},
+	{1, func(w *world) { w.fillDisk(w.anyNode(), w.spell()) }},
+	{1, (*world).flood},
+	{3, (*world).partition},
+	{3, (*world).partitionOneWay},
+	{3, func(w *world) { w.flap(w.anyNode(), w.spell()) }},
+	{3, (*world).spoilLinks},
+	{3, (*world).stepClock},
+	{3, func(w *world) { w.spoilDisk(record.Wipe) }},
+	{3, func(w *world) { w.spoilDisk(record.Rollback) }},
+	{3, func(w *world) { w.spoilDisk(record.Corrupt) }},
+	{3, (*world).spoilTwoDisks},
+}
+
+// spell draws the length of a fault: a blink, about an election, or past all patience.
+func (w *world) spell() time.Duration {
+	return w.between(time.Millisecond, oneOf(w.rand, 300*time.Millisecond, 3*time.Second, 3*time.Second, 15*time.Second))
+}
+
+func (w *world) anyNode() *node { return oneOf(w.rand, w.nodes...) }
+
+func (w *world) others(than ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return slices.Contains(than, n) })
+}
+
+// sides draws two groups of nodes. Some may be in neither, and reach both.
+func (w *world) sides() (these, those []*node) {
+	nodes := w.others()
+	w.rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	split := 1 + w.rand.IntN(len(nodes)/2)
+	if w.chance(0.4) {
+		nodes = nodes[:split+1+w.rand.IntN(len(nodes)-split)]
+	}
+	return nodes[:split], nodes[split:]
+}
+
+// logFault begins an entry of the fault log. Calling the result ends it.
+func (w *world) logFault(kind record.Kind, note string, nodes, peers []*node) (end func()) {
+	f := &record.Fault{From: w.trueTime(), Until: record.Never.UTC(), Kind: kind, Note: note, Nodes: addresses(nodes), Peers: addresses(peers)}
+	w.history.Faults = append(w.history.Faults, f)
+	w.note("begins", kind, nodes, peers, note)
+	return func() {
+		f.Until = w.trueTime()
+		w.note("ends", kind, nodes, peers, note)
+	}
+}
+
+func addresses(nodes []*node) (all []string) {
+	for _, n := range nodes {
+		all = append(all, n.address)
+	}
+	return all
+}
+
+// crash kills a node or cuts its power.
+func (w *world) crash(kind record.Kind, n *node) {
+	if w.chance(0.7) {
+		n.ambush()
+	} else {
+		n.kill()
+	}
+	w.keepDown(kind, "", n, w.spell())
+}
+
+// keepDown logs the fault that has just killed a node, and ends it after a while.
+func (w *world) keepDown(kind record.Kind, note string, n *node, d time.Duration) {
+	defer w.logFault(kind, note, []*node{n}, nil)()
+	if kind == record.Reboot {
+		n.losePower()
+	}
+	w.sleep(d)
+	n.revive()
+}
+
+func (n *node) losePower() {
+	var marks *inode
+	if kept := n.disk.entries[markDir]; kept != nil && n.keepsMark {
+		marks = kept.clone()
+	}
+	n.disk.losePower("", n.world.rand.Uint64())
+	n.disk.replace(markDir, marks)
+}
+
+// blackout cuts the power of all the machines in one instant.
+func (w *world) blackout() {
+	first, all := w.anyNode(), crew{scheduler: &w.scheduler}
+	first.ambush()
+	for _, n := range w.nodes {
+		if n != first {
+			n.kill()
+		}
+		all.spawn(func() { w.keepDown(record.Reboot, "all at once", n, w.between(0, 3*time.Second)) })
+	}
+	w.eventually(time.Minute, all.idle)
+}
+
+func (w *world) pause(n *node, d time.Duration) {
+	if p := n.process; p != nil {
+		end := sync.OnceFunc(w.logFault(record.Pause, "", []*node{n}, nil))
+		defer end()
+		p.mourners = append(p.mourners, end)
+		p.pauses, p.everPaused = p.pauses+1, true
+		w.sleep(d)
+		p.unpause()
+	}
+}
+
+func (w *world) slowDisk(n *node, syncTime, d time.Duration) {
+	if n.ailing {
+		return
+	}
+	defer w.logFault(record.SlowDisk, "syncs take up to "+syncTime.String(), []*node{n}, nil)()
+	n.ailing, n.crawl, n.crawlsUntil = true, syncTime, w.now+d
+	w.sleep(d)
+	n.ailing = false
+}
+
+// fillDisk runs out of room in the middle of some piece of work. The log has it as
+// a slow disk, which excuses the replica for just as long.
+func (w *world) fillDisk(n *node, d time.Duration) {
+	if n.ailing || n.unsound {
+		return
+	}
+	defer w.logFault(record.SlowDisk, "full", []*node{n}, nil)()
+	n.ailing, n.space = true, space{scarce: true, filling: true, claims: w.rand.IntN(12)}
+	w.sleep(d)
+	n.ailing, n.space = false, space{}
+}
+
+// flood sends a burst of starts through one node, sometimes while a disk is nearly
+// full, which has them shed.
+func (w *world) flood() {
+	const starts = 40
+	defer w.logFault(record.Flood, "", nil, nil)()
+	if n := w.anyNode(); !n.ailing && w.chance(0.5) {
+		n.ailing, n.space.scarce = true, true
+		defer func() { n.ailing, n.space.scarce = false, false }()
+		w.sleep(time.Second)
+	}
+	via, senders := w.anyNode(), crew{scheduler: &w.scheduler}
+	for range starts {
+		senders.spawn(func() {
+			w.call(via, w.identify(record.Request{Op: record.Start, Process: mailroom, Box: w.fresh("box")}))
+		})
+	}
+	w.eventually(time.Minute, senders.idle)
+}
+
+func (w *world) partition() {
+	these, those := w.sides()
+	w.block(record.Partition, these, those, w.spell())
+}
+
+func (w *world) partitionOneWay() {
+	these, those := w.sides()
+	if w.chance(0.5) {
+		these, those = those, these
+	}
+	w.block(record.OneWay, these, those, w.spell())
+}
+
+// block keeps what these nodes send from those, and in a partition the reverse too.
+func (w *world) block(kind record.Kind, these, those []*node, d time.Duration) {
+	defer w.logFault(kind, "", these, those)()
+	if kind == record.Partition {
+		defer w.sever(these, those)()
+	} else {
+		defer w.cut(these, those)()
+	}
+	w.sleep(d)
+}
+
+func (w *world) flap(n *node, d time.Duration) {
+	w.flapWithin(oneOf(w.rand, 200*time.Millisecond, time.Second, 3*time.Second), n, d)
+}
+
+// flapWithin cuts and mends a node's links in spells of up to beat.
+func (w *world) flapWithin(beat time.Duration, n *node, d time.Duration) {
+	defer w.logFault(record.Flap, "", []*node{n}, nil)()
+	for end := w.now + d; w.now < end; w.sleep(w.between(0, beat)) {
+		heal := w.sever([]*node{n}, w.others(n))
+		w.sleep(w.between(0, beat))
+		heal()
+	}
+}
+
+// spoilLinks loses, repeats and delays a node's frames. The delayed ones may arrive
+// long after the fault has ended.
+func (w *world) spoilLinks() {
+	one := []*node{w.anyNode()}
+	defer w.logFault(record.Delay, "", one, nil)()
+	odds := &weather{
+		loss: oneOf(w.rand, 0, 0.05, 0.4), repeats: oneOf(w.rand, 0, 0.3), detours: oneOf(w.rand, 0.1, 0.5, 1),
+		delay: oneOf(w.rand, 50*time.Millisecond, time.Second, 20*time.Second),
+	}
+	both := func(f func(*link)) {
+		w.eachLink(one, w.nodes, f)
+		w.eachLink(w.nodes, one, f)
+	}
+	both(func(l *link) { l.weather = odds })
+	w.sleep(w.spell())
+	both(func(l *link) { l.weather = nil })
+}
+
+// clockRest is how long others may go on believing a clock's last reading, so
+// that a second wrong clock would make two.
+const clockRest = 2 * time.Second
+
+func (w *world) stepClock() {
+	if w.now < w.clockFreeAt {
+		return
+	}
+	n, d := w.anyNode(), w.spell()
+	w.clockFreeAt = w.now + d + clockRest
+	n.clockError = oneOf(w.rand, 200*time.Millisecond, 2*time.Second, time.Minute, 30*time.Hour, 400*24*time.Hour) * oneOf[time.Duration](w.rand, -1, 1)
+	defer w.logFault(record.Clock, n.clockError.String(), []*node{n}, nil)()
+	w.sleep(d)
+	n.clockError = 0
+}
+
+// spoilDisk brings a node back with an empty, older or damaged disk.
+func (w *world) spoilDisk(kind record.Kind) {
+	n := w.anyNode()
+	if kind == record.Rollback && w.trustDisks {
+		return
+	}
+	backup := n.backUp()
+	if kind == record.Rollback {
+		w.sleep(w.spell())
+	}
+	w.returnWith(kind, n, backup)
+}
+
+func (w *world) returnWith(kind record.Kind, n *node, backup *inode) {
+	if n.ailing || backup == nil || kind == record.Rollback && w.trustDisks || slices.ContainsFunc(w.fellows(n), func(other *node) bool { return other.unsound }) {
+		return
+	}
+	n.ailing, n.unsound = true, true
+	n.kill()
+	if w.chance(0.5) {
+		n.losePower()
+	}
+	note := ""
+	switch kind {
+	case record.Wipe:
+		n.disk.replace(dataDir, nil)
+	case record.Rollback:
+		n.disk.replace(dataDir, backup.clone())
+	default:
+		note, n.rotten = n.disk.corruptData(w.rand.Uint64()), true
+	}
+	w.keepDown(kind, note, n, w.spell())
+	n.ailing = false
+}
+
+func (n *inode) corruptData(seed uint64) string {
+	if data := n.entries[dataDir]; data != nil {
+		return data.corrupt(rand.New(rand.NewPCG(seed, 0)))
+	}
+	return "nothing"
+}
+
+// backUp copies a node's data, as a snapshot of the file system would.
+func (n *node) backUp() *inode {
+	root := n.disk
+	if n.process != nil {
+		root = n.process.files.root
+	}
+	return root.entries[dataDir].clone()
+}
+
+// fellows returns the other nodes that hold a group together with n. Until the
+// layout is known, or if it changes, that may be any.
+func (w *world) fellows(n *node) []*node {
+	if len(w.history.Layouts) == 0 || w.reshapes || w.catalog().Version() == 0 {
+		return w.others(n)
+	}
+	return slices.DeleteFunc(w.others(n), func(other *node) bool {
+		return !slices.ContainsFunc(w.groups(), func(g group) bool {
+			return slices.Contains(g.nodes, n) && slices.Contains(g.nodes, other)
+		})
+	})
+}
+
+// joiningNote marks the entry of the fault log that lasts until a new node is first ready.
+const joiningNote = "joining"
+
+// watchRecovery notes when a disk is sound again. Damage to a file can lie unnoticed
+// for any time, so a node that has had some never counts as sound.
+func (n *node) watchRecovery() {
+	w := n.world
+	// No deadline holds for a node before it has first been ready.
+	joined := sync.OnceFunc(w.logFault(record.Delay, joiningNote, []*node{n}, nil))
+	for ; ; w.sleep(200 * time.Millisecond) {
+		if p := n.process; n.unsound && !n.ailing && n.ready() && p == n.process {
+			n.unsound = n.rotten
+			joined()
+		}
+	}
+}

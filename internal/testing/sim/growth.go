@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	stored "github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// maxNodes bounds the machines of a run that has only its seed to go by.
+const maxNodes = 9
+
+// settleLimit is for a cluster with no fault in force. It allows for the longest rest
+// after a move that was given up.
+const settleLimit = 3 * time.Minute
+
+// reshapings set shards splitting and moving, and strike while they do.
+var reshapings = []fault{
+	{1, (*world).grow},
+	{1, (*world).shrink},
+	{3, (*world).outlastGrace},
+	{3, (*world).joinBesideDeadNode},
+	{1, (*world).ambushHandOver},
+	{1, (*world).ambushHandOver},
+}
+
+// drawMovingPlan is drawPlan for a cluster that changes its shape all the while.
+func drawMovingPlan(seed uint64) plan {
+	p, r := drawPlan(seed), rand.New(rand.NewPCG(seed, 2))
+	p.reshapes, p.replaceAfter = true, oneOf(r, 3*time.Second, 8*time.Second)
+	p.deck = append(p.deck, slices.Repeat(reshapings, 1+len(p.deck)/len(reshapings)/oneOf(r, 1, 2, 4))...)
+	return p
+}
+
+// drawRepairPlan has one fault at a time, so that the readinessWatch has much to judge. A dead node's
+// grace outlasts the run, as it does a real repair.
+func drawRepairPlan(seed uint64) plan {
+	p := drawPlan(seed)
+	r := rand.New(rand.NewPCG(seed, 4))
+	p.size = oneOf(r, 3, 3, 3, 4, 6)
+	p.joinList = 3
+	p.roughStart = false
+	p.reshapes = true
+	p.replaceAfter = oneOf(r, 0, 5*time.Minute, 5*time.Minute)
+	p.faultGap = 30 * time.Second
+	p.deck = []fault{{3, (*world).joinBesideDeadNode}, {3, (*world).joinBesideDeadNode}, {1, (*world).grow}, {1, (*world).shrink}}
+	return p
+}
+
+// reshape logs a change of the cluster's shape, from its cause until all its moves are over.
+func (w *world) reshape(kind record.Kind, nodes []*node, cause func()) {
+	end := w.logFault(kind, "", nodes, nil)
+	cause()
+	w.spawn(func() {
+		w.eventually(time.Hour, w.atRest)
+		end()
+	})
+}
+
+// atRest reports whether all running nodes have the same catalog, which lists them all and calls for no move.
+func (w *world) atRest() bool {
+	latest := w.catalog()
+	return !slices.ContainsFunc(w.nodes, func(n *node) bool {
+		if n.process == nil {
+			return false
+		}
+		member := latest.MemberAt(n.address)
+		return member == nil || member.Gone || n.process.engine.Catalog().Version() != latest.Version()
+	}) && latest.Version() > 0 && latest.Settled()
+}
+
+// settle waits until the shards have come to rest, and has that layout recorded.
+func (w *world) settle(limit time.Duration) {
+	w.must(w.eventually(limit, w.atRest), "the cluster has not come to rest in %s: %v", limit, w.catalog().Moves)
+	w.persist(w.survey)
+}
+
+func (w *world) grow() { w.join(min(oneOf(w.rand, 1, 1, 2, 3), maxNodes-len(w.nodes))) }
+
+func (w *world) join(count int) (added []*node) {
+	if count > 0 {
+		w.reshape(record.Join, nil, func() {
+			for range count {
+				added = append(added, w.addNode(w.nodes[0].join, w.size))
+			}
+		})
+	}
+	return added
+}
+
+// shrink drains a node, and has it take its share again at any point of that.
+func (w *world) shrink() {
+	n := w.anyNode()
+	w.reshape(record.Drain, []*node{n}, func() {
+		w.drain(n, false)
+		w.sleep(2*time.Second + w.spell())
+		if !w.drain(n, true) {
+			w.uncancelled = append(w.uncancelled, n)
+		}
+	})
+}
+
+// cancelDrains is for a cluster at rest. A drain that could not be called off in its time, as when
+// no node was running, must have been carried out. Then its node has to take its share again.
+func (w *world) cancelDrains() {
+	for _, n := range w.uncancelled {
+		m := w.catalog()
+		member := m.MemberAt(n.address)
+		w.must(!member.Draining || !slices.ContainsFunc(m.Groups(), func(p *stored.Placement) bool { return slices.Contains(p.Replicas, member.Id) }),
+			"%s is drained and the cluster at rest, but it still holds a replica", n)
+		w.mustBeReplicated()
+		w.reshape(record.Drain, []*node{n}, func() { w.must(w.drain(n, true), "the drain of %s cannot be cancelled", n) })
+		w.settle(settleLimit)
+	}
+}
+
+// mustBeReplicated judges a layout that replicas-apart will not see, since that takes only the last.
+func (w *world) mustBeReplicated() {
+	m := w.catalog()
+	staying := slices.DeleteFunc(slices.Clone(m.Members), func(member *stored.Member) bool { return member.Gone || member.Draining })
+	for _, shard := range m.Shards {
+		nodes := slices.Compact(slices.Sorted(slices.Values(shard.Replicas)))
+		w.must(len(nodes) >= min(3, len(staying)), "after a drain, shard %d has its replicas on %v", shard.Id, shard.Replicas)
+	}
+}
+
+func (w *world) drain(n *node, cancel bool) (accepted bool) {
+	member := w.catalog().MemberAt(n.address)
+	if member == nil {
+		return false
+	}
+	e, _ := w.ask(&api.Request{Op: &api.Request_Drain{Drain: &api.Drain{Node: member.Id, Cancel: cancel}}})
+	return e.OK()
+}
+
+// outlastGrace keeps a node down until its replicas are being made again on others.
+func (w *world) outlastGrace() {
+	n := w.anyNode()
+	w.reshape(record.Replace, []*node{n}, func() {
+		n.kill()
+		w.keepDown(record.Kill, "", n, w.replaceAfter+3*time.Second+w.spell())
+	})
+}
+
+// joinBesideDeadNode is the commonest repair: a machine dies, and the operator starts another.
+// The dead one returns in the end, since a run closes with all its nodes.
+func (w *world) joinBesideDeadNode() {
+	n := w.anyNode()
+	w.reshape(record.Replace, []*node{n}, func() {
+		n.kill()
+		delay := w.between(0, 3*time.Second)
+		w.spawn(func() {
+			w.sleep(delay)
+			w.join(min(1, maxNodes-len(w.nodes)))
+		})
+		w.keepDown(record.Kill, "", n, delay+15*time.Second+w.spell())
+	})
+}
+
+// A handOver is the moment at which the first replica of a group has applied its seal.
+type handOver struct{ givers, takers []*node }
+
+// awaitHandOver returns a little after the next one, if that comes soon.
+func (w *world) awaitHandOver(patience time.Duration) (handOver, bool) {
+	h, ok := await(&w.scheduler, patience, func(give func(handOver)) { w.lookouts = append(w.lookouts, give) })
+	w.sleep(w.between(0, oneOf[time.Duration](w.rand, 1, 10, 50)*w.syncLatency))
+	return h, ok
+}
+
+// ambushHandOver strikes the node that gives a shard, one that takes it, or both.
+func (w *world) ambushHandOver() {
+	h, ok := w.awaitHandOver(15 * time.Second)
+	if !ok {
+		return
+	}
+	giver, taker := h.givers[0], oneOf(w.rand, h.takers...)
+	strikers := crew{scheduler: &w.scheduler}
+	for _, n := range slices.Compact(oneOf(w.rand, []*node{giver}, []*node{taker}, []*node{giver, taker}, h.takers, h.givers)) {
+		strikers.spawn(func() {
+			if kind := oneOf(w.rand, record.Kill, record.Kill, record.Reboot, record.Wipe, record.Rollback); !kind.BadDisk() {
+				w.crash(kind, n)
+			} else if w.fullyReplicated() {
+				w.returnWith(kind, n, n.oldBackup)
+			}
+		})
+	}
+	w.eventually(time.Hour, strikers.idle)
+}
+
+// fullyReplicated reports whether one disk is a minority of every group.
+func (w *world) fullyReplicated() bool {
+	m := w.catalog()
+	return m.Version() > 0 && !slices.ContainsFunc(m.Groups(), func(p *stored.Placement) bool { return len(p.Replicas) < 3 })
+}
+
+// keepBackups gives each node an older disk to return with.
+func (w *world) keepBackups() {
+	for !w.closing {
+		n := w.anyNode()
+		n.oldBackup = n.backUp()
+		w.sleep(time.Second)
+	}
+}

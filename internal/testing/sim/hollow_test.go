@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// slowSnapshots gives a plan whose snapshots take many round trips.
+func slowSnapshots(seed uint64) plan {
+	p := plainPlan(seed, 3)
+	p.linkLatency, p.lostReplies = 30*time.Millisecond, 0
+	p.sizes.CheckpointBytes, p.sizes.LogSegment, p.sizes.LogSpare = 3<<10, 8<<10, 8<<10
+	return p
+}
+
+// hollowOut has C come back far behind just as B goes, so that A and C are the majority.
+// It returns starts that only those two have logged, while C is still without its state.
+func (w *world) hollowOut() (starts []*record.Call, restartB func()) {
+	b, c := w.nodes[1], w.nodes[2]
+	restartC := w.stop(record.Kill, c)
+	all(w, make([]int, 60), func(int) { w.startWaiters() })
+	w.sleep(10 * time.Second)
+	restartB = w.stop(record.Kill, b)
+	restartC()
+	starts = w.startWaiters()
+	w.must(len(hollowGroups(c)) > 0, "the starts waited for C's snapshots")
+	return starts, restartB
+}
+
+func hollowGroups(n *node) (groups []uint64) {
+	health, _ := n.health()
+	for _, r := range health.Replicas {
+		if strings.Contains(r.Trouble, "has the log") {
+			groups = append(groups, r.Group)
+		}
+	}
+	return groups
+}
+
+func TestAReplicaCountsBeforeItsSnapshotHasCome(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, slowSnapshots(seed), func(w *world) {
+			starts, restartB := w.hollowOut()
+			w.stop(record.Kill, w.nodes[2])()
+			starts = append(starts, w.startWaiters()...)
+			restartB()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+// B has the state and C the end of the log. B must get that from C, and not skip it.
+func TestAHollowReplicaPassesItsLogOn(t *testing.T) {
+	t.Parallel()
+	for _, wiped := range []bool{false, true} {
+		eachSeed(t, map[bool]string{false: "killed", true: "wiped"}[wiped], func(t *testing.T, seed uint64) {
+			mustHold(t, slowSnapshots(seed), func(w *world) {
+				a := w.nodes[0]
+				starts, restartB := w.hollowOut()
+				restartA := w.stop(record.Kill, a)
+				restartB()
+				w.mustKeep(starts)
+				if wiped {
+					endLoss := w.logFault(record.Wipe, "", []*node{a}, nil)
+					a.disk.replace(dataDir, nil)
+					endLoss()
+				}
+				restartA()
+				w.awaitReady()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
+// stallBackground keeps a node from staging snapshots until it is restarted.
+func (w *world) stallBackground(n *node) {
+	w.must(w.eventually(10*time.Second, n.votesEverywhere), "%s does not start", n)
+	for _, l := range n.process.loops {
+		if l.kind == loop.Background {
+			w.must(w.eventually(10*time.Second, func() bool { return !l.scheduled }), "%s never rests", n)
+			l.scheduled = true
+		}
+	}
+}
+
+// If B skipped as well, A would have the only copy of what C has skipped.
+func TestOnlyOneReplicaIsHollowAtATime(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, slowSnapshots(seed), func(w *world) {
+			b, c := w.nodes[1], w.nodes[2]
+			starts, restartB := w.hollowOut()
+			// C's snapshots never come, so A lets go of the log that B lacks.
+			w.stallBackground(c)
+			for range 8 {
+				all(w, make([]int, 10), func(int) { w.startWaiters() })
+				w.stop(record.Kill, c)()
+				w.stallBackground(c)
+			}
+			w.startWaiters()
+			hollow := hollowGroups(c)
+			w.must(len(hollow) > 0, "C has had all its snapshots too soon")
+			restartC := w.stop(record.Kill, c)
+			restartB()
+			w.meanwhile(0, func() { w.startWaiters() })
+			for range 100 {
+				w.sleep(100 * time.Millisecond)
+				for _, group := range hollowGroups(b) {
+					w.must(!slices.Contains(hollow, group), "B has skipped in group %d too", group)
+				}
+			}
+			restartC()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+// C has the others' word on what it may have promised, and loses B before its snapshots have come.
+func TestAReplicaWithAnUnprovenDiskCountsBeforeItsSnapshotHasCome(t *testing.T) {
+	t.Parallel()
+	for _, founders := range []int{3, 1} {
+		for _, wiped := range []bool{false, true} {
+			eachSeed(t, fmt.Sprint(founders, "-founders-wiped-", wiped), func(t *testing.T, seed uint64) {
+				p := slowSnapshots(seed)
+				p.size, p.joinList, p.reshapes = founders, founders, founders < 3
+				mustHold(t, p, func(w *world) {
+					if p.reshapes { // All groups are then heirs.
+						w.join(2)
+						w.sleep(time.Second)
+						w.settle(settleLimit)
+						w.awaitReady()
+					}
+					a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+					restartC := w.stop(record.Reboot, c)
+					all(w, make([]int, 60), func(int) { w.startWaiters() })
+					if w.sleep(10 * time.Second); wiped {
+						w.comeBack(record.Reboot, c, nil)
+					}
+					restartC()
+					w.must(w.eventually(10*time.Second, c.votesEverywhere), "C does not hear from the others")
+					restartB := w.stop(record.Kill, b)
+					starts := w.startWaiters()
+					w.must(len(hollowGroups(c)) > 0, "the starts waited for C's snapshots")
+
+					// Only C can tell B of those.
+					restartA := w.stop(record.Kill, a)
+					restartB()
+					w.mustKeep(starts)
+					restartA()
+				})
+			})
+		}
+	}
+}
+
+func (n *node) votesEverywhere() bool {
+	health, _ := n.health()
+	return len(health.Replicas) == len(n.world.groups()) && !slices.ContainsFunc(health.Replicas, func(r replica.Status) bool { return r.Term == 0 })
+}

@@ -1,0 +1,320 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// TestRandomModels runs models with every element under a seed's faults. The rules of
+// verify know only their own models, so it judges these by their journals.
+func TestRandomModels(t *testing.T) {
+	t.Parallel()
+	runRandomModels(t, drawPlan, max(1, *seedCount/10))
+}
+
+func TestRandomModelsWithMoves(t *testing.T) {
+	t.Parallel()
+	runRandomModels(t, drawMovingPlan, max(1, *seedCount/25))
+}
+
+func runRandomModels(t *testing.T, draw func(seed uint64) plan, count uint64) {
+	name := t.Name()
+	var mu sync.Mutex
+	seen := map[string]int{}
+	t.Run("all", func(t *testing.T) {
+		for _, seed := range seeds(count) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				p := troupe{acknowledged: map[uint64][]string{}}
+				w := simulate(t, draw(seed), logs(), p.perform)
+				require.Empty(t, w.failures, "replay: go test ./internal/testing/sim -run %s$ -seed %d -log -v", name, seed)
+				mu.Lock()
+				defer mu.Unlock()
+				for eventType, n := range p.seen {
+					seen[eventType] += n
+				}
+			})
+		}
+	})
+	t.Logf("events: %v", seen)
+	if *onlySeed == 0 && count >= 50 {
+		require.Subset(t, slices.Collect(maps.Keys(seen)), strings.Fields(`INSTANCE_COMPLETED INSTANCE_MODIFIED INSTANCE_MIGRATED WAIT_CLOSED
+			JOIN_OPENED FLOWS_DISCARDED MULTI_INSTANCE_COMPLETED MULTI_INSTANCE_TERMINATED COMPLETION_CONDITION_MET ERROR_CAUGHT ESCALATION_CAUGHT
+			COMPENSATION_THROWN TIMER_FIRED SIGNAL_RECEIVED MESSAGE_RECEIVED MESSAGE_CONSUMED CHILD_COMPLETED USER_TASK_CANCELED`))
+	}
+}
+
+// A troupe is clients who improvise on whatever their instances wait for.
+type troupe struct {
+	*world
+	families [][]version
+	// acknowledged has the ids of the requests that each instance's journal owes.
+	acknowledged map[uint64][]string
+	// seen counts the events of the journals by type.
+	seen map[string]int
+}
+
+type version struct {
+	key   uint64
+	model *bpmn.Process
+}
+
+func (p *troupe) perform(w *world) {
+	p.world = w
+	p.deploy("child", bpmntest.Random{Shape: p.rand.Uint64()})
+	for n := range 4 {
+		shape, id := p.rand.Uint64(), fmt.Sprint("family", n)
+		p.families = append(p.families, []version{
+			p.deploy(id, bpmntest.Random{Shape: shape, Trim: shape, Calls: "child"}),
+			p.deploy(id, bpmntest.Random{Shape: shape, Trim: shape + 1, Calls: "child"}),
+		})
+	}
+	p.persist(p.survey)
+
+	vandals := crew{scheduler: &p.scheduler}
+	vandals.spawn(func() { p.keepSpawning(&vandals, p.faultGap, func() { oneOf(p.rand, p.deck...).strike(p.world) }) })
+	p.keepSpawning(&p.tellers, 2*p.storyGap, p.improvise)
+	p.must(p.eventually(time.Hour, vandals.idle), "a fault never ended")
+	if p.awaitReady(); p.reshapes {
+		p.settle(settleLimit)
+	}
+	p.must(p.eventually(5*time.Minute, p.tellers.idle), "requests are still under way long after all nodes were ready")
+
+	p.judgeJournals()
+	p.endAll()
+	p.judgeJournals()
+	p.mustLeaveNothing()
+}
+
+func (p *troupe) deploy(processID string, random bpmntest.Random) version {
+	xml := bpmntest.Sketch(processID, random.Sketch())
+	models, err := bpmn.Parse("model.bpmn", xml)
+	p.must(err == nil, "%v", err)
+	return version{p.tell(0, &api.Request{Op: deployment(xml)}).GetDeployment().GetDefinitions()[0].Key, models[0]}
+}
+
+// tell sends a write until its answer is conclusive. The instance is zero if there is none to show it.
+func (p *troupe) tell(instance uint64, req *api.Request) *api.Response {
+	req.RequestId = p.fresh("id")
+	_, response := p.ask(req)
+	if instance != 0 && response.Code == api.Code_OK {
+		p.acknowledged[instance] = append(p.acknowledged[instance], req.RequestId)
+	}
+	return response
+}
+
+func (p *troupe) instance(key uint64) *api.Instance {
+	_, response := p.ask(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}})
+	p.must(response.Code == api.Code_OK, "instance %d answers %s", key, response.Detail)
+	return response.GetInstance()
+}
+
+// document mostly has values that the random models' expressions accept.
+func (p *troupe) document() []byte {
+	return fmt.Appendf(nil, `{"a":%s,"b":%s,"c":"PT0.5S","d":%t}`, oneOf(p.rand, `1`, `"x"`, `[1,2]`, `null`), oneOf(p.rand, `"j"`, `"y"`, `1`), p.chance(0.5))
+}
+
+func (p *troupe) improvise() {
+	family := oneOf(p.rand, p.families...)
+	start := &api.Start{DefinitionKey: oneOf(p.rand, family...).key, Variables: p.document()}
+	if p.chance(0.1) {
+		start.StartBefore = []string{oneOf(p.rand, family[0].model.Elements...).ID}
+	}
+	if key := p.tell(0, &api.Request{Op: &api.Request_Start{Start: start}}).Key; key != 0 {
+		p.drive(key, family)
+	}
+}
+
+func (p *troupe) drive(key uint64, family []version) {
+	for range 12 {
+		p.sleep(p.between(0, 400*time.Millisecond))
+		waits := p.instance(key).Waits
+		if len(waits) == 0 {
+			return
+		}
+		switch wait := oneOf(p.rand, waits...); {
+		case family != nil && p.chance(0.1):
+			p.tell(key, &api.Request{Op: &api.Request_Migrate{Migrate: p.migration(key, family)}})
+		case family != nil && p.chance(0.1):
+			p.tell(key, &api.Request{Op: &api.Request_Modify{Modify: &api.Modify{
+				InstanceKey: key,
+				Activate:    []*api.Activation{{ElementId: oneOf(p.rand, family[0].model.Elements...).ID}}[:p.rand.IntN(2)],
+				Terminate:   []*api.Termination{{ElementId: wait.ElementId}},
+			}}})
+		case p.chance(0.05):
+			p.send(key, oneOf(p.rand, "x", "y", "z"))
+		default:
+			p.answer(key, wait)
+		}
+	}
+}
+
+// migration maps all ids that the versions share to themselves, but for some events.
+func (p *troupe) migration(key uint64, family []version) *api.Migrate {
+	m := &api.Migrate{InstanceKey: key, DefinitionKey: oneOf(p.rand, family...).key}
+	for _, e := range family[0].model.Elements[1:] {
+		if family[1].model.Element(e.ID) != nil && e.Scope.Loop == nil && (!triggered(e.ID) || p.chance(0.5)) {
+			m.Mappings = append(m.Mappings, &api.ElementMapping{SourceId: e.ID, TargetId: e.ID})
+		}
+	}
+	return m
+}
+
+func (p *troupe) answer(key uint64, wait *api.Wait) {
+	doc := p.document()
+	switch {
+	case wait.Kind == "JOB" && p.chance(0.25):
+		p.tell(key, &api.Request{Op: &api.Request_ThrowError{ThrowError: &api.ThrowError{JobKey: wait.Key, ErrorCode: oneOf(p.rand, "E", "F"), Variables: doc}}})
+	case wait.Kind == "JOB":
+		p.tell(key, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: wait.Key, Variables: doc}}})
+	case wait.Kind == "USER_TASK":
+		p.tell(key, &api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: &api.CompleteUserTask{UserTaskKey: wait.ElementInstanceKey, Variables: doc}}})
+	case wait.Kind == "MESSAGE" && p.chance(0.5):
+		p.send(key, wait.Name)
+	case wait.Kind == "MESSAGE":
+		p.tell(0, &api.Request{Op: &api.Request_Publish{Publish: &api.Publish{Name: wait.Name, CorrelationKey: wait.CorrelationKey, TimeToLive: 500, Variables: doc}}})
+	case wait.Kind == "SIGNAL" && p.chance(0.3):
+		p.broadcast(wait.Name, doc)
+	case wait.Kind == "INCIDENT":
+		p.tell(key, &api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{ScopeKey: wait.ElementInstanceKey, Variables: doc}}})
+		p.tell(key, &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: wait.Key}}})
+	case wait.Kind == "CHILD" && wait.Key != 0:
+		p.drive(wait.Key, nil)
+	}
+}
+
+func (p *troupe) send(key uint64, name string) {
+	p.tell(key, &api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: key, Name: name, Variables: p.document()}}})
+}
+
+func (p *troupe) broadcast(name string, doc []byte) {
+	p.tell(0, &api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: name, Variables: doc}}})
+}
+
+func (p *troupe) everyInstance(f func(key uint64)) {
+	var keys []uint64
+	for _, key := range slices.Sorted(maps.Keys(p.list())) {
+		keys = append(keys, uint64(key))
+	}
+	all(p.world, keys, f)
+}
+
+// endAll leaves children to end with their parents.
+func (p *troupe) endAll() {
+	p.everyInstance(func(key uint64) {
+		if p.instance(key).Summary.ParentInstanceKey == 0 {
+			p.tell(key, &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
+		}
+	})
+	// Mail that a fault has held back may be repeated this late.
+	p.sleep(20 * time.Second)
+	p.everyInstance(func(key uint64) {
+		p.must(p.instance(key).Summary.State != api.State_ACTIVE, "instance %d has outlived its parent", key)
+	})
+}
+
+func (p *troupe) mustLeaveNothing() {
+	p.leap(time.Hour)
+	// Only a signal takes a shard out of a directory that a late copy of its mail has put it back in.
+	for _, name := range []string{"x", "y", "z", "new", "1"} {
+		p.broadcast(name, nil)
+	}
+	for range 5 {
+		p.leap(retention + time.Minute)
+	}
+	// A shard that was split off or moved also keeps the decision to do so, and which slots are its own.
+	const decisionTable, slotsTable = 0x3F, 0xFE
+	rows := without(p.spareRows(), func(row []byte) bool { return p.reshapes && (row[0] == decisionTable || row[0] == slotsTable) })
+	p.must(len(rows) == 0, "the instances have left %d rows: %.60q", len(rows), rows[:min(len(rows), 20)])
+	for _, g := range p.groups() {
+		p.compareReplicas(g)
+	}
+}
+
+func (p *troupe) judgeJournals() {
+	listed := 0
+	p.seen = map[string]int{}
+	p.everyInstance(func(key uint64) {
+		listed += min(1, len(p.acknowledged[key]))
+		instance := p.instance(key)
+		f := fold{variables: map[string]json.RawMessage{}, inbox: map[string][][]byte{}, active: map[string]int{}, requests: map[string]int{}}
+		for f.version < instance.Summary.JournalVersion {
+			_, response := p.ask(&api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{
+				InstanceKey: key, From: f.version + 1, Limit: uint32(instance.Summary.JournalVersion - f.version),
+			}}})
+			p.must(len(response.GetJournal().GetEvents()) > 0, "the journal of %d ends at %d", key, f.version)
+			for _, e := range response.GetJournal().GetEvents() {
+				p.seen[e.Type]++
+				p.must(f.read(e), "the journal of %d cannot go on with %v", key, e)
+			}
+		}
+		p.must(f.gives(instance), "the journal of %d folds to %s and %v, but it is %v", key, f.variables, f.active, instance)
+		for _, id := range p.acknowledged[key] {
+			p.must(f.requests[id] == 1, "the journal of %d has %s %d times", key, id, f.requests[id])
+		}
+	})
+	p.must(listed == len(p.acknowledged), "only %d of %d instances that acknowledged a request are listed", listed, len(p.acknowledged))
+}
+
+// A fold reads a journal as docs/models.md says to, without any of the engine's code.
+type fold struct {
+	version          uint64
+	variables        map[string]json.RawMessage
+	inbox            map[string][][]byte
+	active, requests map[string]int
+}
+
+// triggered knows by its id an element of a random model that only its trigger activates.
+func triggered(id string) bool {
+	return strings.HasSuffix(id, "y") || strings.HasSuffix(id, "z") || strings.HasSuffix(id, "-on")
+}
+
+func (f *fold) read(e *api.Event) (ok bool) {
+	f.version++
+	f.requests[e.RequestId]++
+	doc := e.Variables
+	switch e.Type {
+	case "MESSAGE_RECEIVED":
+		if e.ElementId == "" {
+			f.inbox[e.Name] = append(f.inbox[e.Name], doc)
+		}
+	case "MESSAGE_CONSUMED":
+		doc, f.inbox[e.Name] = f.inbox[e.Name][0], f.inbox[e.Name][1:]
+	}
+	switch e.Type {
+	case "INSTANCE_STARTED", "ELEMENT_ACTIVATED", "MULTI_INSTANCE_ACTIVATED":
+		f.active[e.ElementId]++
+	case "MESSAGE_RECEIVED", "MESSAGE_CONSUMED", "SIGNAL_RECEIVED", "TIMER_FIRED", "ERROR_CAUGHT", "ESCALATION_CAUGHT":
+		if triggered(e.ElementId) {
+			f.active[e.ElementId]++
+		}
+	case "ELEMENT_COMPLETED", "ELEMENT_TERMINATED", "MULTI_INSTANCE_COMPLETED", "MULTI_INSTANCE_TERMINATED":
+		f.active[e.ElementId]--
+	}
+	delete(f.active, "")
+	return e.Version == f.version && f.active[e.ElementId] >= 0 && (e.Local || len(doc) == 0 || json.Unmarshal(doc, &f.variables) == nil)
+}
+
+func (f *fold) gives(instance *api.Instance) bool {
+	maps.DeleteFunc(f.active, func(_ string, n int) bool { return n == 0 })
+	variables := map[string]json.RawMessage{}
+	_ = json.Unmarshal(instance.Variables, &variables) // Whatever is not JSON will not match.
+	return maps.EqualFunc(variables, f.variables, func(a, b json.RawMessage) bool { return bytes.Equal(a, b) }) &&
+		(instance.Summary.State == api.State_ACTIVE || len(f.active)+len(instance.Waits) == 0) &&
+		!slices.ContainsFunc(instance.Waits, func(w *api.Wait) bool {
+			return w.ElementId != "" && !triggered(w.ElementId) && f.active[w.ElementId] == 0
+		})
+}

@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// The folders of a machine. The second is in memory, and is lost with the power.
+const dataDir, markDir = "data", "shm"
+
+// backupDir is on a disk that all the machines share, and that never fails.
+const backupDir = "backups"
+
+// maxSkew is how far a right clock may be from true time.
+const maxSkew = 2 * time.Millisecond
+
+// A node is a machine. It outlives its processes.
+type node struct {
+	world   *world
+	links   map[*node]*link
+	address string
+	join    []string
+	expect  int
+
+	// process is nil while the node is down, and disk is nil while it is up.
+	process *process
+	disk    *inode
+	// oldBackup is a copy of its data from some time ago, or nil.
+	oldBackup *inode
+	// outages counts the faults that keep it down.
+	outages int
+	trap    *trap
+
+	spent spending
+
+	skew, clockError time.Duration
+	// crawl is how long a sync takes on a slow disk.
+	crawl, crawlsUntil time.Duration
+	space              space
+	// ailing says that a fault of the disk is in force, and unsound that the disk may
+	// lack something that it once held. rotten says that a file has been damaged.
+	ailing, unsound, rotten bool
+	// keepsMark spares the log's mark when the power is lost, so that the node can notice an older disk.
+	keepsMark bool
+}
+
+// spending counts the frames that a node has sent and received, and the functions that its loops have run.
+type spending struct{ frames, bytes, functions int }
+
+func (s *spending) carry(frame []byte) { s.frames, s.bytes = s.frames+1, s.bytes+len(frame) }
+
+func (n *node) String() string { return n.address }
+
+// addNode starts a blank machine.
+func (w *world) addNode(join []string, expect int) *node {
+	n := &node{
+		world: w, links: map[*node]*link{}, address: address(len(w.nodes)), join: join, expect: expect,
+		disk: newDir(), skew: w.between(-maxSkew, maxSkew), unsound: true,
+	}
+	w.nodes, w.byAddress[n.address] = append(w.nodes, n), n
+	n.boot()
+	w.spawn(n.watchRecovery)
+	return n
+}
+
+func address(index int) string { return fmt.Sprint("n", index+1) }
+
+func (n *node) boot() {
+	w := n.world
+	w.note("starting", n)
+	// A clock that has not moved since it began is beyond any real machine.
+	p := &process{world: w, node: n, started: w.now - time.Millisecond}
+	p.files = &volume{root: n.disk, space: &n.space, before: p.useDisk, skipsSyncs: w.skipLogSyncs}
+	n.process, n.disk = p, nil
+	config := engine.Config{
+		Runtime: p, Network: p, Logger: w.logger.With("at", n.address),
+		Fatal: func(err error) { w.failf("%s stopped: %v", n, err) },
+		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, TrustDisks: w.trustDisks,
+		Self:     &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores, Behaviour: record.Behaviour},
+		BackupFS: w.archive, BackupDir: backupDir, Restore: w.restore,
+		Join: n.joinList(), Expect: n.expect,
+		DedupWindow: dedupWindow, Retention: retention, ReplaceAfter: w.replaceAfter, FenceAfter: w.fenceAfter, Sizes: w.sizes, Strict: true,
+	}
+	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
+	var err error
+	if p.engine, err = engine.Start(config); err != nil {
+		w.failf("%s does not start: %v", n, err)
+		return
+	}
+	p.backend, p.door = gateway.Checked(p.engine), p.NewLoop(loop.Control)
+}
+
+// joinList is the node's own, but for the one start at which a node that founded its cluster
+// alone cannot tell it from its first: with a bad disk, after a reboot, and perhaps out of
+// every member's reach. docs/growth.md has the operator name a member then.
+func (n *node) joinList() []string {
+	w := n.world
+	if w.size > 1 || len(w.nodes) == 1 || n != w.nodes[0] || !n.unsound || w.wellConnected {
+		return n.join
+	}
+	marks, _ := n.process.files.List(markDir) // After a reboot there are none.
+	if slices.ContainsFunc(marks, func(name string) bool { return strings.HasPrefix(name, "fellows-") && !strings.HasSuffix(name, ".new") }) {
+		return n.join
+	}
+	return addresses(w.nodes[:2])
+}
+
+// kill ends the node's process, if it has one, and keeps it down until revive.
+// What the process wrote stays in the machine's cache.
+func (n *node) kill() {
+	n.outages++
+	p := n.process
+	if p == nil {
+		return
+	}
+	n.world.note("killing", n)
+	if n.trap != nil && n.trap.image != nil {
+		n.disk = n.trap.image
+	} else {
+		n.disk = p.files.root.clone()
+	}
+	n.process, n.trap, p.dead = nil, nil, true
+	for _, tell := range p.mourners {
+		tell()
+	}
+	p.release()
+}
+
+func (n *node) revive() {
+	if n.outages--; n.outages == 0 {
+		n.boot()
+	}
+}
+
+// A trap kills a process in the middle of a function: at one of the next changes
+// to its files that a kind of loop makes.
+type trap struct {
+	kind loop.Kind
+	// skip is the number of changes to let pass, and image the disk after them.
+	skip   int
+	image  *inode
+	spring func()
+}
+
+// ambush is kill at an awkward moment, if one comes soon.
+func (n *node) ambush() {
+	w := n.world
+	if n.process == nil || n.trap != nil {
+		n.kill()
+		return
+	}
+	t := &trap{kind: oneOf(w.rand, loop.Sync, loop.Sync, loop.Background, loop.Background, loop.Apply), skip: w.rand.IntN(12)}
+	_, sprung := await(&w.scheduler, 2*time.Second, func(give func(struct{})) {
+		n.trap, t.spring = t, func() {
+			n.kill()
+			give(struct{}{})
+		}
+	})
+	if !sprung && t.image == nil {
+		n.kill()
+	}
+}
+
+// health returns nothing from a node that is down or paused.
+func (n *node) health() (engine.Health, bool) {
+	p := n.process
+	if p == nil {
+		return engine.Health{}, false
+	}
+	return await(&n.world.scheduler, time.Second, p.engine.Health)
+}
+
+func (n *node) ready() bool {
+	health, ok := n.health()
+	return ok && health.Trouble == ""
+}

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// patchedShare runs f, and returns for how many of the entries that a node applied meanwhile
+// as a follower of the shards it took rows.
+func (n *node) patchedShare(f func()) float64 {
+	count := func() (patched, applied float64) {
+		health, _ := n.health()
+		for _, r := range health.Replicas[1:] {
+			if !r.Leading {
+				patched, applied = patched+float64(r.Patched), applied+float64(r.Applied)
+			}
+		}
+		return patched, applied
+	}
+	patchedBefore, appliedBefore := count()
+	f()
+	patched, applied := count()
+	return (patched - patchedBefore) / (applied - appliedBefore)
+}
+
+func TestFollowersTakeRowsAgainAfterBeingCutOff(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "cut-off", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		p.sizes.PatchEvery, p.storyGap, p.length = 100*time.Millisecond, 50*time.Millisecond, 30*time.Second
+		mustHold(t, p, func(w *world) {
+			w.sleep(5 * time.Second)
+			w.meanwhile(0, w.tellStories)
+			w.sleep(time.Second)
+			n, awhile := w.nodes[2], func() { w.sleep(5 * time.Second) }
+			before := n.patchedShare(awhile)
+			w.block(record.Partition, []*node{n}, w.others(n), 3*time.Second)
+			w.sleep(10 * time.Second) // It takes its own shard back meanwhile.
+			after := n.patchedShare(awhile)
+			w.must(before > 0.9 && after > 0.9, "it took rows for %.2f of its entries, and afterwards for %.2f", before, after)
+		})
+	})
+}

@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"runtime/debug"
+	"slices"
+	"testing/synctest"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// A process is one run of a node, from its start to its crash. It is its engine's
+// loop.Runtime and mesh.Network.
+type process struct {
+	*world
+	node    *node
+	files   *volume
+	started time.Duration
+
+	engine  *engine.Engine
+	backend api.Backend
+	// door takes clients' requests, as the goroutines of a real node's servers do.
+	door loop.Loop
+	// mourners hear of the process's end: a client's connection breaks, a pause is over.
+	mourners []func()
+
+	loops   []*serial
+	running *serial
+	dead    bool
+	pauses  int
+	stalled []*serial
+	// everPaused excuses an answer that takes longer than any engine should.
+	everPaused bool
+}
+
+func (p *process) Now() time.Duration { return p.now - p.started }
+
+func (p *process) Wall() time.Time { return p.trueTime().Add(p.node.skew + p.node.clockError) }
+
+func (p *process) Send(address string, frame []byte) {
+	if !p.dead {
+		p.transmit(p.node, p.byAddress[address], frame)
+	}
+}
+
+func (p *process) NewLoop(kind loop.Kind) loop.Loop {
+	l := &serial{process: p, kind: kind}
+	l.stepFunc = l.step
+	if kind == loop.Sync {
+		l.task = newTask(func() {
+			for {
+				l.runNext()
+				l.task.suspend()
+			}
+		})
+	}
+	p.loops = append(p.loops, l)
+	return l
+}
+
+func (p *process) unpause() {
+	if p.pauses--; p.pauses == 0 {
+		for _, l := range p.stalled {
+			p.after(l.latency(), l.stepFunc)
+		}
+		p.stalled = nil
+	}
+}
+
+// release frees what a dead process holds. Its files are no longer the node's, so
+// it is harmless to finish the disk work, which may be the closing of a store.
+func (p *process) release() {
+	for _, l := range p.loops {
+		if l.task != nil {
+			l.task.stop()
+		}
+		for (l.kind == loop.Apply || l.kind == loop.Background) && len(l.queue) > 0 {
+			l.runNext()
+		}
+	}
+	if p.engine != nil {
+		_ = p.engine.Close()
+	}
+	synctest.Wait()
+}
+
+// useDisk lets a function on a Sync loop be overtaken while it waits for the disk.
+// One that is inside Pebble cannot be, as it holds locks that other loops take.
+func (p *process) useDisk(op fileOp) {
+	l := p.running
+	if l == nil || l.kind != loop.Sync {
+		return
+	}
+	if l.busyFor = p.between(time.Microsecond, 50*time.Microsecond); op == syncing {
+		l.busyFor += p.diskTime(1)
+	}
+	l.task.suspend()
+}
+
+// diskTime is how long some syncs take. A slow disk finishes them when it recovers.
+func (p *process) diskTime(syncs time.Duration) time.Duration {
+	d := syncs * p.between(p.syncLatency/4, p.syncLatency)
+	if n := p.node; p.now < n.crawlsUntil {
+		d += min(syncs*p.between(n.crawl/4, n.crawl), n.crawlsUntil-p.now)
+	}
+	return d
+}
+
+// A serial is a loop.Loop.
+type serial struct {
+	*process
+	kind  loop.Kind
+	queue []func()
+	// scheduled says that a step is on the agenda, or stalled by a pause.
+	scheduled bool
+	stepFunc  func()
+
+	// A Sync loop runs as a task, which can be busy with the disk in mid-function.
+	task    *task
+	busyFor time.Duration
+}
+
+func (l *serial) Post(f func()) {
+	if l.dead {
+		return
+	}
+	if l.queue = append(l.queue, f); !l.scheduled {
+		l.scheduled = true
+		l.after(l.latency(), l.stepFunc)
+	}
+}
+
+func (l *serial) After(d time.Duration, f func()) { l.after(d, func() { l.Post(f) }) }
+
+// latency is how long the next function takes. All of it passes before the
+// function runs, so that a crash can fall in between.
+func (l *serial) latency() time.Duration {
+	switch {
+	case l.kind == loop.Background:
+		return l.diskTime(4)
+	case l.kind == loop.Apply && l.chance(0.02):
+		return l.diskTime(1)
+	case l.kind == loop.Apply:
+		return l.between(5*time.Microsecond, 200*time.Microsecond)
+	default:
+		return l.between(time.Microsecond, 30*time.Microsecond)
+	}
+}
+
+func (l *serial) step() {
+	if l.dead {
+		return
+	}
+	if l.pauses > 0 {
+		l.stalled = append(l.stalled, l)
+		return
+	}
+	l.running, l.busyFor = l, 0
+	trap := l.node.trap
+	if trap != nil && trap.kind == l.kind {
+		l.files.trap = trap
+	}
+	if l.task != nil {
+		l.task.next()
+	} else {
+		l.runNext()
+	}
+	if l.kind == loop.Apply || l.kind == loop.Background {
+		// Pebble compacts on goroutines of its own. Letting them finish keeps their
+		// timing out of the run.
+		synctest.Wait()
+	}
+	l.running, l.files.trap = nil, nil
+
+	switch {
+	case trap != nil && trap.image != nil:
+		trap.spring()
+	case l.busyFor > 0:
+		l.after(l.busyFor, l.stepFunc)
+	case len(l.queue) > 0:
+		l.after(l.latency(), l.stepFunc)
+	default:
+		l.scheduled = false
+	}
+}
+
+func (l *serial) runNext() {
+	defer func() {
+		if cause := recover(); cause == (abandoned{}) {
+			panic(cause)
+		} else if cause != nil {
+			l.failf("%s panicked: %v\n%s", l.node, cause, debug.Stack())
+		}
+	}()
+	l.node.spent.functions++
+	f := l.queue[0]
+	l.queue = slices.Delete(l.queue, 0, 1)
+	f()
+}
+
+// Beat wanders over the range that a real node's load gives it.
+func (p *process) Beat() time.Duration {
+	return time.Duration(2+p.Now()/time.Second%19) * time.Millisecond
+}
+
+func (p *process) Breathe()                         {}
+func (p *process) Unhurried(f func(giveWay func())) { f(func() {}) }
+func (p *process) Rush(f func())                    { f() }

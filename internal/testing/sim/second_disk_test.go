@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+func (n *node) waitsForNobody() bool {
+	health, _ := n.health()
+	for _, r := range health.Replicas {
+		if r.Wait.Reason != "" {
+			return false
+		}
+	}
+	return len(health.Replicas) > 0
+}
+
+func (w *world) mustSay(n *node, text string) {
+	var trouble string
+	said := w.eventually(20*time.Second, func() bool {
+		health, _ := n.health()
+		trouble = health.Trouble
+		return strings.Contains(trouble, text)
+	})
+	w.must(said, "%s should say %q, and says %q", n, text, trouble)
+}
+
+// C is stale and B is wiped. A has the only copy. It answers B's probes, and is then wiped too.
+func TestASecondWipeAfterTheProbesMakesTheShardWait(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 100 * time.Millisecond, 500 * time.Millisecond} {
+		eachSeed(t, delay.String(), func(t *testing.T, seed uint64) {
+			mustHold(t, plainPlan(seed, 3), func(w *world) {
+				a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+				starts, restartA := amnesia{stop: record.Kill, disk: record.Wipe}.befall(w)
+				w.sleep(3 * time.Second)
+				heal := w.sever([]*node{a}, []*node{c})
+				restartA()
+				for !b.waitsForNobody() {
+					w.sleep(time.Millisecond)
+				}
+				w.sleep(delay)
+				restartA = w.stop(record.Wipe, a)
+				sound := a.backUp()
+				a.disk.replace(dataDir, nil)
+				heal()
+				restartA()
+				w.sleep(20 * time.Second)
+				all(w, starts, func(s *record.Call) {
+					read, _ := w.readJournal(c, s.Key, 1)
+					w.must(read.OK() || !read.Conclusive(), "acknowledged instance %d answers %s", s.Key, read.Exchange)
+				})
+				w.putBack(a, sound)
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
+// A's store is damaged while B is wiped. A's log is all that says how far the shard had got.
+func TestAReplicaWithADamagedStoreKeepsItsLogAndItsVote(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		p.sizes.LogSegment = 8 << 10
+		p.sizes.LogSpare = 8 << 10
+		mustHold(t, p, func(w *world) {
+			a, b := w.nodes[0], w.nodes[1]
+			var starts []*record.Call
+			for range 10 {
+				starts = append(starts, w.startWaiters()...)
+				w.sleep(p.sizes.CheckpointEvery)
+			}
+			restartA := w.stop(record.Corrupt, a)
+			restartB := w.stop(record.Wipe, b)
+			a.disk.find(a.disk.nodeDir()).replace("groups", nil)
+			b.disk.replace(dataDir, nil)
+			restartA()
+			restartB()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+func TestAnOnlyReplicaThatLostItsLogWaits(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "1-node", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 1), func(w *world) {
+			n := w.nodes[0]
+			older := n.backUp()
+			starts := w.startWaiters()
+			restart := w.stop(record.Rollback, n)
+			sound := n.backUp()
+			n.disk.replace(dataDir, older)
+			restart()
+			w.mustSay(n, "has lost its data and has no other replica")
+			w.mustNotAnswer(n, starts)
+			w.putBack(n, sound)
+			w.mustKeep(starts)
+		})
+	})
+}
+
+func fencingPlan(seed uint64) plan {
+	p := plainPlan(seed, 3)
+	p.fenceAfter = 5 * time.Second
+	return p
+}
+
+func TestEitherSurvivorRecoversBesideALongDeadReplica(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []record.Kind{record.Reboot, record.Rollback, record.Wipe} {
+		eachSeed(t, string(disk), func(t *testing.T, seed uint64) {
+			mustHold(t, fencingPlan(seed), func(w *world) {
+				var older []*inode
+				for _, n := range w.nodes {
+					older = append(older, n.backUp())
+				}
+				restartC := w.stop(record.Reboot, w.nodes[2])
+				starts := w.startWaiters()
+				w.sleep(w.fenceAfter + time.Second)
+				for _, i := range []int{1, 0, 1} {
+					n := w.nodes[i]
+					restart := w.stop(record.Reboot, n)
+					endLoss := w.logFault(disk, "", []*node{n}, nil)
+					switch disk {
+					case record.Rollback:
+						n.disk.replace(dataDir, older[i].clone())
+					case record.Wipe:
+						n.disk.replace(dataDir, nil)
+					}
+					endLoss()
+					restart()
+					w.must(w.eventually(20*time.Second, n.ready), "%s waits for the dead node", n)
+					w.mustKeep(starts)
+					starts = append(starts, w.startWaiters()...)
+					w.sleep(time.Second)
+				}
+				restartC()
+				w.awaitReady()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
+// Were B and C to acknowledge writes now, A would later vouch for a copy of B that lacks them.
+func TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers(t *testing.T) {
+	t.Parallel()
+	for _, released := range []bool{false, true} {
+		eachSeed(t, fmt.Sprint("released-", released), func(t *testing.T, seed uint64) {
+			mustHold(t, fencingPlan(seed), func(w *world) {
+				a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+				restartC := w.stop(record.Kill, c)
+				starts := w.startWaiters()
+				w.sleep(w.fenceAfter + time.Second)
+				if released {
+					restartC()
+					w.sleep(2 * time.Second)
+				}
+				end := w.logFault(record.Partition, "", []*node{a}, []*node{b, c})
+				heal := w.sever([]*node{a}, []*node{b, c})
+				if released {
+					w.sleep(3 * time.Second)
+					w.must(w.call(b, w.waiter()).OK(), "B and C are no majority again")
+				} else {
+					excuse := w.logFault(record.SlowDisk, "fenced", []*node{c}, nil)
+					restartC()
+					w.mustSay(b, "fenced off node 3")
+					w.mustNotAnswer(b, starts)
+					excuse()
+				}
+				heal()
+				end()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
+// With fences this quick, most outages bring one. A returning replica then counts only once both
+// others have been up, which the rules on deadlines do not know, so those are excused here.
+func TestSeedsWithFences(t *testing.T) {
+	t.Parallel()
+	for _, seed := range seeds(max(1, *seedCount/8)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p := drawPlan(seed)
+			p.fenceAfter = 1500 * time.Millisecond
+			v := simulate(t, p, logs(), func(w *world) {
+				w.logFault(record.Delay, "fences", w.nodes, nil)
+				w.storm()
+			}).judge()
+			if v.details != "" {
+				t.Fatalf("%s\n%s\nreplay: go test ./internal/testing/sim -run 'TestSeedsWithFences$' -seed %d -log -v", p, v.details, seed)
+			}
+		})
+	}
+}

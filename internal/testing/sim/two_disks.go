@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// spoilTwoDisks gives two replicas of one shard bad disks, in quick succession. The shard may
+// then wait, until the second disk is put back as an operator would. It must never forget.
+//
+// Both losses are of a kind that a node can notice. A copy that is restored during a reboot is not;
+// package recovery says why nothing can make up for that beside a second bad disk.
+func (w *world) spoilTwoDisks() {
+	first := w.anyNode()
+	fellows := w.fellows(first)
+	// A disk that is put back is an older copy for the shards that did not wait, which --trust-disks rules out.
+	if len(fellows) < 2 || w.trustDisks {
+		return
+	}
+	second := oneOf(w.rand, fellows...)
+	if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.unsound || n.ailing || n.outages > 0 }) {
+		return
+	}
+	pair := []*node{first, second}
+	var older []*inode
+	for _, n := range pair {
+		n.ailing = true
+		n.unsound = true
+		n.keepsMark = true
+		older = append(older, n.backUp())
+	}
+	// The third replica falls behind, so that the other two have the only copies of something.
+	if w.chance(0.7) {
+		w.block(record.Partition, pair, w.others(pair...), w.spell())
+	} else {
+		w.sleep(w.spell())
+	}
+	w.loseNoticeably(first, older[0])
+	w.sleep(w.between(0, oneOf(w.rand, 200*time.Millisecond, time.Second, 3*time.Second)))
+	sound := w.loseNoticeably(second, older[1])
+
+	if !w.eventually(10*time.Second, func() bool { return first.ready() && second.ready() }) {
+		w.putBack(second, sound)
+	}
+	for _, n := range pair {
+		n.ailing = false
+		n.keepsMark = false
+	}
+}
+
+// loseNoticeably restarts a node with an empty or an older disk, and returns the one that it had.
+func (w *world) loseNoticeably(n *node, older *inode) (sound *inode) {
+	n.kill()
+	sound = n.backUp()
+	kind := oneOf(w.rand, record.Wipe, record.Rollback)
+	if kind == record.Wipe {
+		older = nil
+	}
+	n.disk.replace(dataDir, older)
+	w.keepDown(kind, "one of two", n, w.between(0, 500*time.Millisecond))
+	return sound
+}
+
+// putBack restarts a node with the disk that it had lost.
+func (w *world) putBack(n *node, sound *inode) {
+	n.kill()
+	n.disk.replace(dataDir, sound)
+	w.keepDown(record.Rollback, "its own disk again", n, 0)
+}

@@ -1,0 +1,341 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// The grace periods of P8.
+const (
+	restartGrace = 10 * time.Second
+	badDiskGrace = 60 * time.Second
+)
+
+// tick is the resolution of liveness. A fault spoils every tick that it touches.
+const tick = 50 * time.Millisecond
+
+// A track says for each tick of the run whether something was the case.
+type track []bool
+
+// liveness says when the engine had no excuse, from the fault log alone. All
+// that it takes from the engine is which nodes hold which shard.
+type liveness struct {
+	began record.Time
+	ticks int
+	nodes []string
+	// stopped and unfit are by node, cut by sender and receiver.
+	stopped, unfit map[string]track
+	cut            map[pair]track
+	// stops has the exact times of stopped, since rounding to ticks may excuse but must not accuse.
+	stops map[string][]stop
+	// slowed marks nodes with slow links. The contract promises no deadline then.
+	slowed map[string]track
+	// groups has each set of replicas that was ever listed, the catalog's too.
+	groups  []*group
+	tenures []*tenure
+	// served marks when a node could reach a live majority of every group.
+	served map[string]track
+}
+
+// A stop is a time for which a node did not run.
+type stop struct{ from, until record.Time }
+
+// A group is a set of replicas.
+type group struct {
+	members []string
+	// live holds each member's liveness, which depends on its fellows.
+	live map[string]track
+	// up marks a live majority, and down a majority that was not even running.
+	up, down track
+	// inCharge marks when it may have held a shard or the catalog.
+	inCharge track
+}
+
+func newLiveness(r *record.Record) *liveness {
+	l := &liveness{
+		began: r.Run.Began, ticks: int(r.Audit.Ended.Sub(r.Run.Began)/tick) + 1, nodes: r.Addresses(),
+		stopped: map[string]track{}, unfit: map[string]track{}, slowed: map[string]track{},
+		stops: map[string][]stop{}, cut: map[pair]track{}, served: map[string]track{},
+	}
+	for _, n := range l.nodes {
+		l.stopped[n], l.unfit[n], l.slowed[n] = l.newTrack(), l.newTrack(), l.newTrack()
+	}
+	for _, f := range r.Faults {
+		l.apply(f)
+	}
+	l.findTenures(r)
+	for _, n := range l.nodes {
+		l.served[n] = l.newTrack()
+		for i := range l.ticks {
+			l.served[n][i] = l.serves(n, i)
+		}
+	}
+	return l
+}
+
+func (l *liveness) newTrack() track { return make(track, l.ticks) }
+
+func (l *liveness) tickOf(t record.Time) int {
+	return min(max(0, int(min(t, l.began.Add(time.Duration(l.ticks)*tick)).Sub(l.began)/tick)), l.ticks-1)
+}
+
+// during returns the part of a track that touches the time from one to another.
+func (l *liveness) during(t track, from, until record.Time) track {
+	return t[l.tickOf(from) : l.tickOf(max(from, until))+1]
+}
+
+func (l *liveness) mark(t track, from, until record.Time) {
+	span := l.during(t, from, until)
+	for i := range span {
+		span[i] = true
+	}
+}
+
+func (l *liveness) stop(n string, from, until record.Time) {
+	l.mark(l.stopped[n], from, until)
+	l.stops[n] = append(l.stops[n], stop{from, until})
+}
+
+func (l *liveness) apply(f *record.Fault) {
+	from, until := record.At(f.From), record.At(f.Until)
+	for _, n := range f.Nodes {
+		switch f.Kind {
+		case record.Clock, record.SlowDisk:
+			l.mark(l.unfit[n], from, until)
+		case record.Delay:
+			l.mark(l.slowed[n], from, until)
+		case record.Partition, record.OneWay, record.Flap:
+			for _, peer := range l.farSide(f) {
+				l.sever(n, peer, from, until)
+			}
+		case record.Pause:
+			l.stop(n, from, until)
+		default:
+			if !f.Kind.OfClients() && !f.Kind.Reshapes() {
+				l.stop(n, from, until)
+				l.mark(l.unfit[n], from, until.Add(restartGrace))
+			}
+		}
+	}
+}
+
+func (l *liveness) farSide(f *record.Fault) []string {
+	if len(f.Peers) > 0 {
+		return f.Peers
+	}
+	return where(l.nodes, func(n string) bool { return !slices.Contains(f.Nodes, n) })
+}
+
+// sever has no direction, since two nodes that cannot both hear each other can do nothing together.
+func (l *liveness) sever(a, b string, from, until record.Time) {
+	key := pair{min(a, b), max(a, b)}
+	if l.cut[key] == nil {
+		l.cut[key] = l.newTrack()
+	}
+	l.mark(l.cut[key], from, until)
+}
+
+func (l *liveness) linked(a, b string, i int) bool {
+	cut := l.cut[pair{min(a, b), max(a, b)}]
+	return !l.stopped[a][i] && !l.stopped[b][i] && (cut == nil || !cut[i])
+}
+
+// group returns the group of the given replicas, working it out if it is new.
+func (l *liveness) group(layout *record.Layout, replicas []int, faults []*record.Fault) *group {
+	var members []string
+	for _, id := range replicas {
+		if address := layout.Address(id); address != "" {
+			members = append(members, address)
+		}
+	}
+	slices.Sort(members)
+	if i := slices.IndexFunc(l.groups, func(g *group) bool { return slices.Equal(g.members, members) }); i >= 0 {
+		return l.groups[i]
+	}
+	g := &group{members: members, live: map[string]track{}, up: l.newTrack(), down: l.newTrack(), inCharge: l.newTrack()}
+	for _, n := range members {
+		g.live[n] = l.replicaLife(n, members, faults)
+	}
+	for i := range l.ticks {
+		g.up[i] = len(l.quorate(g, i)) > 0 && !slices.ContainsFunc(members, func(n string) bool { return l.slowed[n][i] })
+		g.down[i] = 2*len(where(members, func(n string) bool { return l.stopped[n][i] })) > len(members)
+	}
+	l.groups = append(l.groups, g)
+	return g
+}
+
+// replicaLife applies the grace periods that run only while a replica can reach
+// all its fellows. An only replica cannot tell its disk from a copy that was made before its shard
+// moved on to other nodes, so all of those count as its fellows.
+func (l *liveness) replicaLife(n string, members []string, faults []*record.Fault) track {
+	if len(members) == 1 {
+		members = l.nodes
+	}
+	live := l.newTrack()
+	for i := range live {
+		live[i] = !l.stopped[n][i] && !l.unfit[n][i]
+	}
+	for _, f := range faults {
+		if !slices.Contains(f.Nodes, n) || f.Kind != record.Reboot && !f.Kind.BadDisk() {
+			continue
+		}
+		left := restartGrace
+		if f.Kind.BadDisk() {
+			left = badDiskGrace
+		}
+		for i := l.tickOf(record.At(f.Until)); i < l.ticks && left > 0; i++ {
+			live[i] = false
+			if !slices.ContainsFunc(members, func(other string) bool { return !l.linked(n, other, i) }) {
+				left -= tick
+			}
+		}
+	}
+	return live
+}
+
+// quorate returns the live members that are linked with a majority of live
+// members, themselves included.
+func (l *liveness) quorate(g *group, i int) []string {
+	return where(g.members, func(n string) bool {
+		fellows := 0
+		for _, other := range g.members {
+			if g.live[other][i] && l.linked(n, other, i) {
+				fellows++
+			}
+		}
+		return g.live[n][i] && 2*fellows > len(g.members)
+	})
+}
+
+func (l *liveness) fit(n string, i int) bool {
+	return !l.stopped[n][i] && !l.unfit[n][i] && !l.slowed[n][i]
+}
+
+// cutOff reports whether n lacks a link with some member that could lead g.
+func (l *liveness) cutOff(n string, g *group, i int) bool {
+	return slices.ContainsFunc(g.members, func(m string) bool { return !l.linked(n, m, i) && slices.Contains(l.quorate(g, i), m) })
+}
+
+func (l *liveness) serves(n string, i int) bool {
+	if !l.fit(n, i) {
+		return false
+	}
+	for _, g := range l.groups {
+		if own := g.live[n]; g.inCharge[i] && (!g.up[i] || own != nil && !own[i] || l.cutOff(n, g, i)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *liveness) throughout(t track, from, until record.Time) bool {
+	return t != nil && !slices.Contains(l.during(t, from, until), false)
+}
+
+// allUp reports whether all the groups had a live majority from one time to another.
+func (l *liveness) allUp(groups []*group, from, until record.Time) bool {
+	return len(groups) > 0 && !slices.ContainsFunc(groups, func(g *group) bool { return !l.throughout(g.up, from, until) })
+}
+
+// reaches reports whether, from one time to another, node n was live in every
+// respect and linked with whoever could lead key's shard, which had a live majority.
+func (l *liveness) reaches(n string, key record.Key, from, until record.Time) bool {
+	groups := l.groupsOf(key, from, until)
+	if l.stopped[n] == nil || !l.allUp(groups, from, until) {
+		return false
+	}
+	for i := l.tickOf(from); i <= l.tickOf(until); i++ {
+		recovering := slices.ContainsFunc(l.groups, func(g *group) bool { return g.inCharge[i] && g.live[n] != nil && !g.live[n][i] })
+		if recovering || !l.fit(n, i) || slices.ContainsFunc(groups, func(g *group) bool { return l.cutOff(n, g, i) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// anySlowed reports whether some node's links were slow at some moment from one time to another.
+func (l *liveness) anySlowed(from, until record.Time) bool {
+	return slices.ContainsFunc(l.nodes, func(n string) bool { return slices.Contains(l.during(l.slowed[n], from, until), true) })
+}
+
+// connected reports whether, from one time to another, every shard had a live majority and no link was cut or slow.
+func (l *liveness) connected(from, until record.Time) bool {
+	for _, cut := range l.cut {
+		if slices.Contains(l.during(cut, from, until), true) {
+			return false
+		}
+	}
+	return l.everyUp(from, until) && !l.anySlowed(from, until)
+}
+
+// keptMajority reports whether leader and the same fellows made a majority of
+// key's shard, all unharmed and linked with it, from one time to another.
+func (l *liveness) keptMajority(leader string, key record.Key, from, until record.Time) bool {
+	groups := l.groupsOf(key, from, until)
+	if len(groups) != 1 || !l.throughout(groups[0].live[leader], from, until) {
+		return false
+	}
+	g := groups[0]
+	loyal := where(g.members, func(n string) bool {
+		for i := l.tickOf(from); i <= l.tickOf(until); i++ {
+			if !g.live[n][i] || !l.fit(n, i) || !l.fit(leader, i) || !l.linked(leader, n, i) {
+				return false
+			}
+		}
+		return true
+	})
+	return 2*len(loyal) > len(g.members)
+}
+
+// shardDown reports whether key's shard cannot have had a majority at any moment
+// from one time to another. The margin covers the time that a fault takes to
+// strike and to end, within its entry in the log.
+func (l *liveness) shardDown(key record.Key, from, until record.Time) bool {
+	const margin = time.Second
+	from, until = from.Add(-margin), until.Add(margin)
+	groups := l.groupsOf(key, from, until)
+	return len(groups) == 1 && l.throughout(groups[0].down, from, until) && l.stoppedThroughout(groups[0], from, until)
+}
+
+// stoppedThroughout reports whether most of g were stopped at every moment from one time to
+// another. They are fewest at the first of those, or as one of their stops ends.
+func (l *liveness) stoppedThroughout(g *group, from, until record.Time) bool {
+	moments := []record.Time{from}
+	for _, n := range g.members {
+		for _, s := range l.stops[n] {
+			if from < s.until && s.until <= until {
+				moments = append(moments, s.until)
+			}
+		}
+	}
+	return !slices.ContainsFunc(moments, func(t record.Time) bool {
+		stopped := where(g.members, func(n string) bool {
+			return slices.ContainsFunc(l.stops[n], func(s stop) bool { return s.from <= t && t < s.until })
+		})
+		return 2*len(stopped) <= len(g.members)
+	})
+}
+
+// holds reports whether any of the nodes may have held a replica of key's shard at some
+// moment from one time to another.
+func (l *liveness) holds(nodes []string, key record.Key, from, until record.Time) bool {
+	return slices.ContainsFunc(l.groupsOf(key, from, until), func(g *group) bool {
+		return slices.ContainsFunc(nodes, func(n string) bool { return g.live[n] != nil })
+	})
+}
+
+// replicasOf describes key's replicas, for a violation's text.
+type replicasOf struct {
+	live *liveness
+	key  record.Key
+}
+
+func (r replicasOf) String() (text string) {
+	for _, g := range r.live.groupsOf(r.key, r.live.began, record.Never) {
+		text += fmt.Sprint(g.members)
+	}
+	return text
+}

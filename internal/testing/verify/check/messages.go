@@ -1,0 +1,187 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// drift is how far apart two shards' times may be, since clocks are read
+// over a network. The contract gives no figure; this is half the smallest step injected.
+const drift = 100 * time.Millisecond
+
+// A mailbox is the messages published under one name and correlation key, and
+// the instances that have that key.
+type mailbox struct {
+	messages []*request
+	// takers has the instances of each process.
+	takers [][]*instance
+}
+
+func (b mailbox) starts() bool { return strings.HasSuffix(b.messages[0].Name, record.StartMessage) }
+
+func (h *history) mailboxes() (boxes []mailbox) {
+	byBox := map[string][]*instance{}
+	for _, in := range h.instances {
+		if box := in.started().Box; box != "" {
+			byBox[box] = append(byBox[box], in)
+		}
+	}
+	for _, messages := range groupBy(h.requestsOf(record.Publish), func(r *request) pair { return pair{r.Name, r.Box} }) {
+		boxes = append(boxes, mailbox{messages, groupBy(byBox[messages[0].Box], func(in *instance) string { return in.Process })})
+	}
+	return boxes
+}
+
+func (r *request) reached(process string) bool {
+	return slices.ContainsFunc(r.effects, func(s *step) bool { return s.in.Process == process })
+}
+
+func oneTakerPerProcess(h *history, t *tally) {
+	for _, r := range h.requestsOf(record.Publish) {
+		for _, effects := range groupBy(r.effects, func(s *step) string { return s.in.Process }) {
+			t.expect(len(effects) == 1, r.sent, "%s reached %v", r, effects)
+		}
+	}
+}
+
+// takersGetTheirMessages looks for a wait that was open before a message can
+// have expired, and that either still waits or took a later message instead.
+// Among several instances of a process, only the first proves a loss: the message
+// may have been on its way to another, which then left.
+func takersGetTheirMessages(h *history, t *tally) {
+	for _, box := range h.mailboxes() {
+		for _, m := range where(box.messages, func(r *request) bool { return r.ack != nil }) {
+			for _, takers := range box.takers {
+				var inTime, slighted []*step
+				for _, in := range takers {
+					for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
+						if w.opened.by > m.offered.Add(m.TTL) {
+							continue
+						}
+						inTime = append(inTime, w.opened)
+						if w.closed == nil || len(takers) == 1 && w.tookOneSentAfter(m.acked) {
+							slighted = append(slighted, w.opened)
+						}
+					}
+				}
+				if len(inTime) > 0 {
+					t.expect(m.reached(takers[0].Process) || len(slighted) == 0, m.acked, "%s reached no instance of %s, despite %v", m, takers[0].Process, slighted)
+				}
+			}
+		}
+	}
+}
+
+func (w *wait) tookOneSentAfter(moment record.Time) bool {
+	return w.took() != nil && w.took().sent > moment
+}
+
+// took returns the message that a wait took, or nil.
+func (w *wait) took() *request {
+	if len(w.triggers) == 0 {
+		return nil
+	}
+	return w.triggers[0].arrival().cause
+}
+
+// messagesStartInstances excuses a message only while another holds its key.
+func messagesStartInstances(h *history, t *tally) {
+	for _, box := range where(h.mailboxes(), mailbox.starts) {
+		held := slices.ContainsFunc(slices.Concat(box.takers...), func(in *instance) bool { return in.end() == nil })
+		for _, m := range box.messages {
+			if m.ack != nil && m.offered.Add(m.TTL) > h.Audit.Ended {
+				t.expect(len(m.effects) > 0 || held, m.acked, "%s started no instance, although none with its key is active", m)
+			}
+		}
+	}
+}
+
+func expiredMessagesReachNoLaterWait(h *history, t *tally) {
+	for _, box := range h.mailboxes() {
+		for _, in := range slices.Concat(box.takers...) {
+			for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
+				for _, m := range box.messages {
+					if w.opened.after > m.acked.Add(m.TTL+drift+h.slack) {
+						t.expect(w.took() != m || h.mayHaveRenewedFor(m, w), m.acked, "%s had expired before %s and was not renewed, yet reached it", m, w.opened)
+					}
+				}
+			}
+		}
+	}
+}
+
+func messagesKeepTheirOrder(h *history, t *tally) {
+	for _, in := range h.instances {
+		taken := where(in.steps, func(s *step) bool { return s.Type == record.MessageReceived && s.cause != nil })
+		for i, earlier := range taken {
+			for _, later := range taken[i+1:] {
+				a, b := earlier.cause, later.cause
+				if a.Op == b.Op && (a.acked < b.sent || b.acked < a.sent) {
+					t.expect(a.acked < b.sent || h.mayHaveRenewedAfter(b, a.sent), a.sent, "instance %d took %s at v%d, before %s at v%d", in.Key, a, earlier.Version, b, later.Version)
+				}
+			}
+		}
+	}
+}
+
+func directMessagesWaitForTheirCatch(h *history, t *tally) {
+	for _, r := range h.requestsOf(record.Send) {
+		if in := h.byKey[r.Target]; in != nil && r.ack != nil {
+			waits := in.waitsOpenedBy(record.MessageWaitOpened)
+			// The first wait to do any of these must be the one that takes it.
+			i := slices.IndexFunc(waits, func(w *wait) bool { return w.took() == r || w.closed == nil || w.tookOneSentAfter(r.acked) })
+			if i >= 0 {
+				t.expect(waits[i].took() == r, r.acked, "%s was passed over by %s", r, waits[i].opened)
+			}
+		}
+	}
+}
+
+func endedInstancesRefuseMessages(h *history, t *tally) {
+	for _, r := range h.requestsOf(record.Send) {
+		if in := h.byKey[r.Target]; in != nil && in.end() != nil && in.end().by < r.sent {
+			t.expect(r.ack == nil && len(r.effects) == 0, r.sent, "%s was accepted after %s", r, in.end())
+		}
+	}
+}
+
+// statuses calls judge for each acknowledged request of a kind, with its final status.
+func (h *history) statuses(op record.Op, judge func(*request, *record.Status)) {
+	byKey := map[record.Key]*record.Status{}
+	for _, s := range h.Statuses {
+		if s.Op == op {
+			byKey[s.Key] = s
+		}
+	}
+	for _, r := range h.requestsOf(op) {
+		if r.ack != nil && byKey[r.ack.Key] != nil {
+			judge(r, byKey[r.ack.Key])
+		} else if r.ack != nil {
+			judge(r, new(record.Status))
+		}
+	}
+}
+
+func messageStatusesAreTrue(h *history, t *tally) {
+	h.statuses(record.Publish, func(m *request, status *record.Status) {
+		var takers []record.Key
+		for _, s := range m.effects {
+			takers = append(takers, s.in.Key)
+		}
+		slices.Sort(takers)
+		var ok bool
+		switch status.State {
+		case "DELIVERED":
+			ok = len(takers) > 0
+		case "BUFFERED":
+			ok = len(takers) == 0 && status.Sent < h.lastAcknowledgedLife(m).Add(m.TTL+deadline)
+		case "EXPIRED":
+			ok = len(takers) == 0 && status.Done.Add(h.slack) >= m.offered.Add(m.TTL)
+		}
+		t.expect(ok && slices.Equal(takers, slices.Sorted(slices.Values(status.Takers))), m.acked,
+			"%s was taken by %v, but its status %s is %q, delivered to %v", m, takers, &status.Exchange, status.State, status.Takers)
+	})
+}

@@ -1,0 +1,223 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/nap"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// Random faults seldom meet the one request that a promise is about. An episode arranges that
+// meeting: it has the clients set something up, strikes, and has them act while the fault holds.
+// Episodes judge nothing. Like the random rounds, they only leave a record for the rules.
+
+// Clients are the clients' part in the episodes; see workload.AimedClients.
+type Clients interface {
+	Observer
+	Readiness(ctx context.Context, address string) record.Exchange
+	ArmDeadlines(due time.Time) (publish func(via []string))
+	PrepareDeployments() (deploy func(healthy, stale string))
+	RepeatExpiredMessages()
+	PublishOnBusyKey()
+	RepeatStartsUnderOverload()
+}
+
+// A scene is one episode being played.
+type scene struct {
+	*strike
+	clients Clients
+}
+
+type episode struct {
+	name string
+	play func(*scene) error
+}
+
+// episodes are played in this order. The contract gives a replica with a bad disk a minute
+// of grace, during which few deadlines apply, so those come last.
+var episodes = []episode{
+	{"deadline-partition", (*scene).raceDeadlinesAcrossPartition},
+	{"deadline-pause", (*scene).raceDeadlinesDuringPause},
+	{"deploy-pause", (*scene).deployDuringPause},
+	{"deploy-partition", (*scene).deployDuringPartition},
+	{"expired-repeat", withoutFault(Clients.RepeatExpiredMessages)},
+	{"busy-key", (*scene).publishOnBusyKey},
+	{"overload-repeat", withoutFault(Clients.RepeatStartsUnderOverload)},
+	{"join-beside-dead", (*scene).joinBesideDeadNode},
+	{"moves", (*scene).moveShards},
+	{"reboot-beside-dead", (*scene).rebootBesideDeadNode},
+	{"disks-together", (*scene).ruinTwoDisksTogether},
+	{"disks-in-turn", (*scene).ruinTwoDisksInTurn},
+	{"disks-gone", (*scene).loseTwoDisksForGood},
+}
+
+// Episodes lists the names of the aimed episodes.
+func Episodes() (names []string) {
+	for _, e := range episodes {
+		names = append(names, e.name)
+	}
+	return names
+}
+
+const (
+	// episodeStream numbers the episodes' stream of choices, which the random rounds never draw from.
+	episodeStream = 101
+	// settleLimit is how long an episode waits for the moves of the last one. After that it begins all the same.
+	settleLimit = 30 * time.Second
+	// diskGrace is the contract's time for a replica with a bad disk to count as live again.
+	diskGrace = time.Minute
+	// calm is a little more than the 5 s after which the rules expect a cluster to have got over a fault.
+	calm = 6 * time.Second
+)
+
+// AimedFenceAfter has the nodes fence a silent replica off before they replace it. It is a
+// variable and not a flag, so that a build which lacks the setting can be judged too.
+const AimedFenceAfter = "MILLRACE_FENCE_AFTER=10s"
+
+// Aim plays the named episodes once each, and again for as long as the time until is not over.
+// It returns with all healed, and early if a node fails to recover.
+func (in *Injector) Aim(ctx context.Context, until time.Time, seed uint64, names []string, clients Clients, progress func(*record.Fault)) error {
+	random := rand.New(rand.NewPCG(seed, episodeStream))
+	chosen := slices.DeleteFunc(slices.Clone(episodes), func(e episode) bool { return !slices.Contains(names, e.name) })
+	for pass := 0; ; pass++ {
+		for _, e := range chosen {
+			if pass > 0 && time.Now().After(until) || !clients.AwaitReady(ctx) {
+				return nil
+			}
+			awaitSettled(ctx, clients)
+			s := &strike{in, ctx, rand.New(rand.NewPCG(random.Uint64(), 0)), plan{name: e.name}, clients.Layout(), slices.Clone(in.Cluster.Nodes), clients, progress}
+			if err := e.play(&scene{s, clients}); err != nil {
+				return fmt.Errorf("%s: %w", e.name, err)
+			}
+		}
+		if time.Until(until) < diskGrace || !nap.For(ctx, diskGrace) {
+			return nil
+		}
+	}
+}
+
+func awaitSettled(ctx context.Context, observer Observer) {
+	ctx, cancel := context.WithTimeout(ctx, settleLimit)
+	defer cancel()
+	for !observer.Layout().Settled && nap.For(ctx, 100*time.Millisecond) {
+	}
+}
+
+func (s *scene) wait(d time.Duration) { nap.For(s.ctx, d) }
+
+func withoutFault(act func(Clients)) func(*scene) error {
+	return func(s *scene) error {
+		act(s.clients)
+		return nil
+	}
+}
+
+func (s *scene) publishOnBusyKey() error {
+	s.wait(calm)
+	s.clients.PublishOnBusyKey()
+	return nil
+}
+
+// raceDeadlines opens waits with a deadline and gives them time to reach the shards of their keys.
+// The fault then holds from before their messages are published until after the deadline.
+func (s *scene) raceDeadlines(during func(race func(via nodes))) {
+	const publishedAhead = 6 * time.Second
+	due := time.Now().Add(time.Second + calm + publishedAhead)
+	publish := s.clients.ArmDeadlines(due)
+	s.wait(time.Until(due) - publishedAhead)
+	during(func(via nodes) {
+		publish(addresses(via))
+		s.wait(time.Until(due))
+		s.hold(time.Second, 2*time.Second)
+	})
+}
+
+// raceDeadlinesAcrossPartition parts the majority of one shard from the other nodes. With five
+// nodes or more, other shards have their majority on the far side.
+func (s *scene) raceDeadlinesAcrossPartition() error {
+	s.raceDeadlines(func(race func(via nodes)) {
+		near := s.majority()
+		far := s.others(near)
+		heal := s.cut(record.Partition, near, far, &obstacle{reset: s.coin()})
+		defer heal()
+		race(nodes{near[0], far[0]})
+	})
+	return nil
+}
+
+func (s *scene) raceDeadlinesDuringPause() error {
+	s.raceDeadlines(func(race func(via nodes)) {
+		paused := s.majority()
+		s.freeze(paused, func() { race(s.others(paused)[:1]) })
+	})
+	return nil
+}
+
+// deployPast deploys while a fault keeps one node from hearing of it. The clients' requests then
+// wait at that node, and are the first that it sees when the fault is over.
+func (s *scene) deployPast(during func(stale nodes, deploy func())) {
+	deploy := s.clients.PrepareDeployments()
+	s.wait(time.Second)
+	all := s.all()
+	stale, healthy := all[0], all[1]
+	during(nodes{stale}, func() {
+		deploy(healthy.HTTP, stale.HTTP)
+		s.hold(500*time.Millisecond, 2*time.Second)
+	})
+	s.wait(2 * time.Second)
+}
+
+func (s *scene) deployDuringPause() error {
+	s.deployPast(s.freeze)
+	return nil
+}
+
+func (s *scene) deployDuringPartition() error {
+	s.deployPast(func(stale nodes, deploy func()) {
+		heal := s.cut(record.Partition, stale, s.others(stale), &obstacle{reset: s.coin()})
+		defer heal()
+		deploy()
+	})
+	return nil
+}
+
+// joinBesideDeadNode is the commonest repair. The dead node is back before the cluster gives it up.
+// Once the spare nodes are used up, join drains a node instead, which moves shards just as well.
+func (s *scene) joinBesideDeadNode() error {
+	dead := s.one()
+	_, restart := s.kill(record.Kill, dead)
+	s.nodes = s.others(dead)
+	s.hold(0, 3*time.Second)
+	err := s.join(func() error {
+		s.wait(replaceAfter - calm)
+		return nil
+	})
+	return errors.Join(err, restart())
+}
+
+// moveShards has a healthy cluster drain a node and give it its share again.
+func (s *scene) moveShards() error {
+	s.wait(calm)
+	return reshape((*strike).drain)(s.strike)
+}
+
+// rebootBesideDeadNode reboots a second machine of a shard once the first has been silent for long.
+func (s *scene) rebootBesideDeadNode() error {
+	const silence, afterwards = 14 * time.Second, 12 * time.Second
+	// The rule takes a fault that ends just before this one for a second fault.
+	s.wait(time.Second)
+	victims := s.majority()
+	dead, rebooted := victims[:1], victims[1:]
+	_, restartDead := s.kill(record.Kill, dead)
+	s.wait(silence)
+	_, restartRebooted := s.kill(record.Reboot, rebooted)
+	err := errors.Join(os.RemoveAll(rebooted[0].MarkDir), restartRebooted())
+	s.wait(afterwards)
+	return errors.Join(err, restartDead())
+}

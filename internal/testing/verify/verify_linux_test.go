@@ -1,0 +1,42 @@
+package verify
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/check"
+	"github.com/millrace-io/millrace/internal/testing/verify/faults"
+)
+
+// run builds the engine with the given tags, and verifies it.
+func run(t *testing.T, tags string, cfg Config) *check.Report {
+	t.Parallel()
+	cfg.Binary, cfg.Dir, cfg.Progress = filepath.Join(t.TempDir(), "millrace"), t.ArtifactDir(), t.Output()
+	cfg.Rate, cfg.Seed = 30, 1
+	output, err := exec.Command("go", "build", "-tags", tags, "-o", cfg.Binary, "../../../cmd/millrace").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.NoError(t, Record(t.Context(), cfg))
+	report, err := Check(filepath.Join(cfg.Dir, RecordFile), "")
+	require.NoError(t, err)
+	return report
+}
+
+func TestTheEngineKeepsItsPromisesUnderFaults(t *testing.T) {
+	report := run(t, "", Config{Nodes: 5, Faults: faults.Kinds(), Duration: 30 * time.Second})
+	t.Log(report)
+	for _, p := range report.Promises {
+		if p.ID != "Readiness" { // Only the aimed schedule watches /readyz.
+			require.Equal(t, check.Held, p.Verdict, p.ID)
+		}
+	}
+}
+
+func TestAnEngineThatForgetsRequestIDsIsCaught(t *testing.T) {
+	report := run(t, "forgetful", Config{Nodes: 3, Duration: 5 * time.Second})
+	require.ErrorContains(t, report.Err(), "P1")
+	require.Contains(t, report.String(), "never-twice broken")
+}

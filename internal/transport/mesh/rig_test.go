@@ -1,0 +1,85 @@
+package mesh
+
+import (
+	"log/slog"
+	"strconv"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
+)
+
+const testCluster, nodes = 77, 3
+
+var everyone = []uint64{1, 2, 3}
+
+// A rig is three meshes on a network that takes delay for each frame.
+type rig struct {
+	looptest.Manual
+	delay time.Duration
+	nodes [nodes + 1]*node
+	boots uint64
+}
+
+type node struct {
+	*rig
+	*Mesh
+	// Its monotonic clock began at bootedAt, and its wall clock is wrong by skew.
+	bootedAt, skew time.Duration
+	mute, deaf     bool
+	sent           [][]byte
+	got            []string
+}
+
+func newRig(delay time.Duration) *rig {
+	r := &rig{delay: delay}
+	for _, id := range everyone {
+		r.boot(id)
+	}
+	return r
+}
+
+func (r *rig) boot(id uint64) {
+	if old := r.nodes[id]; old != nil {
+		old.mute = true
+	}
+	r.boots++
+	n := &node{rig: r, bootedAt: r.Now() - time.Millisecond}
+	n.Mesh = New(Config{
+		Runtime: n, Loop: r, Network: n, Logger: slog.New(slog.DiscardHandler), Cluster: testCluster, Self: id, Boot: r.boots,
+		Relay: func(uint64) uint64 { return 2 }, RelayFrom: nodes,
+		Address: func(node uint64) string {
+			if node < 1 || node > nodes {
+				return ""
+			}
+			return strconv.FormatUint(node, 10)
+		},
+	})
+	n.HandleBytes(Raft, func(_ uint64, payload []byte) { n.got = append(n.got, string(payload)) })
+	r.nodes[id] = n
+}
+
+func (n *node) Now() time.Duration               { return n.rig.Now() - n.bootedAt }
+func (n *node) Wall() time.Time                  { return n.rig.Wall().Add(n.skew) }
+func (n *node) Beat() time.Duration              { return 4 * time.Millisecond }
+func (n *node) Breathe()                         {}
+func (n *node) Unhurried(f func(giveWay func())) { f(func() {}) }
+func (n *node) Rush(f func())                    { f() }
+
+func (n *node) Send(address string, frame []byte) {
+	id, _ := strconv.Atoi(address)
+	if n.sent = append(n.sent, frame); !n.mute && !n.nodes[id].deaf {
+		n.After(n.delay, func() { n.nodes[id].Receive(frame) })
+	}
+}
+
+func (n *node) say(to uint64, haste Haste, text string) {
+	n.SendBytes(to, Raft, haste, func(frame []byte) []byte { return append(frame, text...) })
+}
+
+// chat has node 1 send heartbeats for a while, as a leader does.
+func (r *rig) chat(d time.Duration) {
+	for end := r.Now() + d; r.Now() < end; r.Advance(tick) {
+		r.nodes[1].say(2, Now, "beat")
+		r.nodes[1].say(3, Now, "beat")
+	}
+}

@@ -1,0 +1,242 @@
+package tcp
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// hang is how long a test waits for something that must happen.
+const hang = 30 * time.Second
+
+type node struct {
+	*Network
+	inbox chan []byte
+}
+
+func listen(t *testing.T, address string) node {
+	inbox := make(chan []byte, 1<<16)
+	n, err := Listen(address, nil, func(frame []byte) { inbox <- frame }, nil)
+	require.NoError(t, err)
+	t.Cleanup(n.Close)
+	return node{n, inbox}
+}
+
+func pair(t *testing.T) (from, to node) {
+	t.Parallel()
+	return listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
+}
+
+func next[T any](t *testing.T, c <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-c:
+	case <-time.After(hang):
+		t.Fatal("nothing arrived")
+	}
+	return value
+}
+
+// sendUntilHeard repeats a frame, as Raft would, and returns what came before it.
+func sendUntilHeard(t *testing.T, from node, address string, to node, frame []byte) (earlier [][]byte) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		from.Send(address, frame)
+		for len(to.inbox) > 0 {
+			got := <-to.inbox
+			if bytes.Equal(got, frame) {
+				return true
+			}
+			earlier = append(earlier, got)
+		}
+		return false
+	}, hang, 10*time.Millisecond)
+	return earlier
+}
+
+func noise(size int) []byte {
+	frame := make([]byte, size)
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], uint64(size))
+	_, _ = rand.NewChaCha8(seed).Read(frame)
+	return frame
+}
+
+// A relay forwards connections, and lets a test meddle with what they carry.
+type relay struct {
+	address string
+	// senders gets the source address of each connection.
+	senders chan netip.Addr
+	count   atomic.Int64
+}
+
+// startRelay passes each read to meddle, with its connection's number from 1, and
+// forwards what meddle returns.
+func startRelay(t *testing.T, target string, meddle func(connection int64, data []byte) []byte) *relay {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	r := &relay{address: listener.Addr().String(), senders: make(chan netip.Addr, 1024)}
+	go func() {
+		for {
+			in, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			number := r.count.Add(1)
+			r.senders <- in.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+			go forward(in, target, func(data []byte) []byte { return meddle(number, data) })
+		}
+	}()
+	return r
+}
+
+func forward(in net.Conn, target string, meddle func([]byte) []byte) {
+	defer in.Close()
+	out, err := net.Dial("tcp", target)
+	if err != nil {
+		return
+	}
+	defer out.Close()
+	go func() { _, _ = io.Copy(in, out) }()
+	buffer := make([]byte, 16<<10)
+	for err == nil {
+		var n int
+		if n, err = in.Read(buffer); err == nil {
+			_, err = out.Write(meddle(buffer[:n]))
+		}
+	}
+}
+
+func unchanged(_ int64, data []byte) []byte { return data }
+
+func TestFramesOfEverySizeArriveWhole(t *testing.T) {
+	from, to := pair(t)
+	from.Send(to.Address(), make([]byte, MaxFrameBytes+1))
+	sizes := []int{0, 1, 1000, bufferBytes - headerBytes, bufferBytes, 0, bufferBytes + 1, 2 * bufferBytes, MaxFrameBytes}
+	var total uint64
+	for _, size := range sizes {
+		from.Send(to.Address(), noise(size))
+		total += uint64(size)
+	}
+	for _, size := range sizes {
+		require.True(t, bytes.Equal(noise(size), next(t, to.inbox)), "frame of %d bytes", size)
+	}
+	require.Eventually(t, func() bool {
+		frames, sent, peers := from.Stats()
+		return frames == uint64(len(sizes)) && sent == total && peers == 1
+	}, hang, time.Millisecond)
+}
+
+func TestDialsFromTheListeningAddress(t *testing.T) {
+	from, to := listen(t, "127.0.0.7:0"), listen(t, "127.0.0.1:0")
+	r := startRelay(t, to.Address(), unchanged)
+	from.Send(r.address, noise(1))
+	require.Equal(t, "127.0.0.7", next(t, r.senders).String())
+}
+
+func TestReconnectsToARestartedPeer(t *testing.T) {
+	from, to := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.8:0")
+	for round := range 3 {
+		sendUntilHeard(t, from, to.Address(), to, noise(round))
+		to.Close()
+		from.Send(to.Address(), noise(100))
+		to = listen(t, to.Address())
+	}
+}
+
+// Acknowledgements could still come back here; only the way there is dead.
+func TestBlackHoleIsReplaced(t *testing.T) {
+	from, to := pair(t)
+	var deadUpTo atomic.Int64
+	r := startRelay(t, to.Address(), func(connection int64, data []byte) []byte {
+		if connection <= deadUpTo.Load() {
+			return nil
+		}
+		return data
+	})
+	sendUntilHeard(t, from, r.address, to, noise(1))
+	// The second connection is dead from its handshake on.
+	deadUpTo.Store(2)
+	sendUntilHeard(t, from, r.address, to, noise(2))
+	require.EqualValues(t, 3, r.count.Load())
+}
+
+func TestFrameMayTakeLongerThanPatience(t *testing.T) {
+	from, to := pair(t)
+	const size = 2 << 20
+	r := startRelay(t, to.Address(), func(_ int64, data []byte) []byte {
+		time.Sleep(patience * 3 / 2 * time.Duration(len(data)) / size)
+		return data
+	})
+	from.Send(r.address, noise(size))
+	require.Len(t, next(t, to.inbox), size)
+}
+
+func TestQuietLinkIsKept(t *testing.T) {
+	from, to := pair(t)
+	r := startRelay(t, to.Address(), unchanged)
+	from.Send(r.address, noise(1))
+	next(t, to.inbox)
+	require.Never(t, func() bool {
+		_, _, peers := from.Stats()
+		return peers != 1
+	}, patience+2*acknowledgeAfter, 5*time.Millisecond)
+}
+
+func TestCorruptFrameIsNotDelivered(t *testing.T) {
+	from, to := pair(t)
+	r := startRelay(t, to.Address(), func(_ int64, data []byte) []byte {
+		return bytes.ReplaceAll(data, []byte("pay 100"), []byte("pay 900"))
+	})
+	from.Send(r.address, []byte("pay 100"))
+	require.Empty(t, sendUntilHeard(t, from, r.address, to, noise(2)))
+}
+
+func TestUnusedLinkIsClosedAndReopened(t *testing.T) {
+	from, to := pair(t)
+	r := startRelay(t, to.Address(), unchanged)
+	for range 3 {
+		from.Send(r.address, noise(1))
+		next(t, to.inbox)
+		from.closeUnused()
+	}
+	require.EqualValues(t, 1, r.count.Load())
+
+	from.closeUnused()
+	require.Eventually(t, func() bool {
+		_, _, peers := from.Stats()
+		return peers == 0
+	}, hang, time.Millisecond)
+	sendUntilHeard(t, from, r.address, to, noise(2))
+}
+
+func TestSendAndCloseDoNotWaitForAStuckPeer(t *testing.T) {
+	from, to := pair(t)
+	stuck := make(chan struct{})
+	defer close(stuck)
+	r := startRelay(t, to.Address(), func(_ int64, data []byte) []byte {
+		if len(data) > 10_000 {
+			<-stuck
+		}
+		return data
+	})
+	frame := noise(1 << 20)
+	for range 200 {
+		from.Send(r.address, frame)
+	}
+	next(t, r.senders)
+	from.Close()
+	from.Send(r.address, frame)
+	frames, _, peers := from.Stats()
+	require.Less(t, frames, uint64(32))
+	require.Zero(t, peers)
+}

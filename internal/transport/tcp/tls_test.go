@@ -1,0 +1,78 @@
+package tcp
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/security/certs"
+)
+
+func issue(t *testing.T, by *certs.Authority, host string, life time.Duration) *tls.Config {
+	dir := t.TempDir()
+	require.NoError(t, by.Issue(dir, []string{host}, life))
+	latest, err := certs.ForPeers(t.Context(), dir, slog.Default())
+	require.NoError(t, err)
+	return latest()
+}
+
+// A complaints is a log that signals each line.
+type complaints chan struct{}
+
+func (c complaints) Write(line []byte) (int, error) {
+	signal(c)
+	return len(line), nil
+}
+
+// carries sends a frame between two ends, and waits until it arrives or the link fails.
+func carries(t *testing.T, from, to *tls.Config) bool {
+	arrived, failed := make(chan struct{}, 1), make(complaints, 1)
+	open := func(config *tls.Config, logger *slog.Logger) *Network {
+		mutual := func() *tls.Config { return config }
+		if config == nil {
+			mutual = nil
+		}
+		n, err := Listen("127.0.0.1:0", mutual, func([]byte) { signal(arrived) }, logger)
+		require.NoError(t, err)
+		t.Cleanup(n.Close)
+		return n
+	}
+	open(from, slog.New(slog.NewTextHandler(failed, nil))).Send(open(to, nil).Address(), []byte("hello"))
+	select {
+	case <-arrived:
+		return true
+	case <-failed:
+		return false
+	}
+}
+
+func TestBothEndsMustProveThatTheyBelong(t *testing.T) {
+	ours, err := certs.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	theirs, err := certs.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	member := issue(t, ours, "127.0.0.1", time.Hour)
+	require.True(t, carries(t, member, issue(t, ours, "127.0.0.1", time.Hour)))
+
+	// An intruder raises no objection of its own, and shows its certificate unasked.
+	intruder := func(with *tls.Config) *tls.Config {
+		return &tls.Config{
+			Certificates: with.Certificates, InsecureSkipVerify: true,
+			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &with.Certificates[0], nil },
+		}
+	}
+	require.True(t, carries(t, intruder(member), member), "the intruder's settings are at fault, not its certificate")
+	for name, other := range map[string]*tls.Config{
+		"plain text":     nil,
+		"no certificate": {InsecureSkipVerify: true},
+		"foreign":        intruder(issue(t, theirs, "127.0.0.1", time.Hour)),
+		"expired":        intruder(issue(t, ours, "127.0.0.1", -time.Minute)),
+	} {
+		require.False(t, carries(t, other, member), "a member listened to: %s", name)
+		require.False(t, carries(t, member, other), "a member spoke to: %s", name)
+	}
+	require.False(t, carries(t, member, issue(t, ours, "elsewhere", time.Hour)), "a member spoke to the wrong host")
+}

@@ -1,0 +1,154 @@
+// Package index finds and counts a shard's instances by what is true of them, without
+// a row for each.
+//
+// Instances of one age move through their process together, so their entries share a
+// page, and one write serves dozens of steps. For each term a bitmap says which pages
+// have it, and a counter how many instances. Nothing stays in memory between calls.
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/millrace-io/millrace/internal/storage/store"
+)
+
+// Format is the version of the rows.
+const Format = 1
+
+const table = store.Local | store.Ordered | 1
+
+// After its generation, a row's key has one of these. Pages come last, so that new
+// ones lie beyond all that the disk has.
+const (
+	rowCount  = 1 // term → instances, times
+	rowBitmap = 2 // term, number → a bit for each of pagesPerBitmap pages
+	rowPage   = 3 // number → entries
+)
+
+const pagesPerBitmap = 4096
+
+// An Index is one generation of rows. A store can hold several, so that one answers
+// while the next is built.
+type Index struct {
+	rows       *store.Store
+	generation uint32
+
+	// Scratch.
+	page, batch tally
+	data        []byte
+}
+
+// Open returns a generation of the index in rows, which is empty if it is new.
+func Open(rows *store.Store, generation uint32) *Index {
+	return &Index{rows: rows, generation: generation}
+}
+
+func (x *Index) key(row byte, numbers ...uint64) []byte {
+	key := append(binary.BigEndian.AppendUint32(append(make([]byte, 0, 24), table), x.generation), row)
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
+}
+
+func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+// A Count says of how many instances a term is true, and how many times in all.
+type Count struct {
+	Term             Term
+	Instances, Times int64
+}
+
+func decodeCount(term Term, value []byte) Count {
+	instances, n := binary.Varint(value)
+	times, _ := binary.Varint(value[n:])
+	return Count{term, instances, times}
+}
+
+// Counts returns the counts of the terms from one up to another that are true of any instance.
+func (x *Index) Counts(from, to Term) (counts []Count) {
+	x.rows.Scan(x.key(rowCount, uint64(from)), x.key(rowCount, uint64(to)), func(key, value []byte) bool {
+		counts = append(counts, decodeCount(Term(lastNumber(key)), value))
+		return true
+	})
+	return counts
+}
+
+// Page returns a page, which is valid until the index changes.
+func (x *Index) Page(number uint64) Page { return Page{number, x.rows.Get(x.key(rowPage, number))} }
+
+// PagesFrom returns the first pages from a number on that are not empty.
+func (x *Index) PagesFrom(number uint64, limit int) (pages []Page) {
+	x.rows.Scan(x.key(rowPage, number), x.key(rowPage+1), func(key, value []byte) bool {
+		pages = append(pages, Page{lastNumber(key), bytes.Clone(value)})
+		return len(pages) < limit
+	})
+	return pages
+}
+
+// PageAt returns the first page below end on which an instance started at a time or
+// later, or else end. Keys are handed out in the order of time, so it can bisect.
+func (x *Index) PageAt(time int64, end uint64) uint64 {
+	found := end
+	sort.Search(int(end), func(number int) bool {
+		pages := x.PagesFrom(uint64(number), 1)
+		if len(pages) > 0 && pages[0].lastStart() < time {
+			return false
+		}
+		if len(pages) > 0 {
+			found = min(found, pages[0].Number)
+		}
+		return true
+	})
+	return found
+}
+
+// A Stretch is the pages from First up to End.
+type Stretch struct{ First, End uint64 }
+
+// Cut parts a stretch into what one call of PagesWith can answer for, taken from its
+// beginning or its end, and the rest.
+func (s Stretch) Cut(fromEnd bool) (part, rest Stretch) {
+	if fromEnd {
+		at := max(s.First, (s.End-1)/pagesPerBitmap*pagesPerBitmap)
+		return Stretch{at, s.End}, Stretch{s.First, at}
+	}
+	at := min(s.End, (s.First/pagesPerBitmap+1)*pagesPerBitmap)
+	return Stretch{s.First, at}, Stretch{at, s.End}
+}
+
+// PagesWith returns, in order, the pages of a part that have any of the terms.
+func (x *Index) PagesWith(terms []Term, part Stretch) (numbers []uint64) {
+	var union [pagesPerBitmap / 8]byte
+	bitmap := part.First / pagesPerBitmap
+	for _, term := range terms {
+		for at, b := range x.rows.Get(x.key(rowBitmap, uint64(term), bitmap)) {
+			union[at] |= b
+		}
+	}
+	for at, b := range union {
+		for ; b != 0; b &= b - 1 {
+			if n := bitmap*pagesPerBitmap + uint64(8*at+bits.TrailingZeros8(b)); part.First <= n && n < part.End {
+				numbers = append(numbers, n)
+			}
+		}
+	}
+	return numbers
+}
+
+// DropOlder deletes some rows of earlier generations, and reports whether more remain.
+func (x *Index) DropOlder(limit int) (more bool) {
+	var found [][]byte
+	x.rows.Scan([]byte{table}, x.key(0), func(key, _ []byte) bool {
+		found = append(found, slices.Clone(key))
+		return len(found) < limit
+	})
+	for _, key := range found {
+		x.rows.Delete(key)
+	}
+	return len(found) == limit
+}

@@ -1,0 +1,147 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+)
+
+// An Update gives an instance its entry, or with an empty one removes it.
+type Update struct {
+	Key   uint64
+	Entry Entry
+}
+
+// Apply makes updates, which are in the order of age and have no key twice.
+func (x *Index) Apply(updates []Update) {
+	for len(updates) > 0 {
+		number, n := PageOf(updates[0].Key), 1
+		for n < len(updates) && PageOf(updates[n].Key) == number {
+			n++
+		}
+		x.rewrite(x.Page(number), updates[:n])
+		updates = updates[n:]
+	}
+	for _, delta := range x.batch.counts {
+		x.count(delta)
+	}
+	x.batch.clear()
+}
+
+// Prune removes the instances of other slots from some pages, from a number on. It
+// returns the number to go on from, if there are more.
+func (x *Index) Prune(slots keys.Range, from uint64, limit int) (next uint64, more bool) {
+	var updates []Update
+	pages := x.PagesFrom(from, limit)
+	for _, page := range pages {
+		for key := range page.Entries() {
+			if !slots.Contains(keys.Slot(key)) {
+				updates = append(updates, Update{Key: key})
+			}
+		}
+		next = page.Number + 1
+	}
+	x.Apply(updates)
+	return next, len(pages) == limit
+}
+
+func (x *Index) rewrite(old Page, updates []Update) {
+	x.data = x.data[:0]
+	for key, entry := range old.Entries() {
+		for ; len(updates) > 0 && keys.Age(updates[0].Key) < keys.Age(key); updates = updates[1:] {
+			x.replace(nil, updates[0])
+		}
+		if len(updates) > 0 && updates[0].Key == key {
+			x.replace(entry, updates[0])
+			updates = updates[1:]
+		} else {
+			x.data = appendToPage(x.data, key, entry)
+		}
+	}
+	for _, u := range updates {
+		x.replace(nil, u)
+	}
+	if !bytes.Equal(old.data, x.data) {
+		x.store(x.key(rowPage, old.Number), x.data)
+	}
+
+	page := Page{old.Number, x.data}
+	for _, delta := range x.page.counts {
+		x.batch.add(delta)
+		// Nobody searches by the hour of a timer.
+		if gained := delta.Instances > 0; delta.Term.Kind() != Timer && (gained || delta.Instances < 0 && !page.has(delta.Term)) {
+			x.mark(delta.Term, page.Number, gained)
+		}
+	}
+	x.page.clear()
+}
+
+func (x *Index) replace(old Entry, u Update) {
+	for term, times := range old.Terms() {
+		x.page.add(Count{term, -1, -times})
+	}
+	for term, times := range u.Entry.Terms() {
+		x.page.add(Count{term, 1, times})
+	}
+	if len(u.Entry) > 0 {
+		x.data = appendToPage(x.data, u.Key, u.Entry)
+	}
+}
+
+// mark sets or clears a page's bit. A bitmap is stored without the zeros at its end.
+func (x *Index) mark(term Term, page uint64, set bool) {
+	var bitmap [pagesPerBitmap / 8]byte
+	key := x.key(rowBitmap, uint64(term), page/pagesPerBitmap)
+	copy(bitmap[:], x.rows.Get(key))
+	if at, bit := page%pagesPerBitmap/8, byte(1)<<(page%8); (bitmap[at]&bit != 0) != set {
+		bitmap[at] ^= bit
+		x.store(key, bytes.TrimRight(bitmap[:], "\x00"))
+	}
+}
+
+func (x *Index) count(delta Count) {
+	if delta.Instances == 0 && delta.Times == 0 {
+		return
+	}
+	key := x.key(rowCount, uint64(delta.Term))
+	var value []byte
+	if c := decodeCount(delta.Term, x.rows.Get(key)); c.Instances+delta.Instances != 0 {
+		value = binary.AppendVarint(binary.AppendVarint(nil, c.Instances+delta.Instances), c.Times+delta.Times)
+	}
+	x.store(key, value)
+}
+
+func (x *Index) store(key, value []byte) {
+	if len(value) == 0 {
+		x.rows.Delete(key)
+	} else {
+		x.rows.Put(key, value)
+	}
+}
+
+// A tally adds up counts by term, and keeps them in the order first seen.
+type tally struct {
+	counts []Count
+	at     map[Term]int
+}
+
+func (t *tally) add(c Count) {
+	if at, ok := t.at[c.Term]; ok {
+		t.counts[at].Instances += c.Instances
+		t.counts[at].Times += c.Times
+		return
+	}
+	if t.at == nil {
+		t.at = map[Term]int{}
+	}
+	t.at[c.Term], t.counts = len(t.counts), append(t.counts, c)
+}
+
+// clear deletes term by term, because the builtin takes as long as the map was ever large.
+func (t *tally) clear() {
+	for _, c := range t.counts {
+		delete(t.at, c.Term)
+	}
+	t.counts = t.counts[:0]
+}

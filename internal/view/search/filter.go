@@ -1,0 +1,192 @@
+// Package search has what shards and the node that asks them agree on: what a filter
+// means, in what order items come, and how the shards' answers add up.
+package search
+
+import (
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// maxPatternText is how much of a text a pattern sees.
+const maxPatternText = 10_000
+
+// A Filter is conditions that must all hold.
+type Filter []Condition
+
+// A Condition is ready to be tried.
+type Condition struct {
+	*api.Condition
+	pattern *regexp.Regexp
+}
+
+// NewFilter takes conditions that the gateway has checked.
+func NewFilter(conditions []*api.Condition) Filter {
+	f := make(Filter, len(conditions))
+	for i, c := range conditions {
+		if f[i].Condition = c; c.Operator == api.Condition_LIKE {
+			f[i].pattern = compile(c.Operands[0].Text)
+		}
+	}
+	return f
+}
+
+func compile(pattern string) *regexp.Regexp {
+	var expression strings.Builder
+	escaped := false
+	for _, r := range pattern {
+		switch {
+		case !escaped && r == '*':
+			expression.WriteString(".*")
+		case !escaped && r == '?':
+			expression.WriteString(".")
+		case escaped || r != '\\':
+			expression.WriteString(regexp.QuoteMeta(string(r)))
+		}
+		escaped = !escaped && r == '\\'
+	}
+	return regexp.MustCompile("(?s)^" + expression.String() + "$")
+}
+
+// A Verdict is what some facts say about a condition or a filter.
+type Verdict uint8
+
+// A filter's verdict is the least of its conditions'.
+const (
+	Fails Verdict = iota
+	// Unknown says that the facts do not include the field.
+	Unknown
+	Passes
+)
+
+// Facts judge a condition by what they know.
+type Facts func(Condition) Verdict
+
+// Judge gives each condition to the first of the facts that know its field.
+func (f Filter) Judge(facts ...Facts) Verdict {
+	all := Passes
+	for _, c := range f {
+		verdict := Unknown
+		for i := 0; i < len(facts) && verdict == Unknown; i++ {
+			verdict = facts[i](c)
+		}
+		if all = min(all, verdict); all == Fails {
+			break
+		}
+	}
+	return all
+}
+
+// Negative reports whether the condition holds for a field without a value.
+func (c Condition) Negative() bool {
+	return c.Operator == api.Condition_NOT_IN || c.Operator == api.Condition_ABSENT
+}
+
+// Texts judges a field by its values, of which an empty one is none.
+func (c Condition) Texts(values ...string) Verdict {
+	return c.verdict(slices.ContainsFunc(values, func(text string) bool {
+		switch {
+		case text == "":
+			return false
+		case c.pattern != nil:
+			return c.pattern.MatchString(text[:min(len(text), maxPatternText)])
+		}
+		return c.existential() || slices.ContainsFunc(c.Operands, func(o *api.Operand) bool { return o.Text == text })
+	}))
+}
+
+// Number judges a field that always has a value.
+func (c Condition) Number(n int64) Verdict {
+	from, to := c.span()
+	listed := c.Operator == api.Condition_IN || c.Operator == api.Condition_NOT_IN
+	return c.verdict(from <= n && n <= to && (!listed || slices.ContainsFunc(c.Operands, func(o *api.Operand) bool { return o.Number == n })))
+}
+
+// Optional judges a key or a time, of which zero is none.
+func (c Condition) Optional(n int64) Verdict {
+	if n == 0 {
+		return c.verdict(false)
+	}
+	return c.Number(n)
+}
+
+// Truth judges a field that is true or false.
+func (c Condition) Truth(truth bool) Verdict {
+	if truth {
+		return c.Number(1)
+	}
+	return c.Number(0)
+}
+
+func (c Condition) existential() bool {
+	return c.Operator == api.Condition_PRESENT || c.Operator == api.Condition_ABSENT
+}
+
+func (c Condition) verdict(matched bool) Verdict {
+	if matched != c.Negative() {
+		return Passes
+	}
+	return Fails
+}
+
+// span returns the least and the greatest number that a comparison lets pass.
+func (c Condition) span() (from, to int64) {
+	from, to = math.MinInt64, math.MaxInt64
+	switch c.Operator {
+	case api.Condition_ABOVE:
+		from = min(c.Operands[0].Number, to-1) + 1
+	case api.Condition_AT_LEAST:
+		from = c.Operands[0].Number
+	case api.Condition_BELOW:
+		to = max(c.Operands[0].Number, from+1) - 1
+	case api.Condition_AT_MOST:
+		to = c.Operands[0].Number
+	}
+	return from, to
+}
+
+// Span returns bounds, both inclusive, of the numbers that a field can pass with.
+func (f Filter) Span(field string) (from, to int64) {
+	from, to = math.MinInt64, math.MaxInt64
+	for _, c := range f {
+		if c.Field == field {
+			least, greatest := c.span()
+			from, to = max(from, least), min(to, greatest)
+		}
+	}
+	return from, to
+}
+
+// Listed returns the first condition that allows one of the fields only some values.
+func (f Filter) Listed(fields ...string) (c Condition, ok bool) {
+	at := slices.IndexFunc(f, func(c Condition) bool { return c.Operator == api.Condition_IN && slices.Contains(fields, c.Field) })
+	if at < 0 {
+		return c, false
+	}
+	return f[at], true
+}
+
+// KeyFields hold keys that lead to an instance, and so to a slot.
+var KeyFields = []string{
+	api.FieldInstanceKey, api.FieldIncidentKey, api.FieldElementInstanceKey, api.FieldJobKey, api.FieldScopeKey, api.FieldUserTaskKey,
+}
+
+// OfDefinition returns the facts of a definition, which all that belongs to it shares.
+func OfDefinition(d *api.Definition) Facts {
+	return func(c Condition) Verdict {
+		switch c.Field {
+		case api.FieldProcessID:
+			return c.Texts(d.ProcessId)
+		case api.FieldDefinitionKey:
+			return c.Number(int64(d.Key))
+		case api.FieldDefinitionVersion:
+			return c.Number(int64(d.Version))
+		case api.FieldTenant:
+			return c.Texts(api.DefaultTenant)
+		}
+		return Unknown
+	}
+}

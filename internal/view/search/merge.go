@@ -1,0 +1,74 @@
+package search
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+)
+
+// PageBytes ends a page early. Its first item may be larger.
+const PageBytes = 2 << 20
+
+// Compare orders places as a search does. Within an instance the order is never turned round.
+func Compare(s *api.Search, a, b *api.Place) int {
+	byInstance := cmp.Or(cmp.Compare(a.StartedAt, b.StartedAt), cmp.Compare(keys.Age(a.Key), keys.Age(b.Key)))
+	if s.NewestFirst {
+		byInstance = -byInstance
+	}
+	return cmp.Or(byInstance, cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Name, b.Name))
+}
+
+// Skips reports whether a place belongs to an earlier page.
+func Skips(s *api.Search, place *api.Place) bool {
+	return s.From != nil && Compare(s, place, s.From) < 0
+}
+
+// MergeFound adds one part of an answer to the others, and cuts them to a page. A
+// part says nothing about what lies beyond its Next, so the page ends there at the latest.
+func MergeFound(s *api.Search, all, part *api.Found) {
+	all.Total, all.Exact = all.Total+part.Total, all.Exact && part.Exact
+	if all.Next == nil || part.Next != nil && Compare(s, part.Next, all.Next) < 0 {
+		all.Next = part.Next
+	}
+	all.Items = append(all.Items, part.Items...)
+	slices.SortFunc(all.Items, func(a, b *api.Item) int { return Compare(s, a.Place, b.Place) })
+	size := 0
+	for at, item := range all.Items {
+		beyond := all.Next != nil && Compare(s, item.Place, all.Next) >= 0
+		if beyond || at == int(s.Limit) || size >= PageBytes {
+			if all.Items = all.Items[:at]; !beyond {
+				all.Next = item.Place
+			}
+			return
+		}
+		size += item.SizeVT()
+	}
+}
+
+// MergeCounts adds one part of an answer to the others.
+func MergeCounts(all, part *api.Counts) {
+	all.Definitions = merge(all.Definitions, part.Definitions, func(d *api.DefinitionCount) uint64 { return d.Definition.Key }, addDefinition)
+	all.Hours = merge(all.Hours, part.Hours, func(h *api.HourCount) int64 { return h.Hour }, func(to, h *api.HourCount) { to.Timers += h.Timers })
+}
+
+func addDefinition(to, d *api.DefinitionCount) {
+	to.Active, to.WithIncident = to.Active+d.Active, to.WithIncident+d.WithIncident
+	to.Completed, to.Terminated = to.Completed+d.Completed, to.Terminated+d.Terminated
+	to.Elements = merge(to.Elements, d.Elements, func(e *api.ElementCount) string { return e.ElementId }, func(to, e *api.ElementCount) {
+		to.Active, to.Incidents = to.Active+e.Active, to.Incidents+e.Incidents
+	})
+}
+
+// merge adds each of some values to the one in sorted that has its key, or else inserts it.
+func merge[T any, K cmp.Ordered](sorted, values []T, key func(T) K, add func(to, value T)) []T {
+	for _, value := range values {
+		if at, found := slices.BinarySearchFunc(sorted, key(value), func(t T, k K) int { return cmp.Compare(key(t), k) }); found {
+			add(sorted[at], value)
+		} else {
+			sorted = slices.Insert(sorted, at, value)
+		}
+	}
+	return sorted
+}
