@@ -26,8 +26,8 @@ const leap = 1 << 20
 func buildNextRelease(t *testing.T) string {
 	dir, replaced := t.TempDir(), map[string]string{}
 	for file, edit := range map[string][2]string{
-		"../internal/schema/record/behaviour.go": {fmt.Sprint("const Behaviour = ", record.Behaviour), fmt.Sprint("const Behaviour = ", record.Behaviour+1)},
-		"../internal/shard/shard.go":             {"s.meta.Block++", fmt.Sprintf("if s.meta.Block++; s.Behaviour > %d { s.meta.Block += %d }", record.Behaviour, leap)},
+		"../internal/schema/record/cluster_version.go": {fmt.Sprint("const ClusterVersion = ", record.ClusterVersion), fmt.Sprint("const ClusterVersion = ", record.ClusterVersion+1)},
+		"../internal/shard/shard.go":             {"s.meta.Block++", fmt.Sprintf("if s.meta.Block++; s.ClusterVersion > %d { s.meta.Block += %d }", record.ClusterVersion, leap)},
 	} {
 		source, err := os.ReadFile(file)
 		require.NoError(t, err)
@@ -61,7 +61,7 @@ func TestARollingUpgradeSwitchesOnlyOnceEveryNodeKnowsHow(t *testing.T) {
 		l.roll([]*localcluster.Node{n}, func() { n.Binary, n.Flags = build, flags })
 	}
 	requireOld := func() {
-		require.EqualValues(t, record.Behaviour, l.door(1).cluster().Behaviour)
+		require.EqualValues(t, record.ClusterVersion, l.door(1).cluster().ClusterVersion)
 		require.False(t, l.hasLeapt())
 	}
 
@@ -70,14 +70,14 @@ func TestARollingUpgradeSwitchesOnlyOnceEveryNodeKnowsHow(t *testing.T) {
 	requireOld()
 	await(t, "the status shows the nodes that are ahead", func() bool { return strings.Count(l.door(2).run("status"), "knows behaviour") == 2 })
 
-	replace(last, next, "--max-behaviour", fmt.Sprint(record.Behaviour))
+	replace(last, next, "--max-cluster-version", fmt.Sprint(record.ClusterVersion))
 	requireOld()
 	replace(last, binary) // So far the upgrade can be undone.
 	requireOld()
 
 	replace(last, next)
 	await(t, "the shards have switched", l.hasLeapt)
-	require.False(t, slices.ContainsFunc(l.door(0).cluster().Nodes, func(n rest.Node) bool { return n.Behaviour != record.Behaviour+1 }))
+	require.False(t, slices.ContainsFunc(l.door(0).cluster().Nodes, func(n rest.Node) bool { return n.ClusterVersion != record.ClusterVersion+1 }))
 	l.advance(300)
 
 	require.NoError(t, first.Stop())

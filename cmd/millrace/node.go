@@ -44,7 +44,7 @@ The same line founds the cluster, joins it, and restarts a node, even a wiped on
 	f.DurationVar(&c.ReplaceAfter, "replace-after", 5*time.Minute, "how long a node may be silent before its replicas are made again on others; 0 is for ever")
 	f.StringVar(&c.BackupDir, "backup-dir", "", "where this node writes its parts of backups; best one folder that all nodes share")
 	f.StringVar(&c.Restore, "restore", "", "the folder of a backup, from which a new cluster is to begin")
-	f.Uint32Var(&c.MaxBehaviour, "max-behaviour", record.Behaviour, "keep the cluster from switching to a later behaviour, so that an upgrade can be undone")
+	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", record.ClusterVersion, "keep the cluster from switching to a later behaviour, so that an upgrade can be undone")
 	f.StringVar(&c.Certs, "certs", "", "the node's folder from millrace certs: turns on TLS for clients and mutual TLS between nodes")
 	f.StringVar(&c.PublicCerts, "public-certs", "", "a folder with another tls.crt and tls.key to show to clients")
 	f.StringVar(&c.Auth.Tokens, "tokens", "", "the file from millrace token: callers then need a token")

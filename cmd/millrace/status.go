@@ -68,8 +68,8 @@ func describeMember(c rest.Cluster, n rest.Node) string {
 	case n.Gone:
 		state += ", given up"
 	}
-	if n.Behaviour > c.Behaviour {
-		state += fmt.Sprintf(", knows behaviour %d and runs %d", n.Behaviour, c.Behaviour)
+	if n.ClusterVersion > c.ClusterVersion {
+		state += fmt.Sprintf(", knows behaviour %d and runs %d", n.ClusterVersion, c.ClusterVersion)
 	}
 	if n.Detail != "" {
 		state += ": " + n.Detail

@@ -25,7 +25,7 @@ func (f *Failures) Note(code api.Code) {
 // activity is a few counters, so a survey costs the same at any traffic. Whoever
 // wants rates asks twice.
 func (e *Engine) activity() *api.Activity {
-	tally := e.Meter.Tally()
+	tally := e.Counters.Tally()
 	events := maps.Collect(tally.Events.All())
 	return &api.Activity{
 		Uptime:  e.Runtime.Now().Milliseconds(),

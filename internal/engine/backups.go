@@ -20,7 +20,7 @@ import (
 const noBackupDir = "it has no --backup-dir: give one to every node"
 
 func (e *Engine) backupFolder(id uint64) backup.Folder {
-	return backup.In(e.BackupFS, e.BackupDir, e.copy.Map().Cluster, id)
+	return backup.In(e.BackupFS, e.BackupDir, e.catalog.Map().Cluster, id)
 }
 
 // createPart returns what a replica calls to write some slots. That is safe on any loop.
@@ -39,7 +39,7 @@ func (e *Engine) beginBackup(cmd *record.Command, deadline time.Duration, done f
 		return
 	}
 	e.changeResources(cmd, &record.CatalogCommand{Backup: true}, deadline, func(response *api.Response) {
-		switch id, m := response.Key, e.copy.Map(); {
+		switch id, m := response.Key, e.catalog.Map(); {
 		case response.Code != api.Code_OK:
 			done(response)
 		case m.Version() < id:
@@ -71,10 +71,10 @@ type inquiry struct {
 const inquiryPatience = 2 * time.Second
 
 func (e *Engine) inquire(id uint64, done func(*api.Response)) {
-	switch m := e.copy.Map(); {
+	switch m := e.catalog.Map(); {
 	case id > m.Version():
-		e.newsroom.Refresh(func(fresh bool) {
-			if id <= e.copy.Map().Version() {
+		e.gossip.Refresh(func(fresh bool) {
+			if id <= e.catalog.Map().Version() {
 				e.inquire(id, done)
 			} else if fresh {
 				done(noSuchBackup(id))
@@ -103,10 +103,10 @@ func noSuchBackup(id uint64) *api.Response {
 func (q *inquiry) ask(slots keys.Range) {
 	q.awaited++
 	q.backup.Shards++
-	req := &router.Request{To: router.Slot(slots.First), Kind: wire.Call_NOTE, Deadline: q.deadline}
+	req := &router.Request{To: router.Slot(slots.First), Kind: wire.Call_CONTROL_STATE, Deadline: q.deadline}
 	req.Done = func(reply *wire.Reply) {
 		defer q.answered()
-		note, shard := reply.GetNote(), q.engine.copy.Map().Placement(req.Group())
+		note, shard := reply.GetControlState(), q.engine.catalog.Map().Placement(req.Group())
 		if shard == nil || note.GetBackup() != q.backup.Id || !note.Ended {
 			return
 		}

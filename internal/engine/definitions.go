@@ -41,11 +41,11 @@ func (e *Engine) changeResources(cmd *record.Command, change *record.CatalogComm
 				done(response)
 			}
 		}
-		e.newsroom.Announce(deployed.Key, deployed.UnreachedNodes, func(unreached []uint64) {
+		e.gossip.Announce(deployed.Key, deployed.UnreachedNodes, func(unreached []uint64) {
 			deployed.UnreachedNodes = unreached
 			finishOne()
 		})
-		e.awaitFence(receipt.GetFence(), deadline, func(behind []uint64) {
+		e.awaitFence(receipt.GetRollout(), deadline, func(behind []uint64) {
 			if len(behind) > 0 {
 				response = api.Failure(api.Code_UNKNOWN, "this change is stored, but the shards %v have not confirmed its message and signal start events, "+
 					"and may still start what they did before: repeat it with the same request id", behind)
@@ -102,7 +102,7 @@ func (e *Engine) install(c *call, definition uint64) {
 		return
 	}
 	e.router.Send(&router.Request{
-		To: c.To, Deadline: c.Deadline, Body: marshal(&record.Command{Model: e.copy.Map().Model(definition)}),
+		To: c.To, Deadline: c.Deadline, Body: marshal(&record.Command{Model: e.catalog.Map().Model(definition)}),
 		Done: func(reply *wire.Reply) {
 			calls := e.installing[id]
 			delete(e.installing, id)

@@ -27,7 +27,7 @@ type detours struct {
 
 // An errand is a broadcast with its detours.
 type errand struct {
-	mail     *record.Mail
+	mail     *record.Envelope
 	home     uint32
 	deadline time.Duration
 	done     func(*api.Response)
@@ -48,8 +48,8 @@ type detour struct {
 
 // broadcast runs on any goroutine.
 func (e *Engine) broadcast(cmd *record.Command, op *api.Broadcast, deadline time.Duration, done func(*api.Response)) {
-	r := &errand{home: cmd.Slot, deadline: deadline, done: done, mail: &record.Mail{
-		Variables: op.Variables, Relays: cmd.Relays, Signal: &record.Signal{Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint},
+	r := &errand{home: cmd.Slot, deadline: deadline, done: done, mail: &record.Envelope{
+		Variables: op.Variables, BarrierPaths: cmd.BarrierPaths, Signal: &record.Signal{Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint},
 	}}
 	e.send(router.Slot(cmd.Slot), wire.Call_WRITE, marshal(cmd), deadline, func(answer *api.Response) {
 		r.answer = answer
@@ -90,7 +90,7 @@ func (e *Engine) sendDetours() {
 		} else if e.detourLoad >= maxDetourLoad {
 			return
 		}
-		span := e.copy.Map().Span(d.unsent.First)
+		span := e.catalog.Map().Span(d.unsent.First)
 		span.First, d.unsent.First = d.unsent.First, span.Last+1
 		if !span.Contains(d.home) {
 			e.sendDetour(d.errand, span)
@@ -100,7 +100,7 @@ func (e *Engine) sendDetours() {
 
 func (e *Engine) sendDetour(r *errand, span keys.Range) {
 	r.mail.Slot, r.mail.LastSlot = span.First, span.Last
-	body := marshal(&record.Command{Mail: r.mail})
+	body := marshal(&record.Command{Envelope: r.mail})
 	e.detourLoad += weigh(len(body))
 	r.detoured, r.underWay = true, r.underWay+1
 	e.router.Send(&router.Request{To: router.Slot(span.First), Body: body, Deadline: r.deadline, Done: func(reply *wire.Reply) {

@@ -75,8 +75,8 @@ type Sizes struct {
 	BlockCache, InstanceCache, CheckpointBytes int
 	CheckpointEvery                            time.Duration
 	LogSegment, LogSpare                       int64
-	// PatchEvery is how often a leader sends its followers rows. With zero they run all commands themselves.
-	PatchEvery time.Duration
+	// WriteSetEvery is how often a leader sends its followers rows. With zero they run all commands themselves.
+	WriteSetEvery time.Duration
 	// ScrubEvery is the least time between two scrubs of the same files. With zero there are none.
 	ScrubEvery time.Duration
 	// CompareEvery and AuditOneIn say how closely replicas check each other; see replica.Config.
@@ -92,24 +92,24 @@ const slowReplicaFactor = 16
 // DefaultSizes keep a node under 2 GiB.
 var DefaultSizes = Sizes{
 	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
-	LogSegment: 16 << 20, LogSpare: 256 << 20, PatchEvery: 100 * time.Millisecond, RelayFrom: 16,
+	LogSegment: 16 << 20, LogSpare: 256 << 20, WriteSetEvery: 100 * time.Millisecond, RelayFrom: 16,
 	ScrubEvery: time.Minute, CompareEvery: 15 * time.Second, AuditOneIn: 200,
 }
 
 // An Engine is an api.Backend, for requests that gateway.Checked has passed.
 type Engine struct {
 	Config
-	Meter shardhost.Meter
+	Counters shardhost.Counters
 	// Failures is for the doors to fill in.
 	Failures Failures
 
-	loop    loop.Loop
-	rand    *rand.Rand
-	copy    *catalog.Copy
-	greeter *catalog.Greeter
-	cache   *store.Cache
-	origin  *origin
-	loneRun loneRunFile
+	loop      loop.Loop
+	rand      *rand.Rand
+	catalog   *catalog.LocalCache
+	bootstrap *catalog.Bootstrap
+	cache     *store.Cache
+	origin    *origin
+	loneRun   loneRunFile
 	// aside takes work that would hold up the control loop.
 	aside loop.Loop
 
@@ -119,7 +119,7 @@ type Engine struct {
 	mesh       *mesh.Mesh
 	host       *replica.Host
 	router     *router.Router
-	newsroom   *catalog.Newsroom
+	gossip     *catalog.Gossip
 	dispatcher *dispatch.Dispatcher
 	member     atomic.Bool
 	// settled says that the copy of the catalog can be trusted for starts. Until then
@@ -150,7 +150,7 @@ func Start(config Config) (*Engine, error) {
 	if e.origin, err = e.openOrigin(); err != nil {
 		return nil, err
 	}
-	if e.copy, err = catalog.OpenCopy(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger, e.catalogMarks()...); err != nil {
+	if e.catalog, err = catalog.OpenLocalCache(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger, e.catalogMarks()...); err != nil {
 		return nil, err
 	}
 	if err := e.recallLoneRun(); err != nil {
@@ -159,12 +159,12 @@ func Start(config Config) (*Engine, error) {
 	former := e.recallFellows()
 	e.cache = store.NewCache(int64(e.Sizes.BlockCache))
 	e.loop.Post(func() {
-		e.greeter = catalog.NewGreeter(catalog.GreeterConfig{
-			Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Rand: e.rand, Logger: e.Logger, Copy: e.copy,
+		e.bootstrap = catalog.NewBootstrap(catalog.BootstrapConfig{
+			Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Rand: e.rand, Logger: e.Logger, Cache: e.catalog,
 			Self: e.Self, Join: e.Join, Expect: e.Expect, Former: former, Found: e.found, Admit: e.admit,
-			WentOn: func(group uint64) bool { return e.host != nil && e.host.Proven(group) }, Outrun: e.stopOutrun,
+			WentOn: func(group uint64) bool { return e.host != nil && e.host.Verified(group) }, SplitBrain: e.stopOutrun,
 		})
-		e.copy.Watch(e.joinIfMember)
+		e.catalog.Watch(e.joinIfMember)
 		e.joinIfMember()
 	})
 	return e, nil
@@ -186,13 +186,13 @@ func (e *Engine) catalogMarks() []catalog.MarkFile {
 func (e *Engine) Receive(frame []byte, done func()) {
 	e.loop.Post(func() {
 		if len(frame) > 0 && frame[0] == catalog.GreetingFrame {
-			e.greeter.Receive(frame)
+			e.bootstrap.Receive(frame)
 		} else if e.mesh != nil {
-			if e.mesh.Receive(frame); len(e.copy.Map().Members) == 1 {
-				e.greeter.Overhear()
+			if e.mesh.Receive(frame); len(e.catalog.Map().Members) == 1 {
+				e.bootstrap.Overhear()
 			}
 		} else {
-			e.greeter.Overhear()
+			e.bootstrap.Overhear()
 		}
 		done()
 	})
@@ -209,7 +209,7 @@ func (e *Engine) Close() error {
 }
 
 func (e *Engine) joinIfMember() {
-	m := e.copy.Map()
+	m := e.catalog.Map()
 	if err := e.checkCatalog(m); err != nil {
 		e.Fatal(err)
 		return
@@ -226,8 +226,8 @@ func (e *Engine) joinIfMember() {
 	}
 	e.Logger.Info("member of a cluster", "cluster", clusterName(m), "nodes", len(m.Members), "shards", len(m.Shards))
 	e.member.Store(true)
-	e.newsroom.Settle(func() {
-		e.lastOldGroup = e.copy.Map().LastGroup
+	e.gossip.Settle(func() {
+		e.lastOldGroup = e.catalog.Map().LastGroup
 		e.settled.Store(true)
 		for _, p := range e.unsettled {
 			p.proceed()
@@ -258,15 +258,15 @@ func (e *Engine) join(m *catalog.Map) error {
 	e.mesh = mesh.New(mesh.Config{
 		Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Logger: e.Logger,
 		Cluster: m.Cluster, Self: e.self, Boot: e.rand.Uint64(),
-		Address: func(node uint64) string { return e.copy.Map().Member(node).GetPeerAddress() },
-		Relay:   func(node uint64) uint64 { return e.copy.Map().Relay(e.self, node) }, RelayFrom: e.Sizes.RelayFrom,
+		Address: func(node uint64) string { return e.catalog.Map().Member(node).GetPeerAddress() },
+		Relay:   func(node uint64) uint64 { return e.catalog.Map().Relay(e.self, node) }, RelayFrom: e.Sizes.RelayFrom,
 	})
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
 		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Pacer: e.Pacer, Strict: e.Strict},
-		Canvass:     e.canvass,
+		PollMembers: e.canvass,
 		Established: e.finishMove, Abandoned: e.abandonMove, CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
-		PatchEvery: e.Sizes.PatchEvery, ScrubEvery: e.Sizes.ScrubEvery, CompareEvery: e.Sizes.CompareEvery, AuditOneIn: e.Sizes.AuditOneIn,
+		WriteSetEvery: e.Sizes.WriteSetEvery, ScrubEvery: e.Sizes.ScrubEvery, CompareEvery: e.Sizes.CompareEvery, AuditOneIn: e.Sizes.AuditOneIn,
 		FenceAfter: e.FenceAfter,
 	})
 	if err != nil {
@@ -274,19 +274,19 @@ func (e *Engine) join(m *catalog.Map) error {
 	}
 	e.router = router.New(router.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Host: e.host, Rand: e.rand,
-		Atlas: func() router.Atlas { return e.copy.Map() }, AskNews: func(node uint64) { e.newsroom.Ask(node) }, Neighbours: e.neighbours,
+		ShardMap: func() router.ShardMap { return e.catalog.Map() }, AskForCatalog: func(node uint64) { e.gossip.Ask(node) }, Neighbours: e.neighbours,
 	})
-	e.newsroom = catalog.NewNewsroom(catalog.NewsroomConfig{
-		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Copy: e.copy, Greeter: e.greeter,
+	e.gossip = catalog.NewGossip(catalog.GossipConfig{
+		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Cache: e.catalog, Bootstrap: e.bootstrap,
 	})
-	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.copy.Map})
+	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.catalog.Map})
 	mesh.Handle(e.mesh, mesh.Report, e.receiveReport)
 
 	e.arrange()
-	e.copy.Watch(e.arrange)
-	e.copy.Watch(e.correctListing)
+	e.catalog.Watch(e.arrange)
+	e.catalog.Watch(e.correctListing)
 	e.noteFellows()
-	e.copy.Watch(e.noteFellows)
+	e.catalog.Watch(e.noteFellows)
 	loop.Every(e.loop, watchEvery, e.watch)
 	return nil
 }

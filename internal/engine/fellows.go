@@ -24,7 +24,7 @@ func (e *Engine) fellowsPath() string {
 
 // recallFellows returns none to a node that is told to begin from a backup.
 func (e *Engine) recallFellows() []string {
-	if e.Expect > 1 || len(e.Join) > 1 || e.Restore != "" || e.copy.Map().Version() > 0 {
+	if e.Expect > 1 || len(e.Join) > 1 || e.Restore != "" || e.catalog.Map().Version() > 0 {
 		return nil
 	}
 	file, err := e.MarkFS.Open(e.fellowsPath())
@@ -46,7 +46,7 @@ func (e *Engine) noteFellows() {
 		return
 	}
 	var fellows []string
-	for _, member := range e.copy.Map().Members {
+	for _, member := range e.catalog.Map().Members {
 		if member.Id != e.self && !member.Gone && len(fellows) < maxFellows {
 			fellows = append(fellows, member.PeerAddress)
 		}

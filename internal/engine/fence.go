@@ -33,7 +33,7 @@ type fenceWait struct {
 
 // awaitFence calls done once all the fence's shards have confirmed it, or at the deadline with those
 // that have not. A nil fence has no shards.
-func (e *Engine) awaitFence(fence *record.Fence, deadline time.Duration, done func(behind []uint64)) {
+func (e *Engine) awaitFence(fence *record.Rollout, deadline time.Duration, done func(behind []uint64)) {
 	w := &fenceWait{engine: e, version: fence.GetCatalogVersion(), deadline: deadline, pending: 1, done: done}
 	if fence.GetAllSlots() {
 		w.askOwners(allSlots)
@@ -47,7 +47,7 @@ func (e *Engine) awaitFence(fence *record.Fence, deadline time.Duration, done fu
 // askOwners asks each shard that owns some of the slots, as far as this node knows.
 func (w *fenceWait) askOwners(slots keys.Range) {
 	for slots.First <= slots.Last {
-		last := min(slots.Last, w.engine.copy.Map().Owner(slots.First).LastSlot)
+		last := min(slots.Last, w.engine.catalog.Map().Owner(slots.First).LastSlot)
 		w.pending++
 		w.ask(keys.Range{First: slots.First, Last: last})
 		slots.First = last + 1

@@ -40,7 +40,7 @@ func (e *Engine) gather(req *api.Request, slots keys.Range, g *gathering) {
 func (g *gathering) ask(slots keys.Range) {
 	g.open++
 	for first := slots.First; first <= slots.Last; {
-		owner := g.engine.copy.Map().Owner(first)
+		owner := g.engine.catalog.Map().Owner(first)
 		part := keys.Range{First: first, Last: min(slots.Last, owner.LastSlot)}
 		g.open, first = g.open+1, part.Last+1
 		g.engine.send(router.Slot(part.First), wire.Call_READ, g.body, g.deadline, func(response *api.Response) { g.answered(part, response) })
@@ -52,7 +52,7 @@ func (g *gathering) answered(part keys.Range, response *api.Response) {
 	defer g.close()
 	if response.Code != api.Code_OK {
 		for first := part.First; first <= part.Last; {
-			owner := g.engine.copy.Map().Owner(first)
+			owner := g.engine.catalog.Map().Owner(first)
 			g.coverage.MissingShards, first = append(g.coverage.MissingShards, owner.Id), owner.LastSlot+1
 		}
 		return
@@ -71,7 +71,7 @@ func (g *gathering) close() {
 }
 
 func (e *Engine) search(op *api.Search, done func(*api.Response)) {
-	m := e.copy.Map()
+	m := e.catalog.Map()
 	if op.Kind == api.Search_DEFINITIONS {
 		e.searchDefinitions(op, done)
 		return

@@ -14,7 +14,7 @@ import (
 type holdings struct {
 	held []*record.Placement
 	// estates has what each shard leaves its heirs on this node, apart from its rows.
-	estates map[uint64]*shardhost.Estate
+	estates map[uint64]*shardhost.LeaseHandoff
 	// lastOldGroup is the last group that an earlier run of this node may have heard of. It is
 	// set once the copy of the catalog is trusted.
 	lastOldGroup uint64
@@ -22,14 +22,14 @@ type holdings struct {
 
 // arrange makes the node's replicas those that the latest catalog calls for.
 func (e *Engine) arrange() {
-	m := e.copy.Map()
+	m := e.catalog.Map()
 	e.held = slices.DeleteFunc(m.Groups(), func(p *record.Placement) bool {
-		return !slices.Contains(p.Replicas, e.self) && !slices.ContainsFunc(m.Heirs(p.Id), e.holds)
+		return !slices.Contains(p.Replicas, e.self) && !slices.ContainsFunc(m.Successors(p.Id), e.holds)
 	})
-	shards, estates := 0, map[uint64]*shardhost.Estate{}
+	shards, estates := 0, map[uint64]*shardhost.LeaseHandoff{}
 	for _, p := range e.held {
 		if estates[p.Id] = e.estates[p.Id]; estates[p.Id] == nil {
-			estates[p.Id] = new(shardhost.Estate)
+			estates[p.Id] = new(shardhost.LeaseHandoff)
 		}
 		if p == m.Owner(p.FirstSlot) {
 			shards++
@@ -37,7 +37,7 @@ func (e *Engine) arrange() {
 	}
 	// A node that has just joined will soon have as many as any other.
 	e.estates, shards = estates, max(shards, len(m.Catalog.Replicas))
-	wanted := replica.Arrangement{LastGroup: m.LastGroup, Behaviour: m.Behaviour, CheckpointBytes: e.Sizes.CheckpointBytes / shards}
+	wanted := replica.Arrangement{LastGroup: m.LastGroup, ClusterVersion: m.ClusterVersion, CheckpointBytes: e.Sizes.CheckpointBytes / shards}
 	for _, p := range e.held {
 		wanted.Groups = append(wanted.Groups, e.describeGroup(m, p, e.Sizes.InstanceCache/shards))
 	}
@@ -54,13 +54,13 @@ func (e *Engine) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes i
 		g.Move = replica.Move{ID: catalog.MoveID(move), Nodes: catalog.NodesOf(move.To...)}
 	}
 	config := shardhost.Config{
-		ID: p.Id, Node: (*stewardsNode)(e), Runtime: e.Runtime, Meter: &e.Meter, Leaves: e.estates[p.Id],
+		ID: p.Id, Node: (*stewardsNode)(e), Runtime: e.Runtime, Counters: &e.Counters, Leaves: e.estates[p.Id],
 		Shard: shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), CacheBytes: cacheBytes},
 	}
 	if origin != nil {
 		g.Origin = replica.Origin{Move: catalog.MoveID(origin), Pending: m.Move(catalog.MoveID(origin)) != nil}
 		g.Origin.Fresh = e.settled.Load() && p.Id > e.lastOldGroup
-		config.Heir, config.Inherits = true, e.estates[origin.From]
+		config.Successor, config.Inherits = true, e.estates[origin.From]
 	}
 	if m.HoldsCatalog(p.Id) {
 		g.Open = e.openCatalog
@@ -69,18 +69,18 @@ func (e *Engine) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes i
 	g.CreatePart = e.createPart(catalog.Slots(p))
 	// Replicas must act alike, so they go by the settings that their leader logs.
 	g.Preamble = marshal(&record.Command{Settings: &record.Settings{DedupWindow: e.DedupWindow.Milliseconds(), Retention: e.Retention.Milliseconds()}})
-	g.Open = func(seat replica.Seat) (replica.Machine, error) { return shardhost.Open(seat, config) }
+	g.Open = func(seat replica.Env) (replica.StateMachine, error) { return shardhost.Open(seat, config) }
 	return g
 }
 
-func (e *Engine) openCatalog(seat replica.Seat) (replica.Machine, error) {
-	return catalog.OpenMachine(seat, catalog.MachineConfig{
-		Founding: e.copy.Map().Founding(),
+func (e *Engine) openCatalog(seat replica.Env) (replica.StateMachine, error) {
+	return catalog.OpenStateMachine(seat, catalog.StateMachineConfig{
+		Founding: e.catalog.Map().Founding(),
 		Changed: func(latest *catalog.Map) {
-			e.loop.Post(func() { e.copy.Add(0, latest.Changes) })
+			e.loop.Post(func() { e.catalog.Add(0, latest.Changes) })
 		},
 		RollCall: func(nodes []uint64, done func(silent []uint64)) {
-			e.loop.Post(func() { e.newsroom.CallRoll(nodes, done) })
+			e.loop.Post(func() { e.gossip.CallRoll(nodes, done) })
 		},
 		ReplaceSilent: e.ReplaceAfter != 0,
 	}), nil
@@ -88,6 +88,6 @@ func (e *Engine) openCatalog(seat replica.Seat) (replica.Machine, error) {
 
 // neighbours returns the nodes that this one talks to anyway: on the ring, and in its cell.
 func (e *Engine) neighbours() []uint64 {
-	ring := &record.Placement{Replicas: e.copy.Map().Neighbours(e.self)}
+	ring := &record.Placement{Replicas: e.catalog.Map().Neighbours(e.self)}
 	return slices.DeleteFunc(catalog.NodesOf(append(slices.Clip(e.held), ring)...), func(id uint64) bool { return id == e.self })
 }

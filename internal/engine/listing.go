@@ -20,12 +20,12 @@ func (e *Engine) readCatalog(answer func(*catalog.Map) *api.Response, done func(
 		return
 	}
 	e.loop.Post(func() {
-		e.newsroom.Refresh(func(fresh bool) {
+		e.gossip.Refresh(func(fresh bool) {
 			if !fresh {
 				finish(api.Failure(api.Code_UNAVAILABLE, "this node cannot reach the catalog, so it may not know all that is deployed; try again, or ask another node"))
 				return
 			}
-			m := e.copy.Map()
+			m := e.catalog.Map()
 			e.aside.Post(func() { finish(withCatalogVersion(answer(m), m)) })
 		})
 	})
@@ -88,7 +88,7 @@ func (e *Engine) getDefinition(key uint64, done func(*api.Response)) {
 		}
 		return found(&api.Found{Items: []*api.Item{{Instance: &api.View{Definition: d.Definition}, Xml: d.XML}}})
 	}
-	if m := e.copy.Map(); m.Definition(key) != nil {
+	if m := e.catalog.Map(); m.Definition(key) != nil {
 		done(answer(m))
 		return
 	}

@@ -51,7 +51,7 @@ func loneRunID(text string) uint64 { return xxhash.Sum64String(text) | 1 }
 // recallLoneRun puts the latest lone run into the node's description of itself.
 func (e *Engine) recallLoneRun() (err error) {
 	// A blank node either joins a cluster or founds one whose id is new.
-	blank := e.copy.Map().Version() == 0
+	blank := e.catalog.Map().Version() == 0
 	e.loneRun = loneRunFile{fs: e.FS, path: e.FS.PathJoin(e.Dir, "lone-run"), current: blank}
 	e.Self.LoneRun, err = e.loneRun.read()
 	return err
@@ -59,8 +59,8 @@ func (e *Engine) recallLoneRun() (err error) {
 
 // canvass is Newsroom.Canvass, and begins a lone run before it lets the first replica serve.
 func (e *Engine) canvass() (unsure []uint64, mustWait bool) {
-	unsure, mustWait = e.newsroom.Canvass()
-	if mustWait || e.loneRun.current || !e.greeter.HoldsCatalogAlone() {
+	unsure, mustWait = e.gossip.PollMembers()
+	if mustWait || e.loneRun.current || !e.bootstrap.HoldsCatalogAlone() {
 		return unsure, mustWait
 	}
 	run, err := e.loneRun.renew(e.rand.Uint64())

@@ -53,7 +53,7 @@ func (e *Engine) admit(node *record.Member) {
 
 // correctListing tells the catalog if this node was restarted with other flags, or was given up for dead.
 func (e *Engine) correctListing() {
-	m := e.copy.Map()
+	m := e.catalog.Map()
 	if listing := m.Listing(e.Self); !proto.Equal(listing, m.Member(e.self)) {
 		e.admit(listing)
 	}
@@ -63,7 +63,7 @@ func (e *Engine) correctListing() {
 // leader may, since that is in touch with a majority and so is not the one that is cut off.
 func (e *Engine) watch() {
 	e.correctListing()
-	before, m := e.silences, e.copy.Map()
+	before, m := e.silences, e.catalog.Map()
 	e.silences = map[uint64]int{}
 	if e.ReplaceAfter == 0 || !e.leads() {
 		return
@@ -102,7 +102,7 @@ func (e *Engine) finishMove(id uint64) {
 			}
 		}})
 	}
-	if move := e.copy.Map().Move(id); move != nil {
+	if move := e.catalog.Map().Move(id); move != nil {
 		e.once(moveName(id), func(done func()) { ask(move.To[1:], done) })
 	}
 }
@@ -123,7 +123,7 @@ func (e *Engine) Resign(patience time.Duration, done func()) {
 	look = func() {
 		if e.host == nil {
 			done()
-		} else if e.host.Resign(); !e.leadsWithOthers(e.copy.Map()) || e.Runtime.Now() >= deadline {
+		} else if e.host.Resign(); !e.leadsWithOthers(e.catalog.Map()) || e.Runtime.Now() >= deadline {
 			done()
 		} else {
 			e.loop.After(20*time.Millisecond, look)

@@ -19,7 +19,7 @@ import (
 var errNoCluster = errors.New("this node has not joined a cluster yet")
 
 // Catalog returns the latest version that the node has.
-func (e *Engine) Catalog() *catalog.Map { return e.copy.Map() }
+func (e *Engine) Catalog() *catalog.Map { return e.catalog.Map() }
 
 // Health is how a node is.
 type Health struct {
@@ -62,8 +62,8 @@ func (e *Engine) SteerView(group uint64, order shardhost.ViewOrder, done func(sh
 	e.loop.Post(func() {
 		err := errNoCluster
 		if e.host != nil {
-			err = e.host.Visit(group, func(m replica.Machine) {
-				if s, ok := m.(*shardhost.Steward); ok {
+			err = e.host.Visit(group, func(m replica.StateMachine) {
+				if s, ok := m.(*shardhost.Host); ok {
 					done(s.SteerView(order), nil)
 				} else {
 					done(shardhost.ViewStatus{}, errors.New("the catalog has no view: name a shard"))
@@ -90,7 +90,7 @@ func (e *Engine) AcceptLoss(group uint64, done func(silent []uint64, err error))
 // SetAside has a shard do without a command or an instance that makes it panic. Unlike the others
 // here it acts on the whole shard, whichever nodes hold it. It is safe to repeat.
 func (e *Engine) SetAside(shard uint64, order *record.SetAside, done func(*api.Response)) {
-	switch m := e.copy.Map(); {
+	switch m := e.catalog.Map(); {
 	case !e.member.Load():
 		done(api.Failure(api.Code_UNAVAILABLE, "%v", errNoCluster))
 	case m.HoldsCatalog(shard) || m.Placement(shard) == nil:
@@ -100,7 +100,7 @@ func (e *Engine) SetAside(shard uint64, order *record.SetAside, done func(*api.R
 	case order.Instance != 0 && !catalog.Slots(m.Placement(shard)).Contains(keys.Slot(order.Instance)):
 		done(api.Failure(api.Code_INVALID_ARGUMENT, "instance %d does not belong to shard %d", order.Instance, shard))
 	default:
-		e.send(router.Shard(shard), wire.Call_OVERRIDE, marshal(&record.Command{SetAside: order}), e.Runtime.Now()+router.Patience, done)
+		e.send(router.Shard(shard), wire.Call_OVERRIDE, marshal(&record.Command{SetAside: order}), e.Runtime.Now()+router.Timeout, done)
 	}
 }
 

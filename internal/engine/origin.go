@@ -29,9 +29,9 @@ func (e *Engine) openOrigin() (*origin, error) {
 }
 
 func (e *Engine) mayRun(what string, m *catalog.Map) error {
-	if m.Behaviour > e.Self.Behaviour {
-		return fmt.Errorf("%s has switched to behaviour %d, and this node goes only as far as %d: run a newer build, without --max-behaviour",
-			what, m.Behaviour, e.Self.Behaviour)
+	if m.ClusterVersion > e.Self.ClusterVersion {
+		return fmt.Errorf("%s has switched to behaviour %d, and this node goes only as far as %d: run a newer build, without --max-cluster-version",
+			what, m.ClusterVersion, e.Self.ClusterVersion)
 	}
 	return nil
 }
@@ -40,7 +40,7 @@ func (e *Engine) found(cluster uint64, founders []*record.Member) *record.Change
 	first := catalog.Found(cluster, founders)
 	if o := e.origin; o != nil {
 		catalog.Refound(first, o.Name, o.catalog, o.Parts)
-		first.Behaviour = max(first.Behaviour, o.catalog.Behaviour)
+		first.ClusterVersion = max(first.ClusterVersion, o.catalog.ClusterVersion)
 	}
 	return first
 }
@@ -53,7 +53,7 @@ func (e *Engine) checkCatalog(m *catalog.Map) error {
 			return fmt.Errorf("cluster %s did not begin from backup %s: leave --restore out, or start all nodes with it on empty --data folders", clusterName(m), o.Name)
 		}
 		if m.Founding() == nil {
-			e.copy.Add(1, o.catalog.Legacy())
+			e.catalog.Add(1, o.catalog.Legacy())
 		}
 	}
 	return e.mayRun("the cluster", m)

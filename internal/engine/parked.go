@@ -40,7 +40,7 @@ func (p *parked) proceed() {
 	case p.placeable(false):
 		p.write(false)
 	default:
-		e.newsroom.Refresh(p.refreshed)
+		e.gossip.Refresh(p.refreshed)
 	}
 }
 
@@ -51,7 +51,7 @@ func (p *parked) write(fresh bool) {
 
 func (p *parked) placeable(fresh bool) bool {
 	want := wanted(p.req)
-	return want == nil || bind(new(record.Command), p.engine.copy.Map(), want, fresh)
+	return want == nil || bind(new(record.Command), p.engine.catalog.Map(), want, fresh)
 }
 
 // bind gives a command its definition, if it can. A deleted one will do once the

@@ -57,7 +57,7 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 		done(refuseForNow(req.Role() != api.RoleRead, api.Code_UNAVAILABLE, "this node has not joined a cluster yet (try another, or check its --join and --expect)"))
 		return
 	}
-	m, deadline := e.copy.Map(), e.Runtime.Now()+router.Patience
+	m, deadline := e.catalog.Map(), e.Runtime.Now()+router.Timeout
 	switch op := req.Op.(type) {
 	case *api.Request_ActivateJobs:
 		e.loop.Post(func() { e.dispatcher.Activate(ctx, op.ActivateJobs, done) })
@@ -102,13 +102,13 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 
 func (e *Engine) read(req *api.Request, done func(*api.Response)) {
 	key, _ := req.Target()
-	e.send(router.Slot(keys.Slot(key)), wire.Call_READ, marshal(req), e.Runtime.Now()+router.Patience, done)
+	e.send(router.Slot(keys.Slot(key)), wire.Call_READ, marshal(req), e.Runtime.Now()+router.Timeout, done)
 }
 
 // write takes a request to its group. fresh says that the catalog was asked after the request came.
 func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response)) {
-	m, kind := e.copy.Map(), wire.Call_WRITE
-	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), Relays: m.Relays()}
+	m, kind := e.catalog.Map(), wire.Call_WRITE
+	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), BarrierPaths: m.BarrierPaths()}
 	switch op := req.Op.(type) {
 	case *api.Request_Deploy:
 		e.deploy(cmd, op.Deploy, deadline, done)
@@ -170,7 +170,7 @@ func (e *Engine) publishKeyless(cmd *record.Command, kind wire.Call_Kind, deadli
 			done(response)
 			return
 		}
-		next := shard.Referred(cmd, e.copy.Map().Salt)
+		next := shard.Referred(cmd, e.catalog.Map().Salt)
 		e.send(router.Slot(next.Slot), wire.Call_WRITE, marshal(next), deadline, done)
 	})
 }
@@ -262,7 +262,7 @@ func noSuchShard(id uint64) *api.Response {
 	return api.Failure(api.Code_NOT_FOUND, "there is no shard %d, or it has been split or moved: /api/v1/cluster lists them", id)
 }
 
-func (c *call) groupName() string { return groupName(c.engine.copy.Map(), c.Group()) }
+func (c *call) groupName() string { return groupName(c.engine.catalog.Map(), c.Group()) }
 
 func groupName(m *catalog.Map, group uint64) string {
 	if m.HoldsCatalog(group) {

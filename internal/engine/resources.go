@@ -39,7 +39,7 @@ func (e *Engine) readResource(l lookUp, done func(*api.Response)) {
 // consult answers a request that runs a resource, on the caller's goroutine if it can. As for a
 // start, the node's own copy will do, and only the catalog can say that there is no such thing.
 func (e *Engine) consult(l lookUp, weight int64, done func(*api.Response)) {
-	if r := l.find(e.copy.Map()); r != nil && e.settled.Load() {
+	if r := l.find(e.catalog.Map()); r != nil && e.settled.Load() {
 		done(l.answer(r))
 		return
 	}
@@ -52,8 +52,8 @@ func (e *Engine) consult(l lookUp, weight int64, done func(*api.Response)) {
 		return
 	}
 	e.loop.Post(func() {
-		e.newsroom.Refresh(func(fresh bool) {
-			switch r := l.find(e.copy.Map()); {
+		e.gossip.Refresh(func(fresh bool) {
+			switch r := l.find(e.catalog.Map()); {
 			case r != nil && (fresh || e.settled.Load()):
 				e.aside.Post(func() { finish(l.answer(r)) })
 			case fresh:

@@ -14,7 +14,7 @@ import (
 // stewardsNode is the engine as a shardhost.Node.
 type stewardsNode Engine
 
-func (e *stewardsNode) Owner(slot uint32) keys.Range { return e.copy.Map().Span(slot) }
+func (e *stewardsNode) Owner(slot uint32) keys.Range { return e.catalog.Map().Span(slot) }
 
 func (e *stewardsNode) Deliver(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, shardhost.Outcome)) {
 	if binding != nil {
@@ -46,14 +46,14 @@ func (m *boundMail) lookUp() {
 	e := m.engine
 	if m.binding.Kind == record.Binding_SIGNAL_STARTS {
 		// The receiver decides what a signal starts. These only decide how it is admitted.
-		m.deliver(e.copy.Map().StartedBySignal(m.binding.Id)...)
+		m.deliver(e.catalog.Map().StartedBySignal(m.binding.Id)...)
 	} else if !e.settled.Load() {
 		m.done(nil, shardhost.Unconfirmed)
-	} else if key := e.copy.Map().Bound(m.binding); key != 0 {
+	} else if key := e.catalog.Map().Bound(m.binding); key != 0 {
 		m.deliver(key)
 	} else {
-		e.newsroom.Refresh(func(fresh bool) {
-			if key := e.copy.Map().Bound(m.binding); key != 0 {
+		e.gossip.Refresh(func(fresh bool) {
+			if key := e.catalog.Map().Bound(m.binding); key != 0 {
 				m.deliver(key)
 			} else if fresh {
 				m.deliver()
@@ -87,14 +87,14 @@ func (m *boundMail) deliver(definitions ...uint64) {
 
 func (m *boundMail) send(kind wire.Call_Kind, more *record.Command, done func(*api.Response, *record.Receipt)) {
 	e := m.engine
-	more.Relays = e.copy.Map().Relays()
+	more.BarrierPaths = e.catalog.Map().BarrierPaths()
 	// Two encoded messages, one after the other, decode as one.
 	body := slices.Concat(m.command, marshal(more))
-	e.ask(router.Slot(m.slot), kind, body, e.Runtime.Now()+router.Patience, done)
+	e.ask(router.Slot(m.slot), kind, body, e.Runtime.Now()+router.Timeout, done)
 }
 
 func (e *stewardsNode) Schedules(slots keys.Range, known uint64) ([]*record.Schedule, uint64) {
-	m := e.copy.Map()
+	m := e.catalog.Map()
 	if m.Version() == known {
 		return nil, known
 	}
@@ -102,14 +102,16 @@ func (e *stewardsNode) Schedules(slots keys.Range, known uint64) ([]*record.Sche
 }
 
 func (e *stewardsNode) StartEvents(slots keys.Range, since uint64) *record.StartEvents {
-	m := e.copy.Map()
+	m := e.catalog.Map()
 	if m.StartEventsVersion() <= since {
 		return nil
 	}
 	return m.StartEvents(slots)
 }
 
-func (e *stewardsNode) Model(definition uint64) *record.Model { return e.copy.Map().Model(definition) }
+func (e *stewardsNode) Model(definition uint64) *record.Model {
+	return e.catalog.Map().Model(definition)
+}
 
 func (e *stewardsNode) Supply(shard uint64, jobType string, available bool) {
 	e.loop.Post(func() { e.dispatcher.Supply(shard, jobType, available) })

@@ -39,10 +39,10 @@ func (e *Engine) beginSurvey() {
 	id := e.rand.Uint64()
 	e.surveyID, e.reports, e.expected = id, map[uint64]*wire.Report{}, 1
 	e.asking, e.askAfter = e.askAfter, nil
-	for _, member := range e.copy.Map().Members {
+	for _, member := range e.catalog.Map().Members {
 		if member.Id != e.self && !member.Gone && !e.mesh.Suspect(member.Id) {
 			e.expected++
-			e.mesh.Send(member.Id, mesh.Report, mesh.Soon, &wire.Report{Survey: id})
+			e.mesh.Send(member.Id, mesh.Report, mesh.Batched, &wire.Report{Survey: id})
 		}
 	}
 	e.loop.After(surveyPatience, func() {
@@ -67,7 +67,7 @@ func (e *Engine) report(survey uint64) *wire.Report {
 func (e *Engine) trouble(replicas []replica.Status) string {
 	for _, r := range replicas {
 		if r.Trouble != "" {
-			return fmt.Sprintf("its replica of %s: %s", groupName(e.copy.Map(), r.Group), r.Trouble)
+			return fmt.Sprintf("its replica of %s: %s", groupName(e.catalog.Map(), r.Group), r.Trouble)
 		}
 	}
 	if !e.settled.Load() {
@@ -78,7 +78,7 @@ func (e *Engine) trouble(replicas []replica.Status) string {
 
 func (e *Engine) receiveReport(from uint64, report *wire.Report) {
 	if !report.Answer {
-		e.mesh.Send(from, mesh.Report, mesh.Soon, e.report(report.Survey))
+		e.mesh.Send(from, mesh.Report, mesh.Batched, e.report(report.Survey))
 	} else if report.Survey == e.surveyID && e.reports != nil {
 		if e.reports[from] = report; len(e.reports) == e.expected {
 			e.endSurvey()
@@ -87,7 +87,7 @@ func (e *Engine) receiveReport(from uint64, report *wire.Report) {
 }
 
 func (e *Engine) endSurvey() {
-	cluster := e.describeCluster(e.copy.Map())
+	cluster := e.describeCluster(e.catalog.Map())
 	addActivity(cluster, e.reports)
 	for _, done := range e.asking {
 		done(&api.Response{Result: &api.Response_Cluster{Cluster: cluster}})
@@ -98,7 +98,7 @@ func (e *Engine) endSurvey() {
 }
 
 func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
-	cluster := &api.Cluster{Id: clusterName(m), Self: e.self, Behaviour: m.Behaviour, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: e.settledIn(m)}
+	cluster := &api.Cluster{Id: clusterName(m), Self: e.self, ClusterVersion: m.ClusterVersion, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: e.settledIn(m)}
 	leaders, terms := map[uint64]uint64{}, map[uint64]uint64{}
 	holders := catalog.NodesOf(m.Groups()...)
 	for _, member := range m.Members {
@@ -113,7 +113,7 @@ func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
 		}
 		cluster.Nodes = append(cluster.Nodes, &api.Node{
 			Id: member.Id, Address: member.HttpAddress, GrpcAddress: member.GrpcAddress, PeerAddress: member.PeerAddress,
-			Behaviour: member.Behaviour, Machine: member.Machine, Zone: member.Zone, State: state, Detail: report.GetTrouble(), Draining: member.Draining, Gone: member.Gone,
+			ClusterVersion: member.ClusterVersion, Machine: member.Machine, Zone: member.Zone, State: state, Detail: report.GetTrouble(), Draining: member.Draining, Gone: member.Gone,
 		})
 		for _, lead := range report.GetLeads() {
 			if lead.Term > terms[lead.Group] {
@@ -142,7 +142,7 @@ func describeShards(cluster *api.Cluster, m *catalog.Map, leaders map[uint64]uin
 		return shards
 	}
 	for _, p := range m.Shards {
-		if heirs := m.Heirs(p.Id); slices.ContainsFunc(heirs, func(heir *record.Placement) bool { return leaders[heir.Id] != 0 }) {
+		if heirs := m.Successors(p.Id); slices.ContainsFunc(heirs, func(heir *record.Placement) bool { return leaders[heir.Id] != 0 }) {
 			cluster.Shards = append(cluster.Shards, describe(heirs...)...)
 		} else {
 			cluster.Shards = append(cluster.Shards, describe(p)...)

@@ -41,9 +41,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("frame_bytes_sent_total", "Bytes sent to other nodes.", float64(bytes))
 	s.counter("frames_relayed_total", "Frames passed on for other nodes, inside its own.", float64(h.Relayed))
 	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
-	s.tally(c.engine.Meter.Tally())
+	s.tally(c.engine.Counters.Tally())
 	for _, r := range h.Replicas {
-		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r, c.engine.Meter.ViewLag(r.Group))
+		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r, c.engine.Counters.ViewLag(r.Group))
 	}
 }
 
@@ -71,7 +71,7 @@ func (s scrape) counter(name, help string, value float64) {
 
 func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.gauge("replica_leading", "Whether this replica leads its group.", oneIf(r.Leading))
-	s.gauge("replica_verified", "Whether all of this replica's files have been scrubbed since the node started.", oneIf(r.Verified))
+	s.gauge("replica_verified", "Whether all of this replica's files have been scrubbed since the node started.", oneIf(r.Scrubbed))
 	s.gauge("replica_waiting", "Whether this replica must hear from other nodes before it trusts its disk.", oneIf(r.Wait.Reason != ""))
 	s.counter("replica_comparisons_total", "Spans of keys in which a quorum of replicas had the same rows as this one.", float64(r.Agreed))
 	s.counter("replica_differences_total", "Times that this replica found its rows to differ from another's.", float64(r.Differences))
@@ -81,7 +81,7 @@ func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.counter("replica_panics_total", "Panics on this replica's apply loop.", float64(r.Panics))
 	s.gauge("replica_term", "The Raft term.", float64(r.Term))
 	s.gauge("replica_applied_index", "The last entry applied.", float64(r.Applied))
-	s.counter("replica_patched_entries_total", "Entries for which a follower took its leader's rows instead of running them.", float64(r.Patched))
+	s.counter("replica_patched_entries_total", "Entries for which a follower took its leader's rows instead of running them.", float64(r.WriteSetEntries))
 	s.gauge("replica_delay_seconds", "How long the oldest unapplied entry has waited.", r.Delay.Seconds())
 	s.gauge("replica_view_lag_changes", "Commits that its view has yet to take in.", float64(viewLag))
 	s.gauge("replica_timer_lateness_seconds", "How far a leader's timers are behind.", oneIf(r.Leading)*r.Lateness.Seconds())
@@ -94,7 +94,7 @@ func (s scrape) tally(t shard.Tally) {
 	for kind, count := range t.Events.All() {
 		s.with("type", kind).counter("events_total", "Events added to journals by shards that this node led.", float64(count))
 	}
-	s.counter("mail_total", "Mail that those shards put in their outboxes.", float64(t.Mail))
+	s.counter("mail_total", "Mail that those shards put in their outboxes.", float64(t.Envelopes))
 
 	fired, buckets := uint64(0), map[float64]uint64{}
 	for i, count := range t.Timers {

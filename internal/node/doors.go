@@ -48,7 +48,7 @@ func (d *doors) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, r
 	backend := gateway.Watched(e, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
 	rules.Identify = meter.countRejections(rules.Identify)
 	d.grpc = grpc.NewServer(slices.Concat(stream.ServerOptions(), rules.GRPC(callRoles), []grpc.ServerOption{zeebe.ServerOption()})...)
-	d.endWaits = []func(){stream.Register(d.grpc, backend, e.Runtime.Beat), zeebe.Register(d.grpc, backend), e.EndPolls}
+	d.endWaits = []func(){stream.Register(d.grpc, backend, e.Runtime.BatchInterval), zeebe.Register(d.grpc, backend), e.EndPolls}
 	d.routes = routes(e, backend, meter)
 	d.http = rules.HTTP(tracer.Handler(d.routes))
 	go func() { stop(d.grpc.Serve(d.grpcListener)) }()
@@ -56,7 +56,7 @@ func (d *doors) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, r
 }
 
 // drainPatience outlasts any request but one that waits on purpose.
-const drainPatience = router.Patience + time.Second
+const drainPatience = router.Timeout + time.Second
 
 // drain lets no more clients in, and waits for the answers to those that are.
 func (d *doors) drain() {

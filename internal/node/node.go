@@ -36,8 +36,8 @@ type Config struct {
 	ReplaceAfter, FenceAfter       time.Duration
 	TrustDisks                     bool
 	BackupDir, Restore             string
-	// MaxBehaviour keeps the cluster from switching to a later one.
-	MaxBehaviour uint32
+	// MaxClusterVersion keeps the cluster from switching to a later one.
+	MaxClusterVersion uint32
 	Security
 	Tracing tracing.Config
 	// LogSpare is how much of the Raft log is kept for replicas that lag.
@@ -100,7 +100,7 @@ func run(ctx context.Context, c Config, opened func(*doors)) error {
 		followClockFile(ctx, c.TestClockFile, system)
 	}
 	config := c.engine(system, network, self, stop)
-	config.ExpectMemory = newHeapWarmer(ctx, system.Yield).expect
+	config.ExpectMemory = newHeapWarmer(ctx, system.YieldToLoops).expect
 	e, err := engine.Start(config)
 	if err != nil {
 		system.Stop()
@@ -170,7 +170,7 @@ func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.
 // member describes the node as others will reach it.
 func (c *Config) member(peer, rest, rpc string) *record.Member {
 	hostname, _ := os.Hostname()
-	m := &record.Member{PeerAddress: c.Advertise, Machine: c.Machine, Zone: c.Zone, Cores: uint32(runtime.NumCPU()), Behaviour: min(c.MaxBehaviour, record.Behaviour)}
+	m := &record.Member{PeerAddress: c.Advertise, Machine: c.Machine, Zone: c.Zone, Cores: uint32(runtime.NumCPU()), ClusterVersion: min(c.MaxClusterVersion, record.ClusterVersion)}
 	if m.Machine == "" {
 		m.Machine = hostname
 	}

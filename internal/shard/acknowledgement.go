@@ -36,7 +36,7 @@ import (
 // maxHeldPublications is a few offers' worth, so that only a lane which is falling behind reaches it.
 const maxHeldPublications = 4 * (maxFollowing + 1)
 
-func countTaker(l *record.Lane, t *record.Taker) {
+func countTaker(l *record.Consumer, t *record.Subscription) {
 	if t.HasDeadline {
 		l.WithDeadline++
 	}
@@ -45,7 +45,7 @@ func countTaker(l *record.Lane, t *record.Taker) {
 	}
 }
 
-func uncountTaker(l *record.Lane, t *record.Taker) {
+func uncountTaker(l *record.Consumer, t *record.Subscription) {
 	if t.HasDeadline && l.WithDeadline == 0 || t.Returns && l.Returning == 0 {
 		panic(fmt.Sprintf("shard: the wait %v is not counted in its lane %v", t, l))
 	}
@@ -58,14 +58,14 @@ func uncountTaker(l *record.Lane, t *record.Taker) {
 }
 
 // mustHoldPublication reports whether a message that arrives now begins a lane's hold.
-func mustHoldPublication(l *record.Lane) bool {
+func mustHoldPublication(l *record.Consumer) bool {
 	return l.WithDeadline > 0 || l.Returning > 0 && l.OfferedTo != nil
 }
 
 // mayOweAcknowledged reports whether a wait of the lane may yet be offered a message that has been
 // acknowledged. An offer of a held message proves that none is left before it, unless an
 // older wait, with a claim to older messages, has been heard of since.
-func mayOweAcknowledged(l *record.Lane) bool {
+func mayOweAcknowledged(l *record.Consumer) bool {
 	if l.OfferedTo == nil {
 		return false
 	}
@@ -75,19 +75,19 @@ func mayOweAcknowledged(l *record.Lane) bool {
 
 // holdsPublications reports whether any acknowledgement may be held.
 func (b *mailbox) holdsPublications() bool {
-	return slices.ContainsFunc(b.Lanes, func(l *record.Lane) bool { return l.HoldFrom != 0 })
+	return slices.ContainsFunc(b.Consumers, func(l *record.Consumer) bool { return l.HoldFrom != 0 })
 }
 
 // holdsPublication reports whether the acknowledgement of a message waits for some process to take it.
 func (b *mailbox) holdsPublication(msg *record.Message) bool {
-	return slices.ContainsFunc(b.Lanes, func(l *record.Lane) bool {
+	return slices.ContainsFunc(b.Consumers, func(l *record.Consumer) bool {
 		return l.HoldFrom != 0 && msg.Position >= l.HoldFrom && !takenBy(msg, l.ProcessId)
 	})
 }
 
 // congestedLane returns a lane that holds as many publications as it may, or nil.
-func (b *mailbox) congestedLane() *record.Lane {
-	for _, l := range b.Lanes {
+func (b *mailbox) congestedLane() *record.Consumer {
+	for _, l := range b.Consumers {
 		if l.HoldFrom != 0 && b.Last+1-max(l.HoldFrom, l.OfferedPosition) >= maxHeldPublications {
 			return l
 		}
@@ -97,9 +97,9 @@ func (b *mailbox) congestedLane() *record.Lane {
 
 // releasePublications ends a lane's hold. Renewals are never refused, so there can be more than it
 // releases here. Their senders are answered when they ask again.
-func (s *Shard) releasePublications(b *mailbox, l *record.Lane) {
+func (s *Shard) releasePublications(b *mailbox, l *record.Consumer) {
 	released := 0
-	s.letters(b, max(l.HoldFrom-1, l.Cursor), func(letter *record.Letter) bool {
+	s.letters(b, max(l.HoldFrom-1, l.Cursor), func(letter *record.BufferedMessage) bool {
 		s.effects.Released = append(s.effects.Released, letter.Message)
 		released++
 		return released < maxHeldPublications+maxFollowing
@@ -108,13 +108,13 @@ func (s *Shard) releasePublications(b *mailbox, l *record.Lane) {
 }
 
 // Answered implements process.Host.
-func (x *indexer) Answered(inst *process.Instance, w *process.Wait) bool {
+func (x *processHost) Answered(inst *process.Instance, w *process.Wait) bool {
 	s := (*Shard)(x)
 	if !inst.HasDeadline(w) {
 		return false // A migration gave its call a deadline, of which its mailbox was never told.
 	}
 	news := s.waitNews(inst, w)
-	isNews := func(m *record.Mail) bool { return sameWait(m.GetWait().GetTaker(), news.Wait.Taker) }
+	isNews := func(m *record.Envelope) bool { return sameWait(m.GetWait().GetSubscription(), news.Wait.Subscription) }
 	if w.OpenedAt == s.meta.Now && slices.ContainsFunc(s.localMail, isNews) {
 		return false
 	}
@@ -124,11 +124,11 @@ func (x *indexer) Answered(inst *process.Instance, w *process.Wait) bool {
 
 // fileIfUnanswered is for news that a mailbox on this shard did not confirm. Most often the local mail
 // that followed has settled the matter. Otherwise the news goes round by the outbox like any other.
-func (s *Shard) fileIfUnanswered(m *record.Mail) {
+func (s *Shard) fileIfUnanswered(m *record.Envelope) {
 	news := m.Wait
 	b := s.mailbox(m.Slot, news.Name, news.CorrelationKey, "")
 	l := b.lane(news.ProcessId)
-	if mayOweAcknowledged(l) && s.queued(b, l, news.Taker) && s.rows.Get(OutboxKey(m)) == nil {
+	if mayOweAcknowledged(l) && s.queued(b, l, news.Subscription) && s.rows.Get(OutboxKey(m)) == nil {
 		s.file(m)
 	}
 }

@@ -136,7 +136,7 @@ func TestAWideSignalDoesNotHoldUpANarrowOne(t *testing.T) {
 	c.settle()
 	wide := c.must("g", "", broadcast("s1", nil))
 	c.must("g", "", broadcast("s2", nil))
-	c.commit(c.shards[0], &record.Command{Mail: c.shards[1].outbox()[0]}, work(0, 64, 0))
+	c.commit(c.shards[0], &record.Command{Envelope: c.shards[1].outbox()[0]}, work(0, 64, 0))
 
 	require.Equal(t, api.State_COMPLETED, c.describe(narrow[len(narrow)-1]).Summary.State)
 	require.False(t, c.signalStatus(wide).Complete)

@@ -34,16 +34,16 @@ func callerRecord(c process.Caller) *record.Caller {
 	return &record.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline}
 }
 
-func (s *Shard) callMail(call *record.Call) *record.Mail {
-	return &record.Mail{Slot: callSlot(s.Salt, call.Caller), Call: call}
+func (s *Shard) callMail(call *record.Call) *record.Envelope {
+	return &record.Envelope{Slot: callSlot(s.Salt, call.Caller), Call: call}
 }
 
 func (s *Shard) call(inst *process.Instance, w *process.Wait) {
 	caller, binding, variables := s.runner.Call(inst, w)
 	m := s.callMail(&record.Call{Caller: callerRecord(caller), BusinessId: inst.BusinessID, Variables: bytes.Clone(variables)})
 	m.Binding = bindingOf(inst, record.Binding_PROCESS, w.Name, binding)
-	if s.meta.Relays&record.ByCall != 0 {
-		m.Holds = inst.Key
+	if s.meta.BarrierPaths&record.ByCall != 0 {
+		m.BarrierInstance = inst.Key
 	}
 	s.post(m)
 }
@@ -95,7 +95,7 @@ func (s *Shard) awake(key uint64) *instance {
 
 // startChild returns the child's key, or zero if it could not be started.
 func (s *Shard) startChild(slot uint32, call *record.Call, definitions []uint64) uint64 {
-	news := &record.ChildNews{Caller: call.Caller, Failure: "no such version of it is deployed"}
+	news := &record.ChildUpdate{Caller: call.Caller, Failure: "no such version of it is deployed"}
 	if len(definitions) == 0 {
 		s.tellParent(news, 0)
 		return 0
@@ -111,13 +111,13 @@ func (s *Shard) startChild(slot uint32, call *record.Call, definitions []uint64)
 	s.createUnasked(child, s.runner.StartByCall(child.Instance, m.definition.Key, process.Cause{Time: s.meta.Now},
 		process.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline}, call.BusinessId, call.Variables))
 	if child.State == api.State_ACTIVE {
-		s.tellParent(&record.ChildNews{Caller: c, Child: child.Key}, 0)
+		s.tellParent(&record.ChildUpdate{Caller: c, Child: child.Key}, 0)
 	}
 	return child.Key
 }
 
 func (s *Shard) childEnded(child *instance) {
-	news := &record.ChildNews{Caller: callerRecord(child.Caller), Child: child.Key, Completed: child.State == api.State_COMPLETED}
+	news := &record.ChildUpdate{Caller: callerRecord(child.Caller), Child: child.Key, Completed: child.State == api.State_COMPLETED}
 	if news.Completed {
 		news.Variables = bytes.Clone(child.Variables(nil))
 	} else {
@@ -126,13 +126,13 @@ func (s *Shard) childEnded(child *instance) {
 	s.tellParent(news, s.holdOfExit(child))
 }
 
-func (s *Shard) tellParent(news *record.ChildNews, holds uint64) {
-	s.post(&record.Mail{Slot: keys.Slot(news.Caller.Instance), Child: news, Holds: holds})
+func (s *Shard) tellParent(news *record.ChildUpdate, holds uint64) {
+	s.post(&record.Envelope{Slot: keys.Slot(news.Caller.Instance), Child: news, BarrierInstance: holds})
 }
 
 // pendingCall returns a call's mail if that is unconfirmed, or nil.
-func (s *Shard) pendingCall(c *record.Caller) *record.Mail {
-	return load[record.Mail](s.rows, OutboxKey(s.callMail(&record.Call{Caller: c})))
+func (s *Shard) pendingCall(c *record.Caller) *record.Envelope {
+	return load[record.Envelope](s.rows, OutboxKey(s.callMail(&record.Call{Caller: c})))
 }
 
 // calling returns the parent of a call that is still open, or nil. After the child's last
@@ -142,7 +142,7 @@ func (s *Shard) calling(c *record.Caller, child uint64, last bool) *instance {
 	if parent == nil || parent.Wait(c.Wait) == nil {
 		return nil
 	}
-	if m := s.pendingCall(c); m != nil && (last || m.Holds == 0) {
+	if m := s.pendingCall(c); m != nil && (last || m.BarrierInstance == 0) {
 		s.rows.Delete(OutboxKey(m))
 		s.countHolding(m, false)
 	}
@@ -153,7 +153,7 @@ func (s *Shard) calling(c *record.Caller, child uint64, last bool) *instance {
 	return parent
 }
 
-func (s *Shard) hearOfChild(news *record.ChildNews) {
+func (s *Shard) hearOfChild(news *record.ChildUpdate) {
 	parent, cause := s.calling(news.Caller, news.Child, isLast(news)), process.Cause{Time: s.meta.Now}
 	s.returning = news.Caller
 	switch {
@@ -166,9 +166,9 @@ func (s *Shard) hearOfChild(news *record.ChildNews) {
 	s.returning = nil
 }
 
-func isLast(news *record.ChildNews) bool { return news.Completed || news.Failure != "" }
+func isLast(news *record.ChildUpdate) bool { return news.Completed || news.Failure != "" }
 
-func (s *Shard) childNewsConfirmed(news *record.ChildNews) {
+func (s *Shard) childNewsConfirmed(news *record.ChildUpdate) {
 	if isLast(news) {
 		s.forgetCallLater(callKey(callSlot(s.Salt, news.Caller), news.Caller))
 	}

@@ -99,12 +99,12 @@ func (r *replica) apply(e entry) (results []Result, effects *Effects) {
 	return results, r.Commit()
 }
 
-func (r *replica) outbox() (mail []*record.Mail) {
-	r.Outbox(keys.Range{Last: keys.Slots - 1}, nil, func(m *record.Mail) bool {
+func (r *replica) outbox() (mail []*record.Envelope) {
+	r.Outbox(keys.Range{Last: keys.Slots - 1}, nil, func(m *record.Envelope) bool {
 		mail = append(mail, m)
 		return true
 	})
-	slices.SortFunc(mail, func(a, b *record.Mail) int { return cmp.Compare(a.Serial, b.Serial) })
+	slices.SortFunc(mail, func(a, b *record.Envelope) int { return cmp.Compare(a.Serial, b.Serial) })
 	return mail
 }
 
@@ -231,9 +231,9 @@ func (c *cluster) unschedule(processID string) {
 }
 
 // bound is a mail as a node sends it, with what its binding names.
-func (c *cluster) bound(m *record.Mail) *record.Command {
-	cmd := &record.Command{Mail: m}
-	if key := c.definitions[m.Binding.GetId()]; key != 0 && m.Announcement == nil {
+func (c *cluster) bound(m *record.Envelope) *record.Command {
+	cmd := &record.Command{Envelope: m}
+	if key := c.definitions[m.Binding.GetId()]; key != 0 && m.BroadcastRequest == nil {
 		cmd.Definitions = []uint64{key}
 	}
 	return cmd
@@ -241,7 +241,7 @@ func (c *cluster) bound(m *record.Mail) *record.Command {
 
 // command wraps a request as a node does. A start goes to the slot of the name place.
 func (c *cluster) command(id, place string, req *api.Request) *record.Command {
-	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(marshal(req)) | 1, Relays: c.relays}
+	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(marshal(req)) | 1, BarrierPaths: c.relays}
 	req.RequestId = id
 	switch op := req.Op.(type) {
 	case *api.Request_Start:
@@ -273,13 +273,13 @@ func (c *cluster) must(id, place string, req *api.Request) uint64 {
 }
 
 // deliver has a mail logged, and returns its confirmation unless the reply is held.
-func (c *cluster) deliver(m *record.Mail) *record.Command {
+func (c *cluster) deliver(m *record.Envelope) *record.Command {
 	r := c.owner(m.Slot)
 	return r.confirmation(m, c.commitBound(r, m))
 }
 
-func (r *replica) confirmation(m *record.Mail, result Result) *record.Command {
-	if result.Provisional || result.Receipt.GetHeld() || result.Hold != 0 && r.Holds(result.Hold) {
+func (r *replica) confirmation(m *record.Envelope, result Result) *record.Command {
+	if result.Provisional || result.Receipt.GetAskAgain() || result.Barrier != 0 && r.HasBarrier(result.Barrier) {
 		return nil
 	}
 	return &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, result.Receipt)}}
@@ -288,7 +288,7 @@ func (r *replica) confirmation(m *record.Mail, result Result) *record.Command {
 // detour is a broadcast as a node sends it to a shard, past the shard of its name.
 func detour(cmd *record.Command, to *replica) *record.Command {
 	op := cmd.Request.GetBroadcast()
-	return &record.Command{Mail: &record.Mail{Slot: to.Slots.First, LastSlot: to.Slots.Last, Variables: op.Variables, Signal: &record.Signal{
+	return &record.Command{Envelope: &record.Envelope{Slot: to.Slots.First, LastSlot: to.Slots.Last, Variables: op.Variables, Signal: &record.Signal{
 		Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint,
 	}}}
 }

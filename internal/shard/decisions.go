@@ -38,7 +38,7 @@ func (s *Shard) dmnFile(key uint64) *dmnFile {
 }
 
 func (s *Shard) askForDecision(inst *process.Instance, w *process.Wait) {
-	s.post(&record.Mail{
+	s.post(&record.Envelope{
 		Slot: keys.Slot(inst.Key), Decide: &record.Decide{Instance: inst.Key, Wait: w.ID},
 		Binding: bindingOf(inst, record.Binding_DECISION, w.Name, w.Binding()),
 	})

@@ -28,7 +28,7 @@ func (c *cluster) deployDecisions(sketch string) {
 }
 
 // commitBound has a shard log a mail as a node does: again after a DMN file that it lacks.
-func (c *cluster) commitBound(r *replica, m *record.Mail) Result {
+func (c *cluster) commitBound(r *replica, m *record.Envelope) Result {
 	result := c.commit(r, c.bound(m))[0]
 	if result.NeedsModel == 0 {
 		return result

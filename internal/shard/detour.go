@@ -26,7 +26,7 @@ import (
 const maxPast = 16 << 10
 
 func (s *Shard) listPast(name string) *record.Receipt {
-	past, ids := new(record.Past), in(tableSignalID).text(name)
+	past, ids := new(record.PastSignals), in(tableSignalID).text(name)
 	s.rows.Scan(ids, ids.end(), func(key, _ []byte) bool {
 		past.Ids = append(past.Ids, xxhash.Sum64String(textAt(key, len(ids))))
 		return len(past.Ids) <= maxPast
@@ -40,14 +40,14 @@ func (s *Shard) listPast(name string) *record.Receipt {
 }
 
 // hearDetour reports whether this shard delivers the signal, or has.
-func (s *Shard) hearDetour(m *record.Mail) bool {
+func (s *Shard) hearDetour(m *record.Envelope) bool {
 	signal := m.Signal
-	if heard := load[record.Heard](s.rows, heardKey(signal.Name, signal.RequestId)); heard != nil {
+	if heard := load[record.SeenSignal](s.rows, heardKey(signal.Name, signal.RequestId)); heard != nil {
 		return heard.Fingerprint == signal.Fingerprint
 	} else if !s.interest(signal.Name).GetListening() {
 		return false
 	}
-	past := load[record.Past](s.rows, in(tablePast).text(signal.Name))
+	past := load[record.PastSignals](s.rows, in(tablePast).text(signal.Name))
 	if past.GetUnlistedUntil() > s.meta.Passed || slices.Contains(past.GetIds(), xxhash.Sum64String(signal.RequestId)) {
 		return false
 	}
@@ -56,17 +56,17 @@ func (s *Shard) hearDetour(m *record.Mail) bool {
 	return true
 }
 
-func (s *Shard) announcement(signal *record.Signal, variables []byte) *record.Mail {
-	return &record.Mail{
+func (s *Shard) announcement(signal *record.Signal, variables []byte) *record.Envelope {
+	return &record.Envelope{
 		Slot: keys.SlotOf(s.Salt, signal.Name), Binding: &record.Binding{Kind: record.Binding_SIGNAL_STARTS, Id: signal.Name},
-		Announcement: &record.Announcement{Name: signal.Name, RequestId: signal.RequestId, Fingerprint: signal.Fingerprint, Variables: variables},
+		BroadcastRequest: &record.BroadcastRequest{Name: signal.Name, RequestId: signal.RequestId, Fingerprint: signal.Fingerprint, Variables: variables},
 	}
 }
 
 // endDetour keeps the count of a pass until there is a key to report it under.
 func (s *Shard) endDetour(p *pass) {
 	row := heardKey(p.Name, p.Signal.RequestId)
-	if heard := load[record.Heard](s.rows, row); heard != nil && heard.Key == 0 {
+	if heard := load[record.SeenSignal](s.rows, row); heard != nil && heard.Key == 0 {
 		heard.Reached, heard.Slot = p.Reached, p.Slot
 		s.rows.Put(row, s.encode(heard))
 	}
@@ -74,18 +74,18 @@ func (s *Shard) endDetour(p *pass) {
 
 // announced takes the key that the name's shard has for a signal. There is none if
 // the id has gone to another signal.
-func (s *Shard) announced(a *record.Announcement, key uint64) {
-	switch heard := load[record.Heard](s.rows, heardKey(a.Name, a.RequestId)); {
+func (s *Shard) announced(a *record.BroadcastRequest, key uint64) {
+	switch heard := load[record.SeenSignal](s.rows, heardKey(a.Name, a.RequestId)); {
 	case heard == nil || heard.Key != 0:
 	case key == 0:
-		s.reachConfirmed(&record.Reached{Name: a.Name, RequestId: a.RequestId})
+		s.reachConfirmed(&record.FanoutResult{Name: a.Name, RequestId: a.RequestId})
 	default:
 		s.adopt(&record.Signal{Key: key, Name: a.Name, RequestId: a.RequestId}, heard)
 	}
 }
 
 // adopt makes a detour count as this shard's delivery of a signal.
-func (s *Shard) adopt(signal *record.Signal, heard *record.Heard) {
+func (s *Shard) adopt(signal *record.Signal, heard *record.SeenSignal) {
 	heard.Key = signal.Key
 	s.rows.Put(heardKey(signal.Name, signal.RequestId), s.encode(heard))
 	for _, p := range s.passes.all() {
@@ -99,7 +99,7 @@ func (s *Shard) adopt(signal *record.Signal, heard *record.Heard) {
 
 // decline ends this shard's part in a signal without delivering it. The fingerprint stays
 // that of the signal which it did deliver.
-func (s *Shard) decline(signal *record.Signal, heard *record.Heard) {
+func (s *Shard) decline(signal *record.Signal, heard *record.SeenSignal) {
 	heard.Key = signal.Key
 	s.rows.Put(heardKey(signal.Name, signal.RequestId), s.encode(heard))
 	m := s.reach(signal, 0)
@@ -115,7 +115,7 @@ func contested(key uint64, b *record.Broadcast) (result Result) {
 		result = refuse(api.Code_UNKNOWN,
 			"request id %q was used with other content while this signal's shard was down, and some instances may have had that instead: look at their journals before you send it with a new id", b.RequestId)
 	case len(b.Delivering) > 0:
-		result.Hold = key
+		result.Barrier = key
 	default:
 		result = reused(b.RequestId)
 	}
@@ -131,7 +131,7 @@ func rivalled(key uint64, other *record.Broadcast) Result {
 		return refuse(api.Code_UNKNOWN,
 			"request id %q was used with two contents while this signal's shard was down, and some instances may have had this one: look at their journals before you send it with a new id", other.RequestId)
 	case other.Unlogged > 0:
-		return Result{Hold: key, Provisional: true}
+		return Result{Barrier: key, Provisional: true}
 	default:
 		return reused(other.RequestId)
 	}

@@ -12,7 +12,7 @@ import (
 
 // hearOfInterest keeps the latest news of each slot. It can be that of an earlier shard
 // with more slots, so a row may lose a part to later news, or leave news only a part.
-func (s *Shard) hearOfInterest(news *record.InterestNews) *record.Receipt {
+func (s *Shard) hearOfInterest(news *record.InterestUpdate) *record.Receipt {
 	next := news.FirstSlot
 	for _, known := range s.listedIn(news) {
 		if known.Epoch >= news.Epoch {
@@ -36,9 +36,9 @@ func directoryKey(name string, lastSlot uint32) rowKey {
 }
 
 // listedIn returns the rows of a directory that share a slot with some news.
-func (s *Shard) listedIn(news *record.InterestNews) (rows []*record.InterestNews) {
+func (s *Shard) listedIn(news *record.InterestUpdate) (rows []*record.InterestUpdate) {
 	s.rows.Scan(directoryKey(news.Name, news.FirstSlot), in(tableDirectory).text(news.Name).end(), func(_, value []byte) bool {
-		known := new(record.InterestNews)
+		known := new(record.InterestUpdate)
 		if decode(value, known); known.FirstSlot <= news.LastSlot {
 			rows = append(rows, known)
 		}
@@ -48,9 +48,9 @@ func (s *Shard) listedIn(news *record.InterestNews) (rows []*record.InterestNews
 }
 
 // enlist writes what some news says of the slots from first and before end.
-func (s *Shard) enlist(news *record.InterestNews, first, end uint32) {
+func (s *Shard) enlist(news *record.InterestUpdate, first, end uint32) {
 	if first < end && !news.Withdrawn {
-		s.rows.Put(directoryKey(news.Name, end-1), s.encode(&record.InterestNews{Name: news.Name, FirstSlot: first, LastSlot: end - 1, Epoch: news.Epoch}))
+		s.rows.Put(directoryKey(news.Name, end-1), s.encode(&record.InterestUpdate{Name: news.Name, FirstSlot: first, LastSlot: end - 1, Epoch: news.Epoch}))
 	}
 }
 
@@ -61,7 +61,7 @@ func (s *Shard) broadcastRow(key uint64) *record.Broadcast {
 func signalIDKey(name, requestID string) rowKey { return in(tableSignalID).text(name).text(requestID) }
 
 // broadcast also starts an instance of each of the command's definitions.
-func (s *Shard) broadcast(slot uint32, op *record.Announcement, cmd *record.Command) Result {
+func (s *Shard) broadcast(slot uint32, op *record.BroadcastRequest, cmd *record.Command) Result {
 	id, definitions := op.RequestId, cmd.GetDefinitions()
 	if first := load[record.Answer](s.rows, signalIDKey(op.Name, id)); first != nil {
 		b := s.broadcastRow(first.Key)
@@ -80,7 +80,7 @@ func (s *Shard) broadcast(slot uint32, op *record.Announcement, cmd *record.Comm
 	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: s.meta.Now, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
 	directory := in(tableDirectory).text(op.Name)
 	s.rows.Scan(directory, directory.end(), func(_, value []byte) bool {
-		var interest record.InterestNews
+		var interest record.InterestUpdate
 		decode(value, &interest)
 		b.Delivering = append(b.Delivering, &record.Span{First: interest.FirstSlot, Last: interest.LastSlot})
 		return true
@@ -101,11 +101,11 @@ func (s *Shard) broadcastResult(key uint64, b *record.Broadcast) Result {
 	} else if len(b.Unstarted) > 0 {
 		return Result{Key: key, Provisional: true, PutOff: true}
 	} else if b.Unlogged > 0 {
-		return Result{Key: key, Hold: key, Provisional: len(b.Started) > 0}
+		return Result{Key: key, Barrier: key, Provisional: len(b.Started) > 0}
 	}
 	for _, started := range b.Started {
 		if s.held(s.instance(started)) {
-			return Result{Key: key, Hold: started, Provisional: true}
+			return Result{Key: key, Barrier: started, Provisional: true}
 		}
 	}
 	return Result{Key: key}
@@ -132,8 +132,8 @@ func (s *Shard) forgetBroadcast(key uint64) bool {
 	return true
 }
 
-func (s *Shard) directoryMail(name string, epoch uint64, withdrawn bool) *record.Mail {
-	return &record.Mail{Slot: keys.SlotOf(s.Salt, name), Interest: &record.InterestNews{
+func (s *Shard) directoryMail(name string, epoch uint64, withdrawn bool) *record.Envelope {
+	return &record.Envelope{Slot: keys.SlotOf(s.Salt, name), Interest: &record.InterestUpdate{
 		Name: name, FirstSlot: s.Slots.First, LastSlot: s.Slots.Last, Epoch: epoch, Withdrawn: withdrawn,
 	}}
 }

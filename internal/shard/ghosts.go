@@ -16,11 +16,11 @@ import (
 const reviewAfter = 60 * second
 
 // suspectGhost sees the news that has come by way of an outbox.
-func (s *Shard) suspectGhost(news *record.WaitNews) {
+func (s *Shard) suspectGhost(news *record.SubscriptionUpdate) {
 	if news.Successor != nil {
 		s.suspectGhost(openingOfSuccessor(news))
 	}
-	switch t := news.Taker; {
+	switch t := news.Subscription; {
 	case news.Closed:
 		s.meta.ClosedThrough = max(s.meta.ClosedThrough, t.OpenedAt)
 	case news.Took != 0:
@@ -33,12 +33,12 @@ func (s *Shard) suspectGhost(news *record.WaitNews) {
 // reviewTaker makes a wait that is still queued an offer of nothing, which only a
 // closed one answers.
 func (s *Shard) reviewTaker(encodedNews []byte) {
-	var news record.WaitNews
+	var news record.SubscriptionUpdate
 	decode(encodedNews, &news)
 	b := s.mailbox(keys.SlotOf(s.Salt, news.CorrelationKey), news.Name, news.CorrelationKey, "")
-	if s.queued(b, b.lane(news.ProcessId), news.Taker) {
-		s.post(&record.Mail{Slot: keys.Slot(news.Taker.Instance), Offer: &record.Offer{
-			Name: news.Name, CorrelationKey: news.CorrelationKey, ProcessId: news.ProcessId, Taker: news.Taker,
+	if s.queued(b, b.lane(news.ProcessId), news.Subscription) {
+		s.post(&record.Envelope{Slot: keys.Slot(news.Subscription.Instance), Offer: &record.Offer{
+			Name: news.Name, CorrelationKey: news.CorrelationKey, ProcessId: news.ProcessId, Subscription: news.Subscription,
 		}})
 	}
 }

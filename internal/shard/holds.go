@@ -33,8 +33,8 @@ import (
 // forCaller is added to a child's key in the hold of its call. No key has this bit.
 const forCaller = 1 << 63
 
-// Holds reports whether a Result.Hold still stands.
-func (s *Shard) Holds(key uint64) bool {
+// HasBarrier reports whether a Result.Hold still stands.
+func (s *Shard) HasBarrier(key uint64) bool {
 	defer s.instances.release()
 	if key&forCaller != 0 {
 		return s.holdsCall(s.instance(key &^ forCaller))
@@ -66,7 +66,7 @@ func relays(inst *process.Instance, w *process.Wait) (relays uint32) {
 }
 
 // relayed reports whether one of some relays may lead to a wait for a signal.
-func (s *Shard) relayed(relays uint32) bool { return s.meta.Relays&relays != 0 }
+func (s *Shard) relayed(relays uint32) bool { return s.meta.BarrierPaths&relays != 0 }
 
 // goals returns those by which an instance's course may open a wait for a signal.
 func (s *Shard) goals(inst *process.Instance) bpmn.Goals {
@@ -104,13 +104,13 @@ func (s *Shard) holdsCall(i *instance) bool {
 }
 
 // countHolding notes that a mail has entered or left the outbox.
-func (s *Shard) countHolding(m *record.Mail, entered bool) {
-	if m.GetHolds() == 0 {
+func (s *Shard) countHolding(m *record.Envelope, entered bool) {
+	if m.GetBarrierInstance() == 0 {
 		return
 	}
-	key, count := annex(m.Holds, annexHolds), uint64(0)
+	key, count := annex(m.BarrierInstance, annexHolds), uint64(0)
 	if m.Throw.GetEcho() {
-		key = annex(m.Holds, annexEchoes)
+		key = annex(m.BarrierInstance, annexEchoes)
 	}
 	if row := s.rows.Get(key); row != nil {
 		count = number(row)
@@ -124,35 +124,35 @@ func (s *Shard) countHolding(m *record.Mail, entered bool) {
 		if count == 1 { // Otherwise it has been swept with its instance.
 			s.rows.Delete(key)
 		}
-		s.reviews = append(s.reviews, m.Holds)
+		s.reviews = append(s.reviews, m.BarrierInstance)
 	}
 }
 
 // stopHolding leaves a mail in the outbox, if it is there, without its hold.
 func (s *Shard) stopHolding(key rowKey) {
-	if m := load[record.Mail](s.rows, key); m.GetHolds() != 0 {
+	if m := load[record.Envelope](s.rows, key); m.GetBarrierInstance() != 0 {
 		s.countHolding(m, false)
-		m.Holds = 0
+		m.BarrierInstance = 0
 		s.rows.Put(key, s.encode(m))
 	}
 }
 
 // answerThrow holds the reply to a throw for the parent, unless that waits for this reply.
-func (s *Shard) answerThrow(m *record.Mail) Result {
+func (s *Shard) answerThrow(m *record.Envelope) Result {
 	switch t := m.Throw; {
-	case m.Holds == 0:
+	case m.BarrierInstance == 0:
 		return Result{}
-	case !t.Echo && s.pendingCall(t.To).GetHolds() != 0:
+	case !t.Echo && s.pendingCall(t.To).GetBarrierInstance() != 0:
 		return Result{Receipt: &record.Receipt{Early: true}}
 	default:
-		return Result{Hold: s.hold(s.instance(t.To.Instance))}
+		return Result{Barrier: s.hold(s.instance(t.To.Instance))}
 	}
 }
 
 // echo sends a throw once more. Only its reply matters.
-func (s *Shard) echo(m *record.Mail) {
+func (s *Shard) echo(m *record.Envelope) {
 	t := m.Throw
-	s.post(&record.Mail{Slot: m.Slot, Holds: m.Holds, Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: t.From, To: t.To, Echo: true}})
+	s.post(&record.Envelope{Slot: m.Slot, BarrierInstance: m.BarrierInstance, Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: t.From, To: t.To, Echo: true}})
 }
 
 // holdOfExit returns what the mail of an instance's end or throw is to hold.
@@ -194,7 +194,7 @@ func (s *Shard) reviewHolds() {
 func (s *Shard) releaseInstance(key uint64) {
 	s.effects.Released = append(s.effects.Released, key)
 	for _, p := range s.passes.all() {
-		if row := openings(p).key(key); p.Chained && s.rows.Get(row) != nil {
+		if row := openings(p).key(key); p.LeadsToSignalWait && s.rows.Get(row) != nil {
 			s.rows.Delete(row)
 		}
 	}
@@ -205,9 +205,9 @@ func (s *Shard) published(cmd *record.Command, b *mailbox, key uint64) Result {
 	if b.StartsDue && !s.continueMessageStarts(key) {
 		return putOff
 	}
-	if !b.Chained && len(cmd.Definitions) == 0 {
+	if !b.LeadsToSignalWait && len(cmd.Definitions) == 0 {
 		if b.holdsPublications() {
-			return Result{Key: key, Hold: key}
+			return Result{Key: key, Barrier: key}
 		}
 		return Result{Key: key}
 	}
@@ -223,13 +223,13 @@ func (s *Shard) published(cmd *record.Command, b *mailbox, key uint64) Result {
 			hold = d.InstanceKey
 		}
 	}
-	return Result{Key: key, Hold: hold, Provisional: hold != 0}
+	return Result{Key: key, Barrier: hold, Provisional: hold != 0}
 }
 
 // chainedOffer returns a message on offer that lies no later than a position, or zero.
 func (b *mailbox) chainedOffer(position uint64) uint64 {
-	for _, l := range b.Lanes {
-		if b.Chained && l.OfferedTo != nil && l.OfferedPosition <= position {
+	for _, l := range b.Consumers {
+		if b.LeadsToSignalWait && l.OfferedTo != nil && l.OfferedPosition <= position {
 			return l.OfferedMessage
 		}
 	}
@@ -242,12 +242,12 @@ func (s *Shard) messageHeld(key uint64) bool {
 		return false
 	}
 	b := s.mailboxOf(key, msg)
-	onChainedOffer := b.Chained && slices.ContainsFunc(b.Lanes, func(l *record.Lane) bool { return l.OfferedMessage == key })
+	onChainedOffer := b.LeadsToSignalWait && slices.ContainsFunc(b.Consumers, func(l *record.Consumer) bool { return l.OfferedMessage == key })
 	return len(msg.Unconfirmed) > 0 || onChainedOffer || b.holdsPublication(msg)
 }
 
-func (s *Shard) awaitConfirmation(key uint64, msg *record.Message, t *record.Taker) {
-	if !slices.ContainsFunc(msg.Unconfirmed, func(u *record.Taker) bool { return sameWait(t, u) }) {
+func (s *Shard) awaitConfirmation(key uint64, msg *record.Message, t *record.Subscription) {
+	if !slices.ContainsFunc(msg.Unconfirmed, func(u *record.Subscription) bool { return sameWait(t, u) }) {
 		msg.Unconfirmed = append(msg.Unconfirmed, t)
 		s.rows.Put(in(tableMessage).key(key), s.encode(msg))
 	}
@@ -255,7 +255,7 @@ func (s *Shard) awaitConfirmation(key uint64, msg *record.Message, t *record.Tak
 
 func (s *Shard) offerConfirmed(o *record.Offer) {
 	if msg := s.message(o.Message); msg != nil {
-		msg.Unconfirmed = slices.DeleteFunc(msg.Unconfirmed, func(t *record.Taker) bool { return sameWait(t, o.Taker) })
+		msg.Unconfirmed = slices.DeleteFunc(msg.Unconfirmed, func(t *record.Subscription) bool { return sameWait(t, o.Subscription) })
 		s.rows.Put(in(tableMessage).key(o.Message), s.encode(msg))
 	}
 	s.effects.Released = append(s.effects.Released, o.Message)

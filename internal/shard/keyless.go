@@ -40,5 +40,5 @@ func (s *Shard) forgetReferral(key rowKey) {
 
 // Referred returns the command that follows a publication's referral.
 func Referred(cmd *record.Command, salt keys.Salt) *record.Command {
-	return &record.Command{Request: cmd.Request, Fingerprint: cmd.Fingerprint, Relays: cmd.Relays, Slot: keys.SlotOf(salt, ""), Referred: true}
+	return &record.Command{Request: cmd.Request, Fingerprint: cmd.Fingerprint, BarrierPaths: cmd.BarrierPaths, Slot: keys.SlotOf(salt, ""), Referred: true}
 }

@@ -14,17 +14,17 @@ func letterKey(b *mailbox, position uint64) rowKey { return b.key.under(tableLet
 
 func messageIDKey(b *mailbox, id string) rowKey { return b.key.under(tableMessageID).text(id) }
 
-func (s *Shard) letterWithID(b *mailbox, id string) *record.Letter {
+func (s *Shard) letterWithID(b *mailbox, id string) *record.BufferedMessage {
 	if b.Newest != nil && b.Newest.MessageId == id {
 		return b.Newest
 	}
 	if b.Filed == 0 {
 		return nil
 	}
-	return load[record.Letter](s.rows, messageIDKey(b, id))
+	return load[record.BufferedMessage](s.rows, messageIDKey(b, id))
 }
 
-func (s *Shard) addLetter(b *mailbox, letter *record.Letter) {
+func (s *Shard) addLetter(b *mailbox, letter *record.BufferedMessage) {
 	if older := b.Newest; older != nil {
 		value := s.encode(older)
 		s.rows.Insert(letterKey(b, older.Position), value)
@@ -49,11 +49,11 @@ func (s *Shard) removeLetter(b *mailbox, position uint64) {
 }
 
 // letters visits the letters after a position, in order.
-func (s *Shard) letters(b *mailbox, afterPosition uint64, visit func(*record.Letter) bool) {
+func (s *Shard) letters(b *mailbox, afterPosition uint64, visit func(*record.BufferedMessage) bool) {
 	more := true
 	if b.Filed > 0 && (b.Newest == nil || afterPosition+1 < b.Newest.Position) {
 		s.rows.Scan(letterKey(b, afterPosition+1), b.key.under(tableLetter).end(), func(_, value []byte) bool {
-			letter := new(record.Letter)
+			letter := new(record.BufferedMessage)
 			decode(value, letter)
 			more = visit(letter)
 			return more
@@ -64,8 +64,8 @@ func (s *Shard) letters(b *mailbox, afterPosition uint64, visit func(*record.Let
 	}
 }
 
-func (s *Shard) letterAfter(b *mailbox, position uint64) (first *record.Letter) {
-	s.letters(b, position, func(letter *record.Letter) bool {
+func (s *Shard) letterAfter(b *mailbox, position uint64) (first *record.BufferedMessage) {
+	s.letters(b, position, func(letter *record.BufferedMessage) bool {
 		first = letter
 		return false
 	})
@@ -80,14 +80,14 @@ type claim struct {
 	holdFrom uint64
 }
 
-func (c claim) expiry(letter *record.Letter) int64 {
+func (c claim) expiry(letter *record.BufferedMessage) int64 {
 	if c.holdFrom != 0 && letter.Position >= c.holdFrom {
 		return Never
 	}
 	return letter.ExpiresAt
 }
 
-func claimOf(l *record.Lane, t *record.Taker) claim {
+func claimOf(l *record.Consumer, t *record.Subscription) claim {
 	return claim{since: t.OpenedAt - t.Leeway, holdFrom: l.HoldFrom}
 }
 
@@ -115,7 +115,7 @@ func (s *Shard) skipExpired(b *mailbox, position uint64, c claim) (uint64, int64
 // nextForWait returns the oldest message that the lane's process has not taken
 // and that had not expired when a wait opened. It moves the cursor over the
 // letters before that, so that a deep buffer is walked only once.
-func (s *Shard) nextForWait(b *mailbox, l *record.Lane, c claim) (*record.Letter, *record.Message) {
+func (s *Shard) nextForWait(b *mailbox, l *record.Consumer, c claim) (*record.BufferedMessage, *record.Message) {
 	// A wait that was slow to arrive may have a claim to letters that a later one skipped.
 	l.Cursor, l.Skips = rewound(l, c.since)
 	return s.walk(b, l.Cursor, c,
@@ -130,7 +130,7 @@ func (s *Shard) nextForWait(b *mailbox, l *record.Lane, c claim) (*record.Letter
 
 // noteSkip keeps a mark for each of the last few seconds in which skipped letters
 // expired, so that a wait which is a little late goes back only a little.
-func noteSkip(l *record.Lane, expiredAt int64) {
+func noteSkip(l *record.Consumer, expiredAt int64) {
 	if n := len(l.Skips); n > 0 && expiredAt/second <= l.Skips[n-1].Until/second {
 		l.Skips[n-1].Until = max(l.Skips[n-1].Until, expiredAt)
 		return
@@ -142,7 +142,7 @@ func noteSkip(l *record.Lane, expiredAt int64) {
 }
 
 // rewound returns a lane's cursor and skips from before it skipped a letter that was alive at since.
-func rewound(l *record.Lane, since int64) (uint64, []*record.Skip) {
+func rewound(l *record.Consumer, since int64) (uint64, []*record.Skip) {
 	for n, skip := range l.Skips {
 		if since <= skip.Until {
 			return skip.After, l.Skips[:n]
@@ -153,7 +153,7 @@ func rewound(l *record.Lane, since int64) (uint64, []*record.Skip) {
 
 // nextForStart has a cursor of its own: a letter that was too old for a wait may
 // still start an instance, and one that cannot may still go to a wait.
-func (s *Shard) nextForStart(b *mailbox, l *record.Lane) (*record.Letter, *record.Message) {
+func (s *Shard) nextForStart(b *mailbox, l *record.Consumer) (*record.BufferedMessage, *record.Message) {
 	settled, _ := rewound(l, l.VacantSince)
 	l.StartCursor = max(l.StartCursor, settled)
 	return s.walk(b, l.StartCursor, claim{since: l.VacantSince},
@@ -166,12 +166,12 @@ func (s *Shard) nextForStart(b *mailbox, l *record.Lane) (*record.Letter, *recor
 // walk finds the first letter after a position that is claimed and wanted.
 // It reports how far it has passed, and the expiry of what it passed as expired.
 func (s *Shard) walk(b *mailbox, position uint64, c claim, want func(*record.Message) bool,
-	passed func(position uint64, expiredAt int64)) (found *record.Letter, msg *record.Message) {
+	passed func(position uint64, expiredAt int64)) (found *record.BufferedMessage, msg *record.Message) {
 	if to, expiredAt := s.skipExpired(b, position, c); to > position {
 		passed(to, expiredAt)
 		position = to
 	}
-	s.letters(b, position, func(letter *record.Letter) bool {
+	s.letters(b, position, func(letter *record.BufferedMessage) bool {
 		if c.expiry(letter) < c.since {
 			passed(letter.Position, letter.ExpiresAt)
 		} else if msg = s.messageOf(b, letter); want(msg) {
@@ -195,7 +195,7 @@ func takenBy(msg *record.Message, processID string) bool {
 
 // offering reports whether a message is on offer, or in line behind one that is.
 func (b *mailbox) offering(msg *record.Message) bool {
-	for _, l := range b.Lanes {
+	for _, l := range b.Consumers {
 		if l.OfferedTo != nil && l.OfferedPosition <= msg.Position {
 			return true
 		}

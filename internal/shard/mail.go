@@ -8,7 +8,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// Mail is the one way in which shards affect each other. It is written to the
+// Envelopes is the one way in which shards affect each other. It is written to the
 // outbox in the same commit as its cause, and the leader sends it until a
 // Confirmation is logged.
 //
@@ -26,16 +26,16 @@ const mailWait, mailAnnouncement = 'w', 'a'
 
 // OutboxKey returns where a mail waits. News of one wait or one interest shares a
 // key, so that the latest replaces what has not been confirmed.
-func OutboxKey(m *record.Mail) []byte { return outboxKey(in(tableOutbox), m) }
+func OutboxKey(m *record.Envelope) []byte { return outboxKey(in(tableOutbox), m) }
 
-func outboxKey(key rowKey, m *record.Mail) rowKey {
+func outboxKey(key rowKey, m *record.Envelope) rowKey {
 	switch key = key.slot(m.Slot); {
 	case m.Wait != nil:
-		return key.kind(mailWait).number(m.Wait.Taker.Instance).number(m.Wait.Taker.Wait)
+		return key.kind(mailWait).number(m.Wait.Subscription.Instance).number(m.Wait.Subscription.Wait)
 	case m.Offer != nil:
-		return key.kind('o').number(m.Offer.Taker.Instance).number(m.Offer.Taker.Wait).number(m.Offer.Message)
-	case m.Vacancy != nil:
-		return key.kind('v').number(m.Vacancy.Instance)
+		return key.kind('o').number(m.Offer.Subscription.Instance).number(m.Offer.Subscription.Wait).number(m.Offer.Message)
+	case m.StartedInstanceEnded != nil:
+		return key.kind('v').number(m.StartedInstanceEnded.Instance)
 	case m.Interest != nil:
 		return key.kind('i').slot(m.Interest.FirstSlot).text(m.Interest.Name)
 	case m.Signal != nil:
@@ -48,15 +48,15 @@ func outboxKey(key rowKey, m *record.Mail) rowKey {
 		return key.kind('h').number(m.Child.Caller.Instance).number(m.Child.Caller.Wait)
 	case m.Throw != nil:
 		return key.kind('t').number(m.Throw.Thrower).number(m.Throw.Wait).number(m.Throw.From)
-	case m.Announcement != nil:
-		return key.kind(mailAnnouncement).text(m.Announcement.Name).text(m.Announcement.RequestId)
+	case m.BroadcastRequest != nil:
+		return key.kind(mailAnnouncement).text(m.BroadcastRequest.Name).text(m.BroadcastRequest.RequestId)
 	default:
 		return key.kind('r').number(m.Reached.Signal).slot(m.Reached.FirstSlot)
 	}
 }
 
 // post takes mail for this shard past the outbox, unless a node has to look up its binding.
-func (s *Shard) post(m *record.Mail) {
+func (s *Shard) post(m *record.Envelope) {
 	if s.Slots.Contains(m.Slot) && m.Binding == nil {
 		s.localMail = append(s.localMail, m)
 	} else {
@@ -64,27 +64,27 @@ func (s *Shard) post(m *record.Mail) {
 	}
 }
 
-func (s *Shard) file(m *record.Mail) {
+func (s *Shard) file(m *record.Envelope) {
 	variables, following := m.Variables, m.FollowingVariables
 	m.Variables, m.FollowingVariables = nil, nil
 	m.Serial = s.nextSerial()
-	m.Relays = s.meta.Relays
+	m.BarrierPaths = s.meta.BarrierPaths
 	s.countHolding(m, true)
 	key := outboxKey(in(tableOutbox), m)
-	if replaced := load[record.Mail](s.rows, key); replaced == nil {
+	if replaced := load[record.Envelope](s.rows, key); replaced == nil {
 		s.rows.Insert(key, s.encode(m))
 	} else {
 		s.countHolding(replaced, false)
 		s.rows.Put(key, s.encode(m))
 	}
 	m.Variables, m.FollowingVariables = variables, following
-	s.effects.Mail = append(s.effects.Mail, m)
+	s.effects.Envelopes = append(s.effects.Envelopes, m)
 }
 
 // deliverLocalMail runs between commands, when no instance or mailbox is half changed.
 func (s *Shard) deliverLocalMail() {
 	since := s.runner.Work()
-	var unanswered []*record.Mail
+	var unanswered []*record.Envelope
 	for next := 0; next < len(s.localMail); next++ {
 		m := s.localMail[next]
 		// A signal costs little until it is delivered, and must arrive before the instances that it starts.
@@ -94,9 +94,9 @@ func (s *Shard) deliverLocalMail() {
 		}
 		s.localQuota = max(0, s.localQuota-1-len(m.FollowingVariables))
 		// What a wait's news is held for is local too, and done within this commit.
-		if result := s.receive(m, nil); result.PutOff || result.Hold != 0 && m.Wait == nil {
+		if result := s.receive(m, nil); result.PutOff || result.Barrier != 0 && m.Wait == nil {
 			s.file(m)
-		} else if result.Receipt.GetHeld() {
+		} else if result.Receipt.GetAskAgain() {
 			unanswered = append(unanswered, m)
 		} else {
 			s.confirmed(m, result.Receipt)
@@ -111,7 +111,7 @@ func (s *Shard) deliverLocalMail() {
 }
 
 // receive is given the command that brought the mail, with what its binding names, or nil.
-func (s *Shard) receive(m *record.Mail, cmd *record.Command) (result Result) {
+func (s *Shard) receive(m *record.Envelope, cmd *record.Command) (result Result) {
 	if !s.addresseeIsCaughtUp(m) {
 		return putOff
 	}
@@ -125,10 +125,10 @@ func (s *Shard) receive(m *record.Mail, cmd *record.Command) (result Result) {
 		result = s.hearOfWait(m.Slot, m.Wait)
 	case m.Offer != nil:
 		s.considerOffer(m)
-		if m.Offer.Taker.Chained && m.Offer.Message != 0 {
-			result.Hold = s.hold(s.instance(m.Offer.Taker.Instance))
+		if m.Offer.Subscription.LeadsToSignalWait && m.Offer.Message != 0 {
+			result.Barrier = s.hold(s.instance(m.Offer.Subscription.Instance))
 		}
-	case m.Vacancy != nil:
+	case m.StartedInstanceEnded != nil:
 		result = s.hearOfVacancy(m)
 	case m.Interest != nil:
 		result.Receipt = s.hearOfInterest(m.Interest)
@@ -142,22 +142,22 @@ func (s *Shard) receive(m *record.Mail, cmd *record.Command) (result Result) {
 		if !s.hearSignal(m) {
 			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Declined: true}
 		} else if s.passes.chaining(m.Signal.Key) {
-			result.Hold = m.Signal.Key
+			result.Barrier = m.Signal.Key
 		}
-	case m.Announcement != nil:
-		result.Receipt = &record.Receipt{Signal: s.hearAnnouncement(m.Slot, m.Announcement, cmd)}
+	case m.BroadcastRequest != nil:
+		result.Receipt = &record.Receipt{Signal: s.hearAnnouncement(m.Slot, m.BroadcastRequest, cmd)}
 	case m.Reached != nil:
 		s.hearOfReach(m.Reached)
 	case m.Decide != nil:
 		result.Provisional = s.decide(m.Decide, definitions)
 	case m.Call != nil:
-		if child := s.hearCall(m.Slot, m.Call, definitions); m.Holds != 0 && s.hold(s.instance(child)) != 0 {
-			result.Hold = child | forCaller
+		if child := s.hearCall(m.Slot, m.Call, definitions); m.BarrierInstance != 0 && s.hold(s.instance(child)) != 0 {
+			result.Barrier = child | forCaller
 		}
 	case m.Child != nil:
 		s.hearOfChild(m.Child)
-		if m.Holds != 0 {
-			result.Hold = s.hold(s.instance(m.Child.Caller.Instance))
+		if m.BarrierInstance != 0 {
+			result.Barrier = s.hold(s.instance(m.Child.Caller.Instance))
 		}
 	case m.Throw != nil:
 		s.hearThrow(m.Throw)
@@ -168,14 +168,14 @@ func (s *Shard) receive(m *record.Mail, cmd *record.Command) (result Result) {
 
 // addresseeIsCaughtUp gives the instance that a mail may move the signals that it is owed, as
 // far as the meter allows. It reports whether the mail can be received now.
-func (s *Shard) addresseeIsCaughtUp(m *record.Mail) bool {
+func (s *Shard) addresseeIsCaughtUp(m *record.Envelope) bool {
 	if len(s.passes.queue) == 0 {
 		return true
 	}
 	var key uint64
 	switch {
 	case m.Offer != nil:
-		key = m.Offer.Taker.Instance
+		key = m.Offer.Subscription.Instance
 	case m.Decide != nil:
 		key = m.Decide.Instance
 	case m.Child != nil:
@@ -197,8 +197,8 @@ func (s *Shard) addresseeIsCaughtUp(m *record.Mail) bool {
 }
 
 // Confirmation returns what the sender of a mail is to log once the receiver has.
-func Confirmation(m *record.Mail, receipt *record.Receipt) *record.Confirmation {
-	plain := receipt == nil && m.Holds == 0 && (m.Wait != nil || m.Offer != nil && !m.Offer.Taker.Chained)
+func Confirmation(m *record.Envelope, receipt *record.Receipt) *record.Confirmation {
+	plain := receipt == nil && m.BarrierInstance == 0 && (m.Wait != nil || m.Offer != nil && !m.Offer.Subscription.LeadsToSignalWait)
 	return &record.Confirmation{OutboxKey: OutboxKey(m), Serial: m.Serial, Receipt: receipt, Plain: plain}
 }
 
@@ -208,7 +208,7 @@ func (s *Shard) confirm(c *record.Confirmation) {
 	case c.Plain:
 		s.rows.Delete(c.OutboxKey)
 	default:
-		m := new(record.Mail)
+		m := new(record.Envelope)
 		decode(row, m)
 		s.rows.Delete(c.OutboxKey)
 		s.countHolding(m, false)
@@ -226,12 +226,12 @@ func serialOf(row []byte) uint64 {
 	return serial
 }
 
-func (s *Shard) confirmed(m *record.Mail, receipt *record.Receipt) {
+func (s *Shard) confirmed(m *record.Envelope, receipt *record.Receipt) {
 	switch {
-	case m.Offer != nil && m.Offer.Taker.Chained:
+	case m.Offer != nil && m.Offer.Subscription.LeadsToSignalWait:
 		s.offerConfirmed(m.Offer)
-	case m.Announcement != nil:
-		s.announced(m.Announcement, receipt.GetSignal())
+	case m.BroadcastRequest != nil:
+		s.announced(m.BroadcastRequest, receipt.GetSignal())
 		s.confirmThrow(m)
 	case m.Interest != nil:
 		s.interestConfirmed(m.Interest, receipt.GetPast())
@@ -248,13 +248,13 @@ func (s *Shard) confirmed(m *record.Mail, receipt *record.Receipt) {
 
 // Outbox visits the unconfirmed mail for some slots, beginning after the outbox
 // key given, if any.
-func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Mail) bool) {
+func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Envelope) bool) {
 	from := in(tableOutbox).slot(slots.First)
 	if afterKey != nil {
 		from = after(afterKey)
 	}
 	s.rows.Scan(from, in(tableOutbox).slot(slots.Last+1), func(_, value []byte) bool {
-		m := new(record.Mail)
+		m := new(record.Envelope)
 		decode(value, m)
 		// A message or signal is only swept once this mail has had its effect.
 		if m.Offer != nil {

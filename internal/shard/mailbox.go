@@ -37,7 +37,7 @@ func (r *mailboxRoom) blank() *mailbox {
 		return new(mailbox)
 	}
 	b := &r.boxes[r.used]
-	*b = mailbox{Mailbox: record.Mailbox{Lanes: b.Lanes[:0]}, key: b.key[:0]}
+	*b = mailbox{Mailbox: record.Mailbox{Consumers: b.Consumers[:0]}, key: b.key[:0]}
 	r.used++
 	return b
 }
@@ -54,7 +54,7 @@ func (s *Shard) mailbox(slot uint32, name, correlationKey, messageID string) *ma
 	row := s.rows.Get(b.key)
 	decode(row, b)
 	b.stored = row != nil
-	b.Chained = b.Chained || s.relayed(b.Relays)
+	b.LeadsToSignalWait = b.LeadsToSignalWait || s.relayed(b.BarrierPaths)
 	return b
 }
 
@@ -67,9 +67,9 @@ func (s *Shard) mailboxOf(key uint64, msg *record.Message) *mailbox {
 
 func (s *Shard) saveMailbox(b *mailbox) {
 	if b.Newest == nil && b.Filed == 0 {
-		b.Lanes = slices.DeleteFunc(b.Lanes, func(l *record.Lane) bool { return l.First == nil && l.Started == 0 })
+		b.Consumers = slices.DeleteFunc(b.Consumers, func(l *record.Consumer) bool { return l.First == nil && l.Started == 0 })
 	}
-	switch empty := b.Newest == nil && b.Filed == 0 && len(b.Lanes) == 0; {
+	switch empty := b.Newest == nil && b.Filed == 0 && len(b.Consumers) == 0; {
 	case !empty && b.stored:
 		s.rows.Put(b.key, s.encode(b))
 	case !empty:
@@ -79,21 +79,21 @@ func (s *Shard) saveMailbox(b *mailbox) {
 	}
 }
 
-func (b *mailbox) lane(processID string) *record.Lane {
-	for _, l := range b.Lanes {
+func (b *mailbox) lane(processID string) *record.Consumer {
+	for _, l := range b.Consumers {
 		if l.ProcessId == processID {
 			return l
 		}
 	}
-	b.Lanes = append(b.Lanes, &record.Lane{ProcessId: processID})
-	return b.Lanes[len(b.Lanes)-1]
+	b.Consumers = append(b.Consumers, &record.Consumer{ProcessId: processID})
+	return b.Consumers[len(b.Consumers)-1]
 }
 
 func (s *Shard) message(key uint64) *record.Message {
 	return load[record.Message](s.rows, in(tableMessage).key(key))
 }
 
-func (s *Shard) messageOf(b *mailbox, letter *record.Letter) *record.Message {
+func (s *Shard) messageOf(b *mailbox, letter *record.BufferedMessage) *record.Message {
 	if b.published != nil && letter == b.Newest {
 		return b.published
 	}
@@ -129,7 +129,7 @@ func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 	}
 	s.rows.Insert(in(tableMessage).key(key), s.encode(msg))
 	s.sweepAt(msg.ExpiresAt+s.meta.Settings.DedupWindow, sweepMessage, numberValue(key))
-	s.enqueue(b, &record.Letter{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id, ExpiresAt: msg.ExpiresAt}, msg)
+	s.enqueue(b, &record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id, ExpiresAt: msg.ExpiresAt}, msg)
 	return s.published(cmd, b, key)
 }
 
@@ -138,7 +138,7 @@ func (s *Shard) publish(cmd *record.Command, op *api.Publish) Result {
 // The lanes may have passed its letter, so it gets another at the end of the mailbox. It keeps its first
 // letter too, so that a wait which opened in time but is heard of late gets it in its first place. Whichever
 // letter a process comes to second is passed over, because the message says who has taken it.
-func (s *Shard) renewIfExpired(cmd *record.Command, b *mailbox, known *record.Letter) {
+func (s *Shard) renewIfExpired(cmd *record.Command, b *mailbox, known *record.BufferedMessage) {
 	if known.ExpiresAt >= s.meta.Now {
 		return
 	}
@@ -155,13 +155,13 @@ func (s *Shard) renewIfExpired(cmd *record.Command, b *mailbox, known *record.Le
 	msg.ExpiresAt = s.meta.Now + cmd.Request.GetPublish().TimeToLive
 	msg.Starts = cmd.Definitions
 	s.rows.Put(in(tableMessage).key(known.Message), s.encode(msg))
-	s.enqueue(b, &record.Letter{
+	s.enqueue(b, &record.BufferedMessage{
 		Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, ExpiresAt: msg.ExpiresAt, Renewal: true,
 	}, msg)
 }
 
 // enqueue puts a stored message at the end of its mailbox, and lets each lane act on it.
-func (s *Shard) enqueue(b *mailbox, letter *record.Letter, msg *record.Message) {
+func (s *Shard) enqueue(b *mailbox, letter *record.BufferedMessage, msg *record.Message) {
 	s.addLetter(b, letter)
 	b.published = msg
 	for _, definition := range msg.Starts {
@@ -169,7 +169,7 @@ func (s *Shard) enqueue(b *mailbox, letter *record.Letter, msg *record.Message) 
 			l.Startable, l.StartCursor = true, b.Last-1
 		}
 	}
-	for _, l := range b.Lanes {
+	for _, l := range b.Consumers {
 		if l.HoldFrom == 0 && mustHoldPublication(l) {
 			l.HoldFrom = letter.Position
 		}
@@ -180,18 +180,18 @@ func (s *Shard) enqueue(b *mailbox, letter *record.Letter, msg *record.Message) 
 
 // hearOfWait takes in how a wait stands, which may be its answer to an offer. The reply is held for a
 // chained wait that is offered a message as it opens.
-func (s *Shard) hearOfWait(slot uint32, news *record.WaitNews) (result Result) {
+func (s *Shard) hearOfWait(slot uint32, news *record.SubscriptionUpdate) (result Result) {
 	b := s.mailbox(slot, news.Name, news.CorrelationKey, "")
 	l := b.lane(news.ProcessId)
-	answersOffer := sameWait(l.OfferedTo, news.Taker) && (news.Closed || news.Took == l.OfferedMessage)
+	answersOffer := sameWait(l.OfferedTo, news.Subscription) && (news.Closed || news.Took == l.OfferedMessage)
 	if answersOffer {
 		s.endOffer(b, l, news)
 	}
 	// An answer says nothing new about a wait that is not queued: its closing has overtaken that answer.
 	if news.Closed {
-		s.removeTaker(b, l, news.Taker)
-	} else if news.Took == 0 || s.queued(b, l, news.Taker) {
-		s.addTaker(b, l, news.Taker)
+		s.removeTaker(b, l, news.Subscription)
+	} else if news.Took == 0 || s.queued(b, l, news.Subscription) {
+		s.addTaker(b, l, news.Subscription)
 	}
 	if answersOffer && news.Successor != nil {
 		s.addTaker(b, l, news.Successor)
@@ -199,26 +199,26 @@ func (s *Shard) hearOfWait(slot uint32, news *record.WaitNews) (result Result) {
 	s.advance(b, l)
 	s.saveMailbox(b)
 
-	if news.Taker.Chained && opens(news) && sameWait(l.OfferedTo, news.Taker) {
-		return Result{Hold: l.OfferedMessage, Provisional: true}
+	if news.Subscription.LeadsToSignalWait && opens(news) && sameWait(l.OfferedTo, news.Subscription) {
+		return Result{Barrier: l.OfferedMessage, Provisional: true}
 	}
-	if news.Taker.HasDeadline && !news.Closed && mayOweAcknowledged(l) {
-		return Result{Receipt: &record.Receipt{Held: true}}
+	if news.Subscription.HasDeadline && !news.Closed && mayOweAcknowledged(l) {
+		return Result{Receipt: &record.Receipt{AskAgain: true}}
 	}
 	return Result{}
 }
 
 // endOffer notes which messages of the lane's offer were taken, if any.
-func (s *Shard) endOffer(b *mailbox, l *record.Lane, answer *record.WaitNews) {
+func (s *Shard) endOffer(b *mailbox, l *record.Consumer, answer *record.SubscriptionUpdate) {
 	if answer.Took == l.OfferedMessage {
-		s.taken(l, l.OfferedPosition, l.OfferedMessage, answer.Taker.Instance)
+		s.taken(l, l.OfferedPosition, l.OfferedMessage, answer.Subscription.Instance)
 		for _, key := range answer.TookFollowing {
-			s.noteDelivery(l, key, answer.Taker.Instance)
+			s.noteDelivery(l, key, answer.Subscription.Instance)
 		}
 		s.effects.Released = append(s.effects.Released, answer.TookFollowing...)
 		l.LastFollowing = uint32(len(answer.TookFollowing))
 	}
-	if b.Chained || l.HoldFrom != 0 {
+	if b.LeadsToSignalWait || l.HoldFrom != 0 {
 		s.effects.Released = append(s.effects.Released, l.OfferedMessage)
 	}
 	l.OfferedTo, l.OfferedMessage, l.OfferedPosition = nil, 0, 0
@@ -226,7 +226,7 @@ func (s *Shard) endOffer(b *mailbox, l *record.Lane, answer *record.WaitNews) {
 
 // advance offers the lane's next message to its first wait. Failing that, it
 // lets a message start an instance, if none that it started is active.
-func (s *Shard) advance(b *mailbox, l *record.Lane) {
+func (s *Shard) advance(b *mailbox, l *record.Consumer) {
 	if l.HoldFrom != 0 && l.WithDeadline == 0 && l.Returning == 0 {
 		s.releasePublications(b, l)
 	}
@@ -263,14 +263,14 @@ func (s *Shard) startedBy(msg *record.Message, processID string) *model {
 	return nil
 }
 
-func (s *Shard) taken(l *record.Lane, position, key, instance uint64) {
+func (s *Shard) taken(l *record.Consumer, position, key, instance uint64) {
 	s.noteDelivery(l, key, instance)
 	if position == l.Cursor+1 {
 		l.Cursor = position
 	}
 }
 
-func (s *Shard) noteDelivery(l *record.Lane, key, instance uint64) {
+func (s *Shard) noteDelivery(l *record.Consumer, key, instance uint64) {
 	// Two encoded messages, one after the other, decode as one.
 	delivery, err := (&record.Message{Deliveries: []*api.Delivery{{ProcessId: l.ProcessId, InstanceKey: instance}}}).MarshalVT()
 	check(err)
@@ -283,62 +283,62 @@ func (s *Shard) noteDelivery(l *record.Lane, key, instance uint64) {
 // as mail, since that mailbox may be the one running the instance right now.
 func (s *Shard) vacate(i *instance) {
 	if i.StartCorrelationKey != "" {
-		s.post(&record.Mail{Slot: keys.Slot(i.Key), Holds: s.holdOfExit(i), Vacancy: &record.Vacancy{
+		s.post(&record.Envelope{Slot: keys.Slot(i.Key), BarrierInstance: s.holdOfExit(i), StartedInstanceEnded: &record.StartedInstanceEnded{
 			Name: i.StartMessage, CorrelationKey: i.StartCorrelationKey, ProcessId: i.ModelAt(1).ID, Instance: i.Key, Since: s.meta.Now,
 		}})
 	}
 }
 
-func (s *Shard) hearOfVacancy(m *record.Mail) Result {
-	v := m.Vacancy
+func (s *Shard) hearOfVacancy(m *record.Envelope) Result {
+	v := m.StartedInstanceEnded
 	b := s.mailbox(m.Slot, v.Name, v.CorrelationKey, "")
 	l := b.lane(v.ProcessId)
 	if l.Started == v.Instance {
 		l.Started, l.VacantSince = 0, v.Since
 		s.advance(b, l)
-		b.Chained = b.Chained || m.Holds != 0 && l.OfferedTo != nil
+		b.LeadsToSignalWait = b.LeadsToSignalWait || m.BarrierInstance != 0 && l.OfferedTo != nil
 		s.saveMailbox(b)
 	}
 	switch {
-	case m.Holds == 0:
+	case m.BarrierInstance == 0:
 		return Result{}
 	case l.Started == 0: // A start may yet follow the answer to an offer.
-		return Result{Hold: l.OfferedMessage, Provisional: l.OfferedTo != nil}
+		return Result{Barrier: l.OfferedMessage, Provisional: l.OfferedTo != nil}
 	default:
-		return Result{Hold: s.hold(s.instance(l.Started))}
+		return Result{Barrier: s.hold(s.instance(l.Started))}
 	}
 }
 
-func takerKey(b *mailbox, l *record.Lane, t *record.Taker) rowKey {
+func takerKey(b *mailbox, l *record.Consumer, t *record.Subscription) rowKey {
 	return b.key.under(tableTaker).text(l.ProcessId).time(t.OpenedAt).key(t.Instance).number(t.Wait)
 }
 
-func (s *Shard) queued(b *mailbox, l *record.Lane, t *record.Taker) bool {
+func (s *Shard) queued(b *mailbox, l *record.Consumer, t *record.Subscription) bool {
 	return s.queuedTaker(b, l, t) != nil
 }
 
 // queuedTaker returns a wait as the lane knows it, or nil.
-func (s *Shard) queuedTaker(b *mailbox, l *record.Lane, t *record.Taker) *record.Taker {
+func (s *Shard) queuedTaker(b *mailbox, l *record.Consumer, t *record.Subscription) *record.Subscription {
 	if sameWait(l.First, t) {
 		return l.First
 	}
 	if l.Queued == 0 {
 		return nil
 	}
-	return load[record.Taker](s.rows, takerKey(b, l, t))
+	return load[record.Subscription](s.rows, takerKey(b, l, t))
 }
 
 // addTaker queues a wait by the time it opened. The first in the queue then has
 // a claim to every message that a later one has.
-func (s *Shard) addTaker(b *mailbox, l *record.Lane, heard *record.Taker) {
-	t := &record.Taker{
-		Instance: heard.Instance, Wait: heard.Wait, OpenedAt: heard.OpenedAt, Chained: heard.Chained, Relays: heard.Relays,
+func (s *Shard) addTaker(b *mailbox, l *record.Consumer, heard *record.Subscription) {
+	t := &record.Subscription{
+		Instance: heard.Instance, Wait: heard.Wait, OpenedAt: heard.OpenedAt, LeadsToSignalWait: heard.LeadsToSignalWait, BarrierPaths: heard.BarrierPaths,
 		HasDeadline: heard.HasDeadline, Returns: heard.Returns, StaysOpen: heard.StaysOpen,
 	}
 	// However the two shards' clocks differ, the wait is open by now.
 	t.Leeway = max(heard.Leeway, t.OpenedAt-s.meta.Now)
-	b.Chained = b.Chained || t.Chained
-	b.Relays |= t.Relays
+	b.LeadsToSignalWait = b.LeadsToSignalWait || t.LeadsToSignalWait
+	b.BarrierPaths |= t.BarrierPaths
 	if known := s.queuedTaker(b, l, t); known != nil {
 		s.updateTaker(b, l, known, t)
 		return
@@ -358,8 +358,8 @@ func (s *Shard) addTaker(b *mailbox, l *record.Lane, heard *record.Taker) {
 
 // updateTaker adds to a queued wait what a migration has given it. It takes nothing away, since
 // older news can come after newer.
-func (s *Shard) updateTaker(b *mailbox, l *record.Lane, known, heard *record.Taker) {
-	gained := &record.Taker{HasDeadline: heard.HasDeadline && !known.HasDeadline, Returns: heard.Returns && !known.Returns}
+func (s *Shard) updateTaker(b *mailbox, l *record.Consumer, known, heard *record.Subscription) {
+	gained := &record.Subscription{HasDeadline: heard.HasDeadline && !known.HasDeadline, Returns: heard.Returns && !known.Returns}
 	if !gained.HasDeadline && !gained.Returns {
 		return
 	}
@@ -371,7 +371,7 @@ func (s *Shard) updateTaker(b *mailbox, l *record.Lane, known, heard *record.Tak
 	}
 }
 
-func (s *Shard) removeTaker(b *mailbox, l *record.Lane, t *record.Taker) {
+func (s *Shard) removeTaker(b *mailbox, l *record.Consumer, t *record.Subscription) {
 	known := s.queuedTaker(b, l, t)
 	if known == nil {
 		return
@@ -384,7 +384,7 @@ func (s *Shard) removeTaker(b *mailbox, l *record.Lane, t *record.Taker) {
 	key := takerKey(b, l, t)
 	if known == l.First {
 		key = s.firstKeys(key, b.key.under(tableTaker).text(l.ProcessId).end(), 1)[0]
-		l.First = load[record.Taker](s.rows, key)
+		l.First = load[record.Subscription](s.rows, key)
 	}
 	s.rows.Delete(key)
 	l.Queued--

@@ -16,7 +16,7 @@ import (
 func (s *Shard) advanceLanes(b *mailbox, message uint64) {
 	wasDue := b.StartsDue
 	b.StartsDue = false
-	for _, l := range b.Lanes {
+	for _, l := range b.Consumers {
 		if l.Startable && s.meter.exhausted() {
 			b.StartsDue = true
 		} else {
@@ -43,7 +43,7 @@ func (s *Shard) continueMessageStarts(message uint64) bool {
 }
 
 // startBySignal starts instances on the shard of the signal's name, and returns the broadcast's row.
-func (s *Shard) startBySignal(key uint64, op *record.Announcement, definitions []uint64) *record.Broadcast {
+func (s *Shard) startBySignal(key uint64, op *record.BroadcastRequest, definitions []uint64) *record.Broadcast {
 	// This shard's own subscribers are settled first, so that an instance which goes
 	// on to wait for the name is not owed the signal that started it.
 	s.localQuota += len(s.localMail)

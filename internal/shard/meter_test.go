@@ -316,7 +316,7 @@ func (c *cluster) deliverSome(limit int) {
 	for _, from := range c.shards {
 		for _, to := range c.shards {
 			var commands []*record.Command
-			from.Outbox(to.Slots, nil, func(m *record.Mail) bool {
+			from.Outbox(to.Slots, nil, func(m *record.Envelope) bool {
 				commands = append(commands, c.bound(m))
 				return len(commands) < limit
 			})

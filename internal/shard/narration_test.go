@@ -43,14 +43,14 @@ func (s *script) narrate(r *replica, e entry, results []Result, effects *Effects
 		s.newEvents(change.Instance)
 	}
 	for _, key := range effects.Released {
-		if s.held[key] && r == s.home(key) && !r.Holds(key) {
+		if s.held[key] && r == s.home(key) && !r.HasBarrier(key) {
 			delete(s.held, key)
 			s.printf("reply about %s released", s.names[key])
 		}
 	}
-	for _, m := range effects.Mail {
+	for _, m := range effects.Envelopes {
 		if !s.quiet {
-			s.mail = append(s.mail, sentMail{Mail: m, from: r})
+			s.mail = append(s.mail, sentMail{Envelope: m, from: r})
 			s.printf("mail %d, shard %d to %d: %s", len(s.mail), s.number(r), s.number(s.owner(m.Slot)), s.gist(m))
 		}
 	}
@@ -67,8 +67,8 @@ func (s *script) answer(r *replica, req *api.Request, result Result) {
 	default:
 		text += " " + s.name("i", result.Key)
 	}
-	if result.Hold != 0 && r.Holds(result.Hold) {
-		text, s.held[result.Hold] = text+", held", true
+	if result.Barrier != 0 && r.HasBarrier(result.Barrier) {
+		text, s.held[result.Barrier] = text+", held", true
 	}
 	s.printf("%s", text)
 }
@@ -101,10 +101,10 @@ func (s *script) newEvents(instance uint64) {
 
 func sinceEpoch(at int64) string { return (time.Duration(at-epoch) * time.Millisecond).String() }
 
-func (s *script) gist(m *record.Mail) string {
+func (s *script) gist(m *record.Envelope) string {
 	switch {
 	case m.Wait != nil:
-		text := s.names[m.Wait.Taker.Instance]
+		text := s.names[m.Wait.Subscription.Instance]
 		if m.Wait.Took != 0 {
 			text += " took " + s.names[m.Wait.Took]
 			for _, key := range m.Wait.TookFollowing {
@@ -120,13 +120,13 @@ func (s *script) gist(m *record.Mail) string {
 		}
 		return text + " waits"
 	case m.Offer != nil && m.Offer.Message == 0:
-		return "does " + s.names[m.Offer.Taker.Instance] + " still wait?"
+		return "does " + s.names[m.Offer.Subscription.Instance] + " still wait?"
 	case m.Offer != nil:
 		text := "offer of " + s.names[m.Offer.Message]
 		for _, next := range m.Offer.Following {
 			text += ", " + s.names[next.Message]
 		}
-		return text + " to " + s.names[m.Offer.Taker.Instance]
+		return text + " to " + s.names[m.Offer.Subscription.Instance]
 	case m.Interest != nil && m.Interest.Withdrawn:
 		return "no more interest in " + m.Interest.Name
 	case m.Interest != nil:
@@ -149,18 +149,18 @@ func (s *script) gist(m *record.Mail) string {
 		return "the throw goes back to " + s.names[m.Throw.Thrower]
 	case m.Throw.GetEcho():
 		return "echo of the throw of " + s.names[m.Throw.Thrower]
-	case m.Vacancy != nil:
-		return s.names[m.Vacancy.Instance] + " has made room"
+	case m.StartedInstanceEnded != nil:
+		return s.names[m.StartedInstanceEnded.Instance] + " has made room"
 	case m.Reached.GetDeclined():
 		return s.names[m.Reached.Signal] + " is declined"
 	case m.Throw != nil:
 		return m.Throw.Code + " of " + s.names[m.Throw.Thrower] + " goes up to " + s.names[m.Throw.To.Instance]
-	case m.Announcement.GetConfirmed():
-		return m.Announcement.Name + " will not be announced again"
-	case m.Announcement != nil && m.Announcement.RequestId[0] == '~':
-		return "announcement of " + m.Announcement.Name
-	case m.Announcement != nil:
-		return "announcement of " + m.Announcement.RequestId
+	case m.BroadcastRequest.GetConfirmed():
+		return m.BroadcastRequest.Name + " will not be announced again"
+	case m.BroadcastRequest != nil && m.BroadcastRequest.RequestId[0] == '~':
+		return "announcement of " + m.BroadcastRequest.Name
+	case m.BroadcastRequest != nil:
+		return "announcement of " + m.BroadcastRequest.RequestId
 	case m.Reached != nil:
 		return fmt.Sprint(s.names[m.Reached.Signal], " reached ", m.Reached.Instances)
 	}

@@ -57,7 +57,7 @@ func (s *Shard) reviewInherited(from rowKey) int {
 }
 
 // counted returns the instances of a finished detour, if it is this part's to report them.
-func (s *Shard) counted(heard *record.Heard) uint64 {
+func (s *Shard) counted(heard *record.SeenSignal) uint64 {
 	if s.Slots.Contains(heard.Slot) {
 		return heard.Reached
 	}

@@ -17,7 +17,7 @@ import (
 type observer struct {
 	*cluster
 	logs     map[*replica][]logged
-	lastMail []*record.Mail
+	lastMail []*record.Envelope
 	// judging ends when time is about to outrun the dedup window.
 	judging bool
 	tick    int
@@ -80,9 +80,9 @@ func newObserver(t testing.TB) *observer {
 func (r *replica) outcome(results []Result, effects *Effects) string {
 	var text strings.Builder
 	for _, result := range results {
-		fmt.Fprintln(&text, result.Code, result.Detail, result.Key, result.Definition.GetKey(), result.Hold, result.Cost)
+		fmt.Fprintln(&text, result.Code, result.Detail, result.Key, result.Definition.GetKey(), result.Barrier, result.Cost)
 	}
-	for _, m := range effects.Mail {
+	for _, m := range effects.Envelopes {
 		fmt.Fprintf(&text, "%x\n", marshal(m))
 	}
 	fmt.Fprintln(&text, effects.Jobs, effects.Released, effects.Cost, r.Backlog())
@@ -126,7 +126,7 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 		return
 	}
 	o.tick++
-	o.lastMail = effects.Mail
+	o.lastMail = effects.Envelopes
 	for _, change := range r.AppendChanges(nil, r.LastChange()) {
 		o.readOn(r, change.Instance, e.earliest)
 	}
@@ -141,12 +141,12 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 	}
 	o.sawCommit(r, r.meta.Now)
 	for _, result := range results {
-		if result.Hold != 0 && r.Holds(result.Hold) {
-			o.holds[holdOn{r, result.Hold}] = true
+		if result.Barrier != 0 && r.HasBarrier(result.Barrier) {
+			o.holds[holdOn{r, result.Barrier}] = true
 		}
 	}
 	for _, key := range effects.Released {
-		if !r.Holds(key) {
+		if !r.HasBarrier(key) {
 			delete(o.holds, holdOn{r, key})
 		}
 	}

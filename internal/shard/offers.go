@@ -30,16 +30,16 @@ const (
 )
 
 // offer sends a letter, and perhaps those after it, to the lane's first wait.
-func (s *Shard) offer(b *mailbox, l *record.Lane, letter *record.Letter, msg *record.Message) {
+func (s *Shard) offer(b *mailbox, l *record.Consumer, letter *record.BufferedMessage, msg *record.Message) {
 	t := l.First
 	l.OfferedTo, l.OfferedMessage, l.OfferedPosition = t, letter.Message, letter.Position
-	m := &record.Mail{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
+	m := &record.Envelope{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: l.ProcessId,
-		Taker: t, Message: letter.Message, MessageId: msg.MessageId, Position: letter.Position,
+		Subscription: t, Message: letter.Message, MessageId: msg.MessageId, Position: letter.Position,
 	}}
 	m.Offer.NothingOwed = t.HasDeadline && !mayOweAcknowledged(l)
-	t.Chained = t.Chained || s.relayed(t.Relays)
-	if t.Chained {
+	t.LeadsToSignalWait = t.LeadsToSignalWait || s.relayed(t.BarrierPaths)
+	if t.LeadsToSignalWait {
 		// Its publications are each acknowledged only after a confirmation of their own.
 		s.awaitConfirmation(letter.Message, msg, t)
 	} else if t.Returns || t.StaysOpen {
@@ -49,15 +49,15 @@ func (s *Shard) offer(b *mailbox, l *record.Lane, letter *record.Letter, msg *re
 }
 
 // addFollowing adds to an offer the letters after its first. It leaves one for each other wait in the queue.
-func (s *Shard) addFollowing(b *mailbox, l *record.Lane, m *record.Mail) {
+func (s *Shard) addFollowing(b *mailbox, l *record.Consumer, m *record.Envelope) {
 	o := m.Offer
 	behind := b.Last - o.Position
 	if behind <= l.Queued {
 		return
 	}
 	limit := int(min(behind-l.Queued, maxFollowing, followingGrowth*uint64(l.LastFollowing+1)))
-	c, size := claimOf(l, o.Taker), 0
-	s.letters(b, o.Position, func(letter *record.Letter) bool {
+	c, size := claimOf(l, o.Subscription), 0
+	s.letters(b, o.Position, func(letter *record.BufferedMessage) bool {
 		if c.expiry(letter) < c.since || letter.Renewal && carries(o, letter.Message) {
 			return false
 		}
@@ -79,23 +79,23 @@ func carries(o *record.Offer, message uint64) bool {
 }
 
 // considerOffer lets an instance take what it can of an offer, and answers.
-func (s *Shard) considerOffer(m *record.Mail) {
+func (s *Shard) considerOffer(m *record.Envelope) {
 	o := m.Offer
-	news := &record.WaitNews{Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Taker: o.Taker}
-	answer := &record.Mail{Slot: keys.SlotOf(s.Salt, o.CorrelationKey), Wait: news}
-	if o.Taker.Chained && o.Message != 0 {
+	news := &record.SubscriptionUpdate{Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Subscription: o.Subscription}
+	answer := &record.Envelope{Slot: keys.SlotOf(s.Salt, o.CorrelationKey), Wait: news}
+	if o.Subscription.LeadsToSignalWait && o.Message != 0 {
 		s.stopHolding(OutboxKey(answer)) // The reply to the opening waits for the reply to this.
 	}
-	i := s.instance(o.Taker.Instance)
+	i := s.instance(o.Subscription.Instance)
 	if i != nil {
 		s.deliverOwed(i)
 	}
-	if i == nil || i.Wait(o.Taker.Wait) == nil {
+	if i == nil || i.Wait(o.Subscription.Wait) == nil {
 		s.answerForClosedWait(answer)
 		return
 	}
 	// An open wait is offered a mailbox's letters in order, so this finds a repeat. An offer of nothing ends here too.
-	earlier := s.took(i.Key, o.Taker.Wait)
+	earlier := s.took(i.Key, o.Subscription.Wait)
 	if o.Position <= earlier.GetTookThrough() {
 		return
 	}
@@ -108,19 +108,19 @@ func (s *Shard) considerOffer(m *record.Mail) {
 	for n, w := range a.opened {
 		opening := s.opening(i.Instance, w)
 		if n == 0 && len(opening.Before) == 0 {
-			news.Successor = opening.Wait.Taker
+			news.Successor = opening.Wait.Subscription
 		}
 		s.post(opening)
 	}
 	copyTook(news, &a.took)
-	if w := i.Wait(o.Taker.Wait); w != nil {
-		news.Taker = s.openWaitNews(i.Instance, w).Wait.Taker // A migration may have changed it since the mailbox heard.
+	if w := i.Wait(o.Subscription.Wait); w != nil {
+		news.Subscription = s.openWaitNews(i.Instance, w).Wait.Subscription // A migration may have changed it since the mailbox heard.
 		a.took.NothingOwed = o.NothingOwed
 		s.rows.Put(tookKey(i.Key, w.ID), s.encode(&a.took))
 	} else {
 		news.Closed = true
 		if earlier != nil {
-			s.rows.Delete(tookKey(i.Key, o.Taker.Wait))
+			s.rows.Delete(tookKey(i.Key, o.Subscription.Wait))
 		}
 	}
 	s.post(answer)
@@ -128,8 +128,8 @@ func (s *Shard) considerOffer(m *record.Mail) {
 }
 
 // openingOfSuccessor returns the news that an answer's successor has opened.
-func openingOfSuccessor(answer *record.WaitNews) *record.WaitNews {
-	return &record.WaitNews{Name: answer.Name, CorrelationKey: answer.CorrelationKey, ProcessId: answer.ProcessId, Taker: answer.Successor}
+func openingOfSuccessor(answer *record.SubscriptionUpdate) *record.SubscriptionUpdate {
+	return &record.SubscriptionUpdate{Name: answer.Name, CorrelationKey: answer.CorrelationKey, ProcessId: answer.ProcessId, Subscription: answer.Successor}
 }
 
 // An offerTaking is an instance taking the messages of one offer.
@@ -141,14 +141,14 @@ type offerTaking struct {
 	// oldest first. The mailbox has not been told of them.
 	opened []*process.Wait
 	// took has the fields of the answer that say what was taken.
-	took record.WaitNews
+	took record.SubscriptionUpdate
 }
 
 // takeRun records all its steps but the last, which it returns.
-func (a *offerTaking) takeRun(m *record.Mail) (lastStep []byte) {
+func (a *offerTaking) takeRun(m *record.Envelope) (lastStep []byte) {
 	s, o := a.shard, a.offer
 	since := s.runner.Work()
-	step := a.take(o.Taker.Wait, o.Message, o.MessageId, m.Variables)
+	step := a.take(o.Subscription.Wait, o.Message, o.MessageId, m.Variables)
 	a.took.Took, a.took.TookThrough = o.Message, o.Position
 	for n, next := range o.Following {
 		w := a.waitFor(next)
@@ -171,7 +171,7 @@ func (a *offerTaking) take(waitID, message uint64, messageID string, variables [
 
 // waitFor returns the wait that can take the next message of the run, or nil.
 func (a *offerTaking) waitFor(next *record.FollowingMessage) *process.Wait {
-	if w := a.instance.Wait(a.offer.Taker.Wait); w != nil {
+	if w := a.instance.Wait(a.offer.Subscription.Wait); w != nil {
 		return w // The mailbox has judged its claim.
 	}
 	// A wait that has just opened did so no earlier than the time that has surely passed.
@@ -200,5 +200,5 @@ func (a *offerTaking) coversClosing(inst *process.Instance, w *process.Wait) boo
 		a.opened = slices.Delete(a.opened, n, n+1)
 		return true
 	}
-	return w.ID == a.offer.Taker.Wait
+	return w.ID == a.offer.Subscription.Wait
 }

@@ -69,7 +69,7 @@ var sweepOwners = map[byte]owner{
 	sweepCall:      argumentRow,
 	sweepReferral:  argumentRow,
 	sweepTaker: func(c *Config, _, argument []byte) uint32 {
-		var news record.WaitNews
+		var news record.SubscriptionUpdate
 		decode(argument, &news)
 		return keys.SlotOf(c.Salt, news.CorrelationKey)
 	},
@@ -80,14 +80,14 @@ var sweepOwners = map[byte]owner{
 
 // sender returns the slot that a mail in the outbox speaks for.
 func sender(c *Config, _, value []byte) uint32 {
-	var m record.Mail
+	var m record.Envelope
 	switch decode(value, &m); {
 	case m.Wait != nil:
-		return keys.Slot(m.Wait.Taker.Instance)
+		return keys.Slot(m.Wait.Subscription.Instance)
 	case m.Offer != nil:
 		return keys.SlotOf(c.Salt, m.Offer.CorrelationKey)
-	case m.Vacancy != nil:
-		return keys.Slot(m.Vacancy.Instance)
+	case m.StartedInstanceEnded != nil:
+		return keys.Slot(m.StartedInstanceEnded.Instance)
 	case m.Signal != nil:
 		return keys.Slot(m.Signal.Key)
 	case m.Decide != nil:
@@ -98,9 +98,9 @@ func sender(c *Config, _, value []byte) uint32 {
 		return callSlot(c.Salt, m.Child.Caller)
 	case m.Throw != nil:
 		return keys.Slot(m.Throw.From)
-	case m.Announcement.GetThrower() != 0:
-		return keys.Slot(m.Announcement.Thrower)
-	case m.Interest != nil, m.Reached != nil, m.Announcement != nil:
+	case m.BroadcastRequest.GetThrower() != 0:
+		return keys.Slot(m.BroadcastRequest.Thrower)
+	case m.Interest != nil, m.Reached != nil, m.BroadcastRequest != nil:
 		return everywhere
 	default:
 		panic(fmt.Sprintf("shard: no rule says which part of a split sends %v", &m))

@@ -28,7 +28,7 @@ type passList struct {
 }
 
 type pass struct {
-	*record.Pass
+	*record.Fanout
 	changed, stored bool
 }
 
@@ -60,13 +60,13 @@ func (l *passList) all() []*pass {
 
 // chaining reports whether a signal has a chained pass that has not ended.
 func (l *passList) chaining(signal uint64) bool {
-	return slices.ContainsFunc(l.all(), func(p *pass) bool { return p.Chained && p.Signal.Key == signal })
+	return slices.ContainsFunc(l.all(), func(p *pass) bool { return p.LeadsToSignalWait && p.Signal.Key == signal })
 }
 
 func (s *Shard) loadPasses() {
 	s.passes.byName = map[string][]*pass{}
 	s.rows.Scan(in(tablePass), in(tablePass).end(), func(_, value []byte) bool {
-		p := &pass{Pass: new(record.Pass), stored: true}
+		p := &pass{Fanout: new(record.Fanout), stored: true}
 		decode(value, p)
 		s.passes.add(p)
 		return true
@@ -85,9 +85,9 @@ func (s *Shard) savePasses() {
 func heardKey(name, requestID string) rowKey { return in(tableHeard).text(name).text(requestID) }
 
 // hearSignal reports false if the shard declines the signal, because a detour has brought it another with that id.
-func (s *Shard) hearSignal(m *record.Mail) bool {
+func (s *Shard) hearSignal(m *record.Envelope) bool {
 	signal := m.Signal
-	heard := load[record.Heard](s.rows, heardKey(signal.Name, signal.RequestId))
+	heard := load[record.SeenSignal](s.rows, heardKey(signal.Name, signal.RequestId))
 	// An id that is used again, once it has been forgotten, gets a greater key.
 	if heard.GetKey() >= signal.Key {
 		return heard.Key > signal.Key || heard.Fingerprint == signal.Fingerprint
@@ -109,29 +109,29 @@ func (s *Shard) hearSignal(m *record.Mail) bool {
 	return true
 }
 
-func (s *Shard) beginSignal(m *record.Mail) {
+func (s *Shard) beginSignal(m *record.Envelope) {
 	signal := m.Signal
-	s.rows.Put(heardKey(signal.Name, signal.RequestId), s.encode(&record.Heard{Key: signal.Key, Fingerprint: signal.Fingerprint}))
+	s.rows.Put(heardKey(signal.Name, signal.RequestId), s.encode(&record.SeenSignal{Key: signal.Key, Fingerprint: signal.Fingerprint}))
 	interest := s.interest(signal.Name)
-	chained := interest.GetChained() || s.relayed(interest.GetRelays())
-	s.beginPass(&record.Pass{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: s.Slots.First, Chained: chained})
+	chained := interest.GetLeadsToSignalWait() || s.relayed(interest.GetBarrierPaths())
+	s.beginPass(&record.Fanout{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: s.Slots.First, LeadsToSignalWait: chained})
 }
 
 // reachConfirmed schedules the end of a signal's receipt. Its origin knows by now
 // that this shard has it.
-func (s *Shard) reachConfirmed(r *record.Reached) {
+func (s *Shard) reachConfirmed(r *record.FanoutResult) {
 	s.sweepAt(s.meta.Now+max(s.meta.Settings.DedupWindow, minHeardFor), sweepHeard, append(numberValue(r.Signal), heardKey(r.Name, r.RequestId)...))
 }
 
 func (s *Shard) forgetHeard(signal uint64, row rowKey) {
-	if heard := load[record.Heard](s.rows, row); heard != nil && heard.Key == signal {
+	if heard := load[record.SeenSignal](s.rows, row); heard != nil && heard.Key == signal {
 		s.rows.Delete(row)
 	}
 }
 
-func (s *Shard) beginPass(row *record.Pass) {
+func (s *Shard) beginPass(row *record.Fanout) {
 	row.Serial, row.Cursor = s.nextSerial(), in(tableSubscription).text(row.Name)
-	p := &pass{Pass: row}
+	p := &pass{Fanout: row}
 	s.passes.add(p)
 	s.runPass(p, firstBatch, s.runner.Work())
 }
@@ -177,7 +177,7 @@ func (s *Shard) runPass(p *pass, limit, since int) {
 	if !finished {
 		return
 	}
-	if !p.Chained || !s.any(openings(p)) {
+	if !p.LeadsToSignalWait || !s.any(openings(p)) {
 		s.endPass(p)
 		return
 	}
@@ -206,15 +206,15 @@ func (s *Shard) endPass(p *pass) {
 	case p.Signal.Key == 0:
 		s.endDetour(p)
 	default:
-		if p.Chained {
+		if p.LeadsToSignalWait {
 			s.effects.Released = append(s.effects.Released, p.Signal.Key)
 		}
 		s.post(s.reach(p.Signal, p.Reached))
 	}
 }
 
-func (s *Shard) reach(signal *record.Signal, instances uint64) *record.Mail {
-	return &record.Mail{Slot: keys.Slot(signal.Key), Reached: &record.Reached{
+func (s *Shard) reach(signal *record.Signal, instances uint64) *record.Envelope {
+	return &record.Envelope{Slot: keys.Slot(signal.Key), Reached: &record.FanoutResult{
 		Signal: signal.Key, Name: signal.Name, RequestId: signal.RequestId, FirstSlot: s.Slots.First, LastSlot: s.Slots.Last, Instances: instances,
 	}}
 }
@@ -264,7 +264,7 @@ func (s *Shard) deliverOwed(i *instance) {
 func (s *Shard) deliverSignal(p *pass, i *instance, w *process.Wait, cause process.Cause) {
 	s.rows.Put(subscriptionKey(i.Key, w), numberValue(p.Serial))
 	s.record(i, s.runner.Signal(i.Instance, cause, w.ID, p.Signal.Key, p.Variables))
-	if p.Chained && s.hold(i) != 0 {
+	if p.LeadsToSignalWait && s.hold(i) != 0 {
 		s.rows.Put(openings(p).key(i.Key), []byte{})
 		s.reviews = append(s.reviews, i.Key)
 	}

@@ -141,16 +141,16 @@ func (s *storm) flush(r *replica) {
 		if result.Receipt.GetReferred() {
 			s.dispatch(parcel{nil, s.owner(keys.SlotOf(testSalt, "")), Referred(cmd, testSalt)})
 		}
-		if cmd.Mail == nil {
+		if cmd.Envelope == nil {
 			continue
 		}
 		from := s.past[slices.IndexFunc(s.past, func(p parcel) bool { return p.cmd == cmd })].from
-		if confirmation := r.confirmation(cmd.Mail, result); confirmation != nil && from != nil {
+		if confirmation := r.confirmation(cmd.Envelope, result); confirmation != nil && from != nil {
 			s.dispatch(parcel{r, from, confirmation})
 		}
 	}
 	for _, m := range s.lastMail {
-		s.dispatch(parcel{r, s.owner(m.Slot), &record.Command{Mail: m}})
+		s.dispatch(parcel{r, s.owner(m.Slot), &record.Command{Envelope: m}})
 	}
 }
 
@@ -189,7 +189,7 @@ func (s *storm) act() {
 	case n < 795:
 		// A new leader sends all that is unconfirmed.
 		for _, m := range r.outbox() {
-			s.dispatch(parcel{r, s.owner(m.Slot), &record.Command{Mail: m}})
+			s.dispatch(parcel{r, s.owner(m.Slot), &record.Command{Envelope: m}})
 		}
 	case n < 880:
 		s.enqueue(r, work(s.Uint32N(6), s.Uint32N(10), s.Uint32N(40)))

@@ -16,7 +16,7 @@ func (s *Shard) instanceRequest(cmd *record.Command) Result {
 		return notFound(noun, target)
 	}
 	if fingerprint := s.receipt(i, key, target, req.RequestId); fingerprint == cmd.Fingerprint {
-		return Result{Hold: s.hold(i)}
+		return Result{Barrier: s.hold(i)}
 	} else if fingerprint != 0 {
 		return reused(req.RequestId)
 	}
@@ -39,7 +39,7 @@ func (s *Shard) instanceRequest(cmd *record.Command) Result {
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
 	s.record(i, step)
-	return Result{Hold: s.hold(i)}
+	return Result{Barrier: s.hold(i)}
 }
 
 func (s *Shard) run(inst *process.Instance, req *api.Request, cause process.Cause) ([]byte, *process.Refusal) {
@@ -79,11 +79,11 @@ func notFound(noun string, key uint64) Result {
 	return refuse(api.Code_NOT_FOUND, "there is no %s with key %d: it never existed, or is no longer kept", noun, key)
 }
 
-// indexer is the shard as a running instance sees it. It keeps a row for each
+// processHost is the shard as a running instance sees it. It keeps a row for each
 // open wait, by which the thing waited for finds the instance.
-type indexer Shard
+type processHost Shard
 
-func (x *indexer) NextKey(instance, last uint64) uint64 {
+func (x *processHost) NextKey(instance, last uint64) uint64 {
 	if next, ok := keys.Next(last); ok {
 		return next
 	}
@@ -93,11 +93,11 @@ func (x *indexer) NextKey(instance, last uint64) uint64 {
 	return block
 }
 
-func (x *indexer) Listening(signal string) bool {
+func (x *processHost) Listening(signal string) bool {
 	return (*Shard)(x).interest(signal).GetListening()
 }
 
-func (x *indexer) WaitOpened(inst *process.Instance, w *process.Wait) {
+func (x *processHost) WaitOpened(inst *process.Instance, w *process.Wait) {
 	switch s := (*Shard)(x); w.Kind {
 	case process.JobWait:
 		s.queueJob(inst, w)
@@ -114,7 +114,7 @@ func (x *indexer) WaitOpened(inst *process.Instance, w *process.Wait) {
 	}
 }
 
-func (x *indexer) WaitClosed(inst *process.Instance, w *process.Wait) {
+func (x *processHost) WaitClosed(inst *process.Instance, w *process.Wait) {
 	switch s := (*Shard)(x); w.Kind {
 	case process.JobWait:
 		s.unqueueJob(w)

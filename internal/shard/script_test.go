@@ -46,7 +46,7 @@ type script struct {
 }
 
 type sentMail struct {
-	*record.Mail
+	*record.Envelope
 	from         *replica
 	confirmation *record.Command
 }
@@ -174,7 +174,7 @@ func (s *script) move(verb string, l line) {
 	for _, number := range l.words {
 		n := l.number(number) - 1
 		if verb != "confirm" {
-			confirmation := s.deliver(s.mail[n].Mail)
+			confirmation := s.deliver(s.mail[n].Envelope)
 			s.mail[n].confirmation = confirmation
 		}
 		if m := s.mail[n]; m.confirmation == nil {

@@ -41,9 +41,9 @@ func identity(cmd *record.Command) uint64 {
 	switch {
 	case cmd.GetRequest() != nil:
 		key = key.text(cmd.Request.RequestId).number(cmd.Fingerprint)
-	case cmd.GetMail() != nil:
-		key = outboxKey(key, cmd.Mail).number(cmd.Mail.Serial)
-		if signal := cmd.Mail.Signal; signal != nil {
+	case cmd.GetEnvelope() != nil:
+		key = outboxKey(key, cmd.Envelope).number(cmd.Envelope.Serial)
+		if signal := cmd.Envelope.Signal; signal != nil {
 			key = key.text(signal.Name).text(signal.RequestId) // One that comes by a detour has neither a key nor a serial.
 		}
 	default:
@@ -57,7 +57,7 @@ func (s *Shard) answerSetAside(cmd *record.Command) (_ Result, isSetAside bool) 
 	switch {
 	case len(s.meta.SetAside) == 0 || !slices.Contains(s.meta.SetAside, identity(cmd)):
 		return Result{}, false
-	case cmd.Mail != nil:
+	case cmd.Envelope != nil:
 		return Result{}, true
 	default:
 		return refuse(api.Code_INVALID_STATE, "an operator has set this request aside, because it stopped its shard: do not send it again"), true

@@ -41,17 +41,17 @@ type Result struct {
 	Detail     string
 	Key        uint64
 	Definition *api.Definition
-	// Hold, if set, is a key that must appear in Effects.Released before the
+	// Barrier, if set, is a key that must appear in Effects.Released before the
 	// result may be passed on.
-	Hold uint64
+	Barrier uint64
 	// Provisional says that the command is to be repeated: another hold may follow this one, or it is PutOff.
 	Provisional bool
 	// PutOff says that the entry's budget did not suffice for all of the command's work; see meter.go.
 	PutOff bool
 	// Cost is what the command took.
 	Cost Cost
-	// Impatient says that the sender would rather hear of a hold than wait for its end.
-	Impatient bool
+	// SkipBarrierWait says that the sender would rather hear of a hold than wait for its end.
+	SkipBarrierWait bool
 	// NeedsModel, if set, is a definition of the command's that the shard has not
 	// logged. Nothing was done.
 	NeedsModel uint64
@@ -64,8 +64,8 @@ var putOff = Result{Provisional: true, PutOff: true}
 
 // Effects are what the commands of one commit ask of the leader.
 type Effects struct {
-	// Mail was added to the outbox.
-	Mail []*record.Mail
+	// Envelopes was added to the outbox.
+	Envelopes []*record.Envelope
 	// Jobs joined or left their queues, in this order.
 	Jobs []JobChange
 	// Released ends the holds on these keys.
@@ -78,8 +78,8 @@ type Effects struct {
 // A Shard must be used by one goroutine at a time.
 type Shard struct {
 	Config
-	// Behaviour is set between commits, at the same place on every replica; see record.Behaviour.
-	Behaviour uint32
+	// ClusterVersion is set between commits, at the same place on every replica; see record.ClusterVersion.
+	ClusterVersion uint32
 
 	rows   *meteredRows
 	meter  *meter
@@ -103,7 +103,7 @@ type Shard struct {
 	effects      Effects
 	changes      []byte
 	sweeps       []sweepRow
-	localMail    []*record.Mail
+	localMail    []*record.Envelope
 	localQuota   int
 	decisionWork int
 	// running is the command being run, and lastUsed the instance last asked for; see Suspect.
@@ -137,15 +137,15 @@ func Open(rows *store.Store, config Config) (*Shard, error) {
 // Reload is for rows that were written from outside. It forgets all but the models, which never change.
 func (s *Shard) Reload() {
 	*s = Shard{
-		Config:    s.Config,
-		Behaviour: s.Behaviour,
-		rows:      s.rows,
-		listener:  s.listener,
-		dmnFiles:  s.dmnFiles,
-		models:    s.models,
-		meta:      parse[record.Meta](s.rows.unmetered.Get(in(tableMeta))),
-		instances: newInstanceCache(s.CacheBytes),
-		interests: map[string]*record.Interest{},
+		Config:         s.Config,
+		ClusterVersion: s.ClusterVersion,
+		rows:           s.rows,
+		listener:       s.listener,
+		dmnFiles:       s.dmnFiles,
+		models:         s.models,
+		meta:           parse[record.Meta](s.rows.unmetered.Get(in(tableMeta))),
+		instances:      newInstanceCache(s.CacheBytes),
+		interests:      map[string]*record.Interest{},
 	}
 	if s.meta == nil {
 		s.meta = &record.Meta{Format: format, Settings: &record.Settings{}, TimerFloor: Never, SweepFloor: Never, Width: s.width()}
@@ -153,7 +153,7 @@ func (s *Shard) Reload() {
 	if s.meta.Generation != s.Generation {
 		s.meta.Generation, s.meta.Block = s.Generation, s.meta.Block+restoreGap
 	}
-	s.runner = process.NewRunner((*indexer)(s))
+	s.runner = process.NewRunner((*processHost)(s))
 	s.meter = newMeter(s.runner)
 	s.rows.meter = s.meter
 	s.processOf = func(key uint64) *bpmn.Process {
@@ -173,7 +173,7 @@ func (s *Shard) Begin(earliest, latest int64) {
 	s.instances.pinned = true
 	s.meta.Passed = max(s.meta.Passed, earliest)
 	s.meta.Now = max(s.meta.Now, latest)
-	s.effects = Effects{Mail: s.effects.Mail[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0]}
+	s.effects = Effects{Envelopes: s.effects.Envelopes[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0]}
 	s.localQuota, s.decisionWork = localMailPerCommit, 0
 	if s.narrowed() {
 		s.narrow()
@@ -208,17 +208,17 @@ func (s *Shard) execute(cmd *record.Command) Result {
 		}
 	}
 	s.mailboxes.used = 0
-	s.meta.Relays |= cmd.Relays | cmd.Mail.GetRelays()
+	s.meta.BarrierPaths |= cmd.BarrierPaths | cmd.Envelope.GetBarrierPaths()
 	var result Result
 	switch {
 	case cmd.Request != nil:
 		result = s.request(cmd)
-	case cmd.Mail != nil:
-		if news := cmd.Mail.Wait; news != nil {
+	case cmd.Envelope != nil:
+		if news := cmd.Envelope.Wait; news != nil {
 			s.suspectGhost(news)
 		}
-		result = s.receive(cmd.Mail, cmd)
-		result.Impatient = cmd.Impatient
+		result = s.receive(cmd.Envelope, cmd)
+		result.SkipBarrierWait = cmd.SkipBarrierWait
 	case cmd.Work != nil:
 		s.work(cmd.Work)
 	case cmd.Model != nil:
@@ -274,7 +274,7 @@ func (s *Shard) Commit() *Effects {
 	s.saveSweeps()
 	s.savePasses()
 	s.rows.Put(in(tableMeta), s.encode(s.meta))
-	s.effects.Tally.Events, s.effects.Tally.Mail = s.runner.TakeTally(), uint64(len(s.effects.Mail))
+	s.effects.Tally.Events, s.effects.Tally.Envelopes = s.runner.TakeTally(), uint64(len(s.effects.Envelopes))
 	s.effects.Cost = s.meter.entryCost()
 	s.instances.unpin()
 	return &s.effects
@@ -287,7 +287,7 @@ func (s *Shard) request(cmd *record.Command) Result {
 	case *api.Request_Publish:
 		return s.publish(cmd, op.Publish)
 	case *api.Request_Broadcast:
-		return s.broadcast(cmd.Slot, &record.Announcement{
+		return s.broadcast(cmd.Slot, &record.BroadcastRequest{
 			Name: op.Broadcast.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint, Variables: op.Broadcast.Variables,
 		}, cmd)
 	default:

@@ -95,12 +95,12 @@ func (d *depot) react(r *replica, effects *Effects) {
 		}
 	}
 	confirming := new(record.Command)
-	for _, m := range effects.Mail {
-		d.queue(d.owner(m.Slot), &record.Command{Mail: m})
+	for _, m := range effects.Envelopes {
+		d.queue(d.owner(m.Slot), &record.Command{Envelope: m})
 		confirming.Confirmations = append(confirming.Confirmations, Confirmation(m, nil))
 	}
 	d.queue(r, confirming)
-	d.mail += uint64(len(effects.Mail))
+	d.mail += uint64(len(effects.Envelopes))
 	for _, fired := range effects.Tally.Timers {
 		d.timers += fired
 	}

@@ -11,16 +11,16 @@ import (
 
 // Broadcast implements process.Host. The event's place in its journal is the signal's
 // request id, by which the name's shard knows a repeat.
-func (x *indexer) Broadcast(inst *process.Instance, name string, doc []byte) {
+func (x *processHost) Broadcast(inst *process.Instance, name string, doc []byte) {
 	s := (*Shard)(x)
 	signal := &record.Signal{Name: name, RequestId: fmt.Sprintf("~%d.%d", inst.Key, inst.Version), Fingerprint: variables.Fingerprint(doc) | 1}
 	m := s.announcement(signal, bytes.Clone(doc))
-	m.Announcement.Thrower = inst.Key
+	m.BroadcastRequest.Thrower = inst.Key
 	s.post(m)
 }
 
 // hearAnnouncement returns the signal's key, or zero if its id had other content.
-func (s *Shard) hearAnnouncement(slot uint32, a *record.Announcement, cmd *record.Command) uint64 {
+func (s *Shard) hearAnnouncement(slot uint32, a *record.BroadcastRequest, cmd *record.Command) uint64 {
 	if !a.Confirmed {
 		return s.broadcast(slot, a, cmd).Key
 	}
@@ -34,8 +34,8 @@ func (s *Shard) hearAnnouncement(slot uint32, a *record.Announcement, cmd *recor
 
 // confirmThrow lets the name's shard forget a thrown signal, which it may not while this
 // shard could be away with the announcement unconfirmed.
-func (s *Shard) confirmThrow(m *record.Mail) {
-	if a := m.Announcement; a.Thrower != 0 && !a.Confirmed {
-		s.post(&record.Mail{Slot: m.Slot, Announcement: &record.Announcement{Name: a.Name, RequestId: a.RequestId, Thrower: a.Thrower, Confirmed: true}})
+func (s *Shard) confirmThrow(m *record.Envelope) {
+	if a := m.BroadcastRequest; a.Thrower != 0 && !a.Confirmed {
+		s.post(&record.Envelope{Slot: m.Slot, BroadcastRequest: &record.BroadcastRequest{Name: a.Name, RequestId: a.RequestId, Thrower: a.Thrower, Confirmed: true}})
 	}
 }

@@ -16,15 +16,15 @@ import (
 func ProbableBorder(rest uint32) *record.Receipt { return &record.Receipt{Rest: rest, Unsent: true} }
 
 // rest tells the sender of a signal where this shard ends, if the mail was for more.
-func (s *Shard) rest(m *record.Mail) *record.Receipt {
+func (s *Shard) rest(m *record.Envelope) *record.Receipt {
 	if m.LastSlot <= s.Slots.Last {
 		return nil
 	}
 	return &record.Receipt{Rest: s.Slots.Last + 1}
 }
 
-func signalMail(signal *record.Signal, span *record.Span, variables []byte) *record.Mail {
-	return &record.Mail{Slot: span.First, LastSlot: span.Last, Signal: signal, Variables: variables}
+func signalMail(signal *record.Signal, span *record.Span, variables []byte) *record.Envelope {
+	return &record.Envelope{Slot: span.First, LastSlot: span.Last, Signal: signal, Variables: variables}
 }
 
 // mailSpans sends a signal to the spans that begin within some slots.
@@ -47,7 +47,7 @@ func divide(b *record.Broadcast, slot uint32) {
 }
 
 // signalConfirmed ends a signal's mail, and sends others for the slots that it did not reach.
-func (s *Shard) signalConfirmed(m *record.Mail, receipt *record.Receipt) {
+func (s *Shard) signalConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	b := s.broadcastRow(m.Signal.Key)
 	b.Contested = b.Contested || receipt.GetDeclined()
 	if rest := receipt.GetRest(); rest != 0 {
@@ -70,9 +70,9 @@ func (s *Shard) logged(key uint64, b *record.Broadcast) {
 
 // hearOfReach strikes a shard's slots off a broadcast. That shard will forget the signal
 // in time, so no mail must be sent to them again.
-func (s *Shard) hearOfReach(r *record.Reached) {
+func (s *Shard) hearOfReach(r *record.FanoutResult) {
 	b, reached := s.broadcastRow(r.Signal), keys.Range{First: r.FirstSlot, Last: r.LastSlot}
-	var recalled []*record.Mail
+	var recalled []*record.Envelope
 	overlaps := false
 	for _, span := range b.GetDelivering() {
 		if span.Last < reached.First || span.First > reached.Last {
@@ -80,7 +80,7 @@ func (s *Shard) hearOfReach(r *record.Reached) {
 		}
 		overlaps = true
 		row := OutboxKey(signalMail(&record.Signal{Key: r.Signal}, span, nil))
-		if m := load[record.Mail](s.rows, row); m != nil {
+		if m := load[record.Envelope](s.rows, row); m != nil {
 			s.rows.Delete(row)
 			recalled = append(recalled, m)
 		}

@@ -39,7 +39,7 @@ func (s *storm) split() {
 		if hold.shard == parent {
 			delete(s.holds, hold)
 			for _, heir := range heirs {
-				if heir.Holds(hold.key) {
+				if heir.HasBarrier(hold.key) {
 					s.holds[holdOn{heir, hold.key}] = true
 				}
 			}
@@ -47,7 +47,7 @@ func (s *storm) split() {
 	}
 	for _, heir := range heirs {
 		for _, m := range heir.outbox() {
-			s.dispatch(parcel{heir, s.owner(m.Slot), &record.Command{Mail: m}})
+			s.dispatch(parcel{heir, s.owner(m.Slot), &record.Command{Envelope: m}})
 		}
 	}
 }
@@ -57,8 +57,8 @@ func (s *storm) reroute(r *replica, cmd *record.Command) *replica {
 	switch {
 	case slices.Contains(s.shards, r):
 		return r
-	case cmd.Mail != nil:
-		return s.owner(cmd.Mail.Slot)
+	case cmd.Envelope != nil:
+		return s.owner(cmd.Envelope.Slot)
 	case cmd.Request != nil:
 		return s.owner(cmd.Slot)
 	default:

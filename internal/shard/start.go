@@ -50,7 +50,7 @@ func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
 		s.rows.Put(startKey(cmd.Slot, startEarlier, m.ID, op.BusinessId).text(latest.RequestId), s.encode(latest))
 	}
 	s.rows.Put(key, s.encode(&record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key}))
-	return Result{Key: inst.Key, Definition: m.definition, Hold: s.hold(s.create(inst, step))}
+	return Result{Key: inst.Key, Definition: m.definition, Barrier: s.hold(s.create(inst, step))}
 }
 
 // findStart returns the key of a start's row in the start table, the start that is in that row
@@ -77,7 +77,7 @@ func (s *Shard) FirstAnswer(cmd *record.Command) Result {
 		return Result{Code: api.Code_NOT_FOUND}
 	}
 	result := s.repeatStart(cmd, first)
-	if result.Hold != 0 && s.Holds(result.Hold) {
+	if result.Barrier != 0 && s.HasBarrier(result.Barrier) {
 		return refuse(api.Code_UNKNOWN, "this start is stored, but its signal waits are not open yet: repeat it with the same request id")
 	}
 	return result
@@ -91,7 +91,7 @@ func (s *Shard) repeatStart(cmd *record.Command, first *record.Answer) Result {
 	if first.Fingerprint != cmd.Fingerprint {
 		return reused(cmd.Request.RequestId)
 	}
-	return Result{Key: first.Key, Definition: s.model(first.Definition).definition, Hold: s.hold(s.instance(first.Key))}
+	return Result{Key: first.Key, Definition: s.model(first.Definition).definition, Barrier: s.hold(s.instance(first.Key))}
 }
 
 // startByMessage starts an instance in the message's own slot, so that its

@@ -63,7 +63,7 @@ func (t startEventTable) resolve(cmd *record.Command) []uint64 {
 	if broadcast := cmd.Request.GetBroadcast(); broadcast != nil {
 		return t.lookUp(true, broadcast.Name)
 	}
-	if announcement := cmd.Mail.GetAnnouncement(); announcement != nil {
+	if announcement := cmd.Envelope.GetBroadcastRequest(); announcement != nil {
 		if cmd.PostponeStarts {
 			return nil
 		}
@@ -95,7 +95,7 @@ func (t startEventTable) update(update *record.StartEvents) {
 			t.rows.Delete(key)
 		}
 	}
-	t.meta.Relays |= update.Relays
+	t.meta.BarrierPaths |= update.BarrierPaths
 	t.meta.StartEventsBegun = update.CatalogVersion
 	if !update.Partial {
 		t.meta.StartEventsVersion = update.CatalogVersion

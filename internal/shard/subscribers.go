@@ -50,10 +50,10 @@ func (s *Shard) subscribe(inst *process.Instance, w *process.Wait) {
 	s.rows.Insert(subscriptionKey(inst.Key, w), numberValue(seen))
 	if interest := s.interest(w.Name); interest == nil {
 		epoch := s.nextSerial()
-		s.saveInterest(w.Name, &record.Interest{Epoch: epoch, Chained: s.chained(inst, w), Relays: relays(inst, w)})
+		s.saveInterest(w.Name, &record.Interest{Epoch: epoch, LeadsToSignalWait: s.chained(inst, w), BarrierPaths: relays(inst, w)})
 		s.post(s.directoryMail(w.Name, epoch, false))
-	} else if !interest.Chained && (s.chained(inst, w) || relays(inst, w)&^interest.Relays != 0) {
-		interest.Chained, interest.Relays = s.chained(inst, w), interest.Relays|relays(inst, w)
+	} else if !interest.LeadsToSignalWait && (s.chained(inst, w) || relays(inst, w)&^interest.BarrierPaths != 0) {
+		interest.LeadsToSignalWait, interest.BarrierPaths = s.chained(inst, w), interest.BarrierPaths|relays(inst, w)
 		s.saveInterest(w.Name, interest)
 	}
 }
@@ -71,14 +71,14 @@ func (s *Shard) scheduleReview(name string, interest *record.Interest) {
 	}
 }
 
-func (s *Shard) interestConfirmed(news *record.InterestNews, past *record.Past) {
+func (s *Shard) interestConfirmed(news *record.InterestUpdate, past *record.PastSignals) {
 	if interest := s.interest(news.Name); interest.GetEpoch() == news.Epoch {
 		interest.Listening = true
 		s.saveInterest(news.Name, interest)
 		if past != nil {
 			s.rows.Put(in(tablePast).text(news.Name), s.encode(past))
 		}
-		s.beginPass(&record.Pass{Name: news.Name})
+		s.beginPass(&record.Fanout{Name: news.Name})
 	}
 }
 

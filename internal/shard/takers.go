@@ -14,22 +14,22 @@ import (
 // maxEarlierNews bounds what the opening of one wait reads and carries.
 const maxEarlierNews = 64
 
-func (s *Shard) waitNews(inst *process.Instance, w *process.Wait) *record.Mail {
-	return &record.Mail{
+func (s *Shard) waitNews(inst *process.Instance, w *process.Wait) *record.Envelope {
+	return &record.Envelope{
 		Slot: keys.SlotOf(s.Salt, w.CorrelationKey),
-		Wait: &record.WaitNews{
+		Wait: &record.SubscriptionUpdate{
 			Name:           w.Name,
 			CorrelationKey: w.CorrelationKey,
 			ProcessId:      w.ProcessID(),
-			Taker:          &record.Taker{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, Chained: s.chained(inst, w), Relays: relays(inst, w)},
+			Subscription:   &record.Subscription{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, LeadsToSignalWait: s.chained(inst, w), BarrierPaths: relays(inst, w)},
 		},
 	}
 }
 
 // openWaitNews is waitNews for a wait that is open.
-func (s *Shard) openWaitNews(inst *process.Instance, w *process.Wait) *record.Mail {
+func (s *Shard) openWaitNews(inst *process.Instance, w *process.Wait) *record.Envelope {
 	news := s.waitNews(inst, w)
-	taker := news.Wait.Taker
+	taker := news.Wait.Subscription
 	taker.Leeway = s.meta.Now - s.meta.Passed
 	taker.HasDeadline = inst.HasDeadline(w)
 	taker.Returns = w.Returns()
@@ -43,10 +43,10 @@ func (s *Shard) awaitMessage(inst *process.Instance, w *process.Wait) {
 	}
 }
 
-func (s *Shard) opening(inst *process.Instance, w *process.Wait) *record.Mail {
+func (s *Shard) opening(inst *process.Instance, w *process.Wait) *record.Envelope {
 	news := s.openWaitNews(inst, w)
-	if news.Wait.Taker.Chained {
-		news.Holds = inst.Key
+	if news.Wait.Subscription.LeadsToSignalWait {
+		news.BarrierInstance = inst.Key
 	}
 	if hasOtherMessageWait(inst, w) {
 		news.Before = s.earlierNews(news)
@@ -69,7 +69,7 @@ func (s *Shard) migrate(inst *process.Instance, cause process.Cause, op *api.Mig
 		// This replaces the wait's last news in the outbox, and so must say all that that did.
 		news := s.opening(inst, w)
 		if copyTook(news.Wait, s.took(inst.Key, w.ID)) {
-			news.Holds = 0
+			news.BarrierInstance = 0
 		}
 		s.post(news)
 	}
@@ -89,12 +89,12 @@ func hasOtherMessageWait(inst *process.Instance, w *process.Wait) bool {
 // mailbox of a new one. If one came after the new wait had taken a message, it could
 // claim an older message that had expired in between, and the instance would have
 // the two out of order.
-func (s *Shard) earlierNews(m *record.Mail) (earlier []*record.WaitNews) {
-	prefix, visited := in(tableOutbox).slot(m.Slot).kind(mailWait).number(m.Wait.Taker.Instance), 0
+func (s *Shard) earlierNews(m *record.Envelope) (earlier []*record.SubscriptionUpdate) {
+	prefix, visited := in(tableOutbox).slot(m.Slot).kind(mailWait).number(m.Wait.Subscription.Instance), 0
 	s.rows.Scan(prefix, prefix.end(), func(_, value []byte) bool {
-		var pending record.Mail
+		var pending record.Envelope
 		decode(value, &pending)
-		if w := pending.Wait; opens(w) && w.Name == m.Wait.Name && w.CorrelationKey == m.Wait.CorrelationKey && w.Taker.OpenedAt < m.Wait.Taker.OpenedAt {
+		if w := pending.Wait; opens(w) && w.Name == m.Wait.Name && w.CorrelationKey == m.Wait.CorrelationKey && w.Subscription.OpenedAt < m.Wait.Subscription.OpenedAt {
 			earlier = append(earlier, w)
 		}
 		visited++
@@ -104,7 +104,9 @@ func (s *Shard) earlierNews(m *record.Mail) (earlier []*record.WaitNews) {
 }
 
 // opens reports whether news is that of a wait's opening.
-func opens(news *record.WaitNews) bool { return news != nil && !news.Closed && news.Took == 0 }
+func opens(news *record.SubscriptionUpdate) bool {
+	return news != nil && !news.Closed && news.Took == 0
+}
 
 func (s *Shard) stopAwaitingMessage(inst *process.Instance, w *process.Wait) {
 	if s.answering.coversClosing(inst, w) {
@@ -121,12 +123,12 @@ func (s *Shard) stopAwaitingMessage(inst *process.Instance, w *process.Wait) {
 func tookKey(instance, wait uint64) rowKey { return annex(instance, annexTook).number(wait) }
 
 // took returns what a wait that stayed open took from the last offer that it accepted, or nil.
-func (s *Shard) took(instance, wait uint64) *record.WaitNews {
-	return load[record.WaitNews](s.rows, tookKey(instance, wait))
+func (s *Shard) took(instance, wait uint64) *record.SubscriptionUpdate {
+	return load[record.SubscriptionUpdate](s.rows, tookKey(instance, wait))
 }
 
 // copyTook reports whether there was anything to copy.
-func copyTook(to, from *record.WaitNews) bool {
+func copyTook(to, from *record.SubscriptionUpdate) bool {
 	if from == nil {
 		return false
 	}
@@ -137,16 +139,16 @@ func copyTook(to, from *record.WaitNews) bool {
 // answerForClosedWait says that a wait is gone. The news of its closing says what it
 // took, which nothing else here remembers, so until that is confirmed it is the
 // answer. It is sent again, since it may have arrived before the offer was made.
-func (s *Shard) answerForClosedWait(answer *record.Mail) {
-	taker := answer.Wait.Taker
+func (s *Shard) answerForClosedWait(answer *record.Envelope) {
+	taker := answer.Wait.Subscription
 	for _, m := range s.localMail {
-		if w := m.GetWait(); w.GetClosed() && sameWait(w.Taker, taker) {
+		if w := m.GetWait(); w.GetClosed() && sameWait(w.Subscription, taker) {
 			return
 		}
 	}
 	answer.Wait.Closed = true
 	key := OutboxKey(answer)
-	if pending := load[record.Mail](s.rows, key); pending.GetWait().GetClosed() {
+	if pending := load[record.Envelope](s.rows, key); pending.GetWait().GetClosed() {
 		answer.Wait = pending.Wait
 	} else if pending != nil {
 		// The closing went to a mailbox on this shard, past the outbox. The older news
@@ -157,6 +159,6 @@ func (s *Shard) answerForClosedWait(answer *record.Mail) {
 	s.post(answer)
 }
 
-func sameWait(a, b *record.Taker) bool {
+func sameWait(a, b *record.Subscription) bool {
 	return a != nil && b != nil && a.Instance == b.Instance && a.Wait == b.Wait
 }

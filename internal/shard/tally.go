@@ -15,8 +15,8 @@ type Tally struct {
 	// Timers counts those that fired by how late they were, the last beyond all bounds.
 	Timers [len(LatenessBounds) + 1]uint64
 	// Lateness is their sum, in milliseconds.
-	Lateness uint64
-	Mail     uint64
+	Lateness  uint64
+	Envelopes uint64
 }
 
 func (t *Tally) fired(lateness int64) {
@@ -34,5 +34,5 @@ func (t *Tally) Add(other *Tally) {
 		t.Timers[i] += count
 	}
 	t.Lateness += other.Lateness
-	t.Mail += other.Mail
+	t.Envelopes += other.Envelopes
 }

@@ -14,7 +14,7 @@ import (
 // Each instance on the way keeps a receipt, and so sees a throw once.
 
 // Throw implements process.Host.
-func (x *indexer) Throw(inst *process.Instance, waitID uint64, thrown process.Thrown) {
+func (x *processHost) Throw(inst *process.Instance, waitID uint64, thrown process.Thrown) {
 	(*Shard)(x).throwUp(x.instances.get(inst.Key), &record.Throw{
 		Thrower: inst.Key, Wait: waitID,
 		Escalation: thrown.Escalation, Code: thrown.Code, Message: thrown.Message, Variables: bytes.Clone(thrown.Variables),
@@ -22,7 +22,7 @@ func (x *indexer) Throw(inst *process.Instance, waitID uint64, thrown process.Th
 }
 
 func (s *Shard) throwUp(from *instance, t *record.Throw) {
-	s.post(&record.Mail{Slot: keys.Slot(from.Caller.Instance), Holds: s.holdOfExit(from), Throw: &record.Throw{
+	s.post(&record.Envelope{Slot: keys.Slot(from.Caller.Instance), BarrierInstance: s.holdOfExit(from), Throw: &record.Throw{
 		Thrower: t.Thrower, Wait: t.Wait, From: from.Key, To: callerRecord(from.Caller),
 		Escalation: t.Escalation, Code: t.Code, Message: t.Message, Variables: t.Variables,
 	}})
@@ -51,6 +51,6 @@ func (s *Shard) hearThrow(t *record.Throw) {
 		return
 	}
 	if i.Wait(t.To.Wait) != nil {
-		s.post(&record.Mail{Slot: keys.Slot(t.Thrower), Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: i.Key, Message: t.Message}})
+		s.post(&record.Envelope{Slot: keys.Slot(t.Thrower), Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: i.Key, Message: t.Message}})
 	}
 }

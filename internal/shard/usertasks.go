@@ -3,7 +3,7 @@ package shard
 import "github.com/millrace-io/millrace/internal/schema/api"
 
 // TaskEnded implements process.Host. The row saves searching the journal for the task.
-func (x *indexer) TaskEnded(task *api.UserTask) {
+func (x *processHost) TaskEnded(task *api.UserTask) {
 	x.rows.Insert(annex(task.InstanceKey, annexTask).number(task.Key), (*Shard)(x).encode(task))
 }
 

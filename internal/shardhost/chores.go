@@ -26,7 +26,7 @@ const (
 // at a time, so that requests get their turn between them. A round is sized by the clock,
 // since a count that suits one machine, model or length of queue starves another.
 type chores struct {
-	*lead
+	*leaderState
 	// working says that a round is under way, and alarm when one is next due.
 	working bool
 	alarm   int64

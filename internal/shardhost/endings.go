@@ -14,7 +14,7 @@ import (
 // endings holds the reads that wait for an instance to end. It looks at the commit
 // order, so that an instance that nobody waits for pays nothing.
 type endings struct {
-	*lead
+	*leaderState
 	waiting map[uint64][]awaiter
 	count   int
 	changes []shard.Change

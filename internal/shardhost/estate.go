@@ -7,13 +7,13 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
-// An Estate is what a shard that has ended leaves in memory to its heirs on the same node:
+// An LeaseHandoff is what a shard that has ended leaves in memory to its heirs on the same node:
 // its leases, which hold until a job's shard passes to another. It is safe on any loop.
-type Estate struct {
+type LeaseHandoff struct {
 	leases atomic.Pointer[map[uint64]lease]
 }
 
-func (s *Steward) inherit() {
+func (s *Host) inherit() {
 	if s.Inherits == nil || s.Inherits.leases.Load() == nil {
 		return
 	}
@@ -24,8 +24,8 @@ func (s *Steward) inherit() {
 	}
 }
 
-// Seal implements replica.Machine.
-func (s *Steward) Seal() {
+// Seal implements replica.StateMachine.
+func (s *Host) Seal() {
 	leases := s.leases
 	s.Leaves.leases.Store(&leases)
 }
@@ -33,7 +33,7 @@ func (s *Steward) Seal() {
 // The rows that came with a split and are another's go a few at a time: at most 50,000 a second.
 const purgeEvery, purgeRows = 20 * time.Millisecond, 1000
 
-func (s *Steward) purge() {
+func (s *Host) purge() {
 	if s.seat.BackedUp() || s.seat.Store().Purge(purgeRows) {
 		s.loop.After(purgeEvery, s.purge)
 	}

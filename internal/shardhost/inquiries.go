@@ -23,7 +23,7 @@ const (
 // committed when it came. Its leadership was confirmed then, so no answer reflects less
 // than an earlier one, whichever replica or shard gave that.
 type inquiries struct {
-	*lead
+	*leaderState
 	// queue has those that take turns.
 	queue  []*inquiry
 	posted bool

@@ -22,7 +22,7 @@ const (
 // promised to one worker only until the shard changes leader. The steward keeps them
 // from term to term, since an election may bring the same leader back.
 type jobs struct {
-	*lead
+	*leaderState
 	// queues has the types that may have a job without a lease.
 	queues map[string]*queue
 	// nextExpiry is no later than the end of any lease.
@@ -46,8 +46,8 @@ type lease struct {
 	until   time.Duration
 }
 
-func newJobs(l *lead) *jobs {
-	j := &jobs{lead: l, queues: map[string]*queue{}}
+func newJobs(l *leaderState) *jobs {
+	j := &jobs{leaderState: l, queues: map[string]*queue{}}
 	for _, jobType := range l.shard.JobTypes() {
 		j.offer(jobType, shard.JobPlace{})
 	}
@@ -70,7 +70,7 @@ func (j *jobs) offer(jobType string, place shard.JobPlace) {
 	}
 }
 
-func (s *Steward) jobsChanged(changes []shard.JobChange) {
+func (s *Host) jobsChanged(changes []shard.JobChange) {
 	for _, c := range changes {
 		switch {
 		case c.Lease == nil && !c.Queued:

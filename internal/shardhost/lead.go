@@ -18,9 +18,9 @@ const (
 	holdFor = 2 * time.Second
 )
 
-// lead is a steward's state during one term as leader.
-type lead struct {
-	*Steward
+// leaderState is a steward's state during one term as leader.
+type leaderState struct {
+	*Host
 	ended bool
 
 	// held has the replies that wait for a key to be released.
@@ -45,19 +45,19 @@ type heldReply struct {
 	since time.Duration
 }
 
-func newLead(s *Steward) *lead {
-	l := &lead{Steward: s, held: map[uint64][]heldReply{}}
-	l.chores = &chores{lead: l, alarm: shard.Never, batches: 1}
-	l.lookout = &lookout{lead: l}
-	l.postman, l.jobs, l.readers = newPostman(l), newJobs(l), &readers{lead: l}
-	l.inquiries = &inquiries{lead: l}
-	l.endings = &endings{lead: l, waiting: map[uint64][]awaiter{}}
+func newLeaderState(s *Host) *leaderState {
+	l := &leaderState{Host: s, held: map[uint64][]heldReply{}}
+	l.chores = &chores{leaderState: l, alarm: shard.Never, batches: 1}
+	l.lookout = &lookout{leaderState: l}
+	l.postman, l.jobs, l.readers = newPostman(l), newJobs(l), &readers{leaderState: l}
+	l.inquiries = &inquiries{leaderState: l}
+	l.endings = &endings{leaderState: l, waiting: map[uint64][]awaiter{}}
 	l.startEvents = &startEventSync{lead: l}
 	l.tick()
 	return l
 }
 
-func (l *lead) end() {
+func (l *leaderState) end() {
 	l.ended = true
 	l.dropHeld(func(heldReply) bool { return true })
 	l.jobs.end()
@@ -67,7 +67,7 @@ func (l *lead) end() {
 }
 
 // after runs f on the loop, unless the term has ended by then.
-func (l *lead) after(d time.Duration, f func()) {
+func (l *leaderState) after(d time.Duration, f func()) {
 	l.loop.After(d, func() {
 		if !l.ended {
 			f()
@@ -76,7 +76,7 @@ func (l *lead) after(d time.Duration, f func()) {
 }
 
 // propose logs a command, and says whether it was applied, unless the term has ended.
-func (l *lead) propose(cmd *record.Command, done func(ok bool)) {
+func (l *leaderState) propose(cmd *record.Command, done func(ok bool)) {
 	command, _ := cmd.MarshalVT()
 	l.seat.Propose(command, func(r *wire.Reply) {
 		if !l.ended {
@@ -85,7 +85,7 @@ func (l *lead) propose(cmd *record.Command, done func(ok bool)) {
 	})
 }
 
-func (l *lead) tick() {
+func (l *leaderState) tick() {
 	now := l.Runtime.Now()
 	l.dropHeld(func(h heldReply) bool { return now-h.since > holdFor })
 	l.startEvents.poll()
@@ -98,32 +98,32 @@ func (l *lead) tick() {
 	l.after(tick, l.tick)
 }
 
-func (l *lead) committed(at replica.Stamp, results []shard.Result, replies []replica.Reply, effects *shard.Effects) {
+func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replies []replica.Reply, effects *shard.Effects) {
 	for i, reply := range replies {
 		// A hold can begin and end within one commit.
 		switch r := results[i]; {
 		case r.PutOff && l.seat.BackedUp():
 			// Its repeat may write another budget's worth, so that must wait for the checkpoints.
 			l.loop.After(tick, func() { reply(replyTo(r)) })
-		case r.Hold == 0 || !l.shard.Holds(r.Hold):
+		case r.Barrier == 0 || !l.shard.HasBarrier(r.Barrier):
 			reply(replyTo(r))
-		case r.Impatient:
-			reply(replyTo(shard.Result{Receipt: &record.Receipt{Held: true}}))
+		case r.SkipBarrierWait:
+			reply(replyTo(shard.Result{Receipt: &record.Receipt{AskAgain: true}}))
 		default:
-			l.held[r.Hold] = append(l.held[r.Hold], heldReply{reply, replyTo(r), l.Runtime.Now()})
+			l.held[r.Barrier] = append(l.held[r.Barrier], heldReply{reply, replyTo(r), l.Runtime.Now()})
 		}
 	}
 	for _, key := range effects.Released {
-		if held := l.held[key]; held != nil && !l.shard.Holds(key) {
+		if held := l.held[key]; held != nil && !l.shard.HasBarrier(key) {
 			delete(l.held, key)
 			for _, h := range held {
 				h.reply(h.with)
 			}
 		}
 	}
-	l.Meter.add(&effects.Tally)
+	l.Counters.add(&effects.Tally)
 	l.readers.committed()
-	l.postman.send(effects.Mail)
+	l.postman.send(effects.Envelopes)
 	l.endings.committed()
 	l.seat.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.Backlog().NextTimer)) * time.Millisecond)
 	l.startEvents.poll()
@@ -144,7 +144,7 @@ func replyTo(r shard.Result) *wire.Reply {
 	return &wire.Reply{Response: response, Receipt: r.Receipt}
 }
 
-func (l *lead) dropHeld(which func(heldReply) bool) {
+func (l *leaderState) dropHeld(which func(heldReply) bool) {
 	for _, key := range slices.Sorted(maps.Keys(l.held)) {
 		held := l.held[key]
 		for ; len(held) > 0 && which(held[0]); held = held[1:] {

@@ -19,7 +19,7 @@ const (
 
 // A lookout counts the timers that will soon be due, each once.
 type lookout struct {
-	*lead
+	*leaderState
 	counted shard.TimerPlace
 }
 

@@ -26,7 +26,7 @@ const (
 
 // The postman sends the outbox and logs the confirmations.
 type postman struct {
-	*lead
+	*leaderState
 	// rounds has a round for each shard written to, by its first slot.
 	rounds map[uint32]*round
 	all    []*round
@@ -58,8 +58,8 @@ type parcel struct {
 	weight, patient int
 }
 
-func newPostman(l *lead) *postman {
-	p := &postman{lead: l, rounds: map[uint32]*round{}, underWay: map[uint64]struct{}{}}
+func newPostman(l *leaderState) *postman {
+	p := &postman{leaderState: l, rounds: map[uint32]*round{}, underWay: map[uint64]struct{}{}}
 	p.findMail(keys.Range{Last: keys.Slots - 1})
 	return p
 }
@@ -68,7 +68,7 @@ func newPostman(l *lead) *postman {
 func (p *postman) findMail(slots keys.Range) {
 	for slots.First <= slots.Last {
 		found := uint32(keys.Slots)
-		p.shard.Outbox(slots, nil, func(m *record.Mail) bool {
+		p.shard.Outbox(slots, nil, func(m *record.Envelope) bool {
 			found = m.Slot
 			return false
 		})
@@ -98,7 +98,7 @@ func (p *postman) round(slot uint32) *round {
 }
 
 // send takes mail as it is committed. It leaves half of the window to the outbox's backlog.
-func (p *postman) send(mail []*record.Mail) {
+func (p *postman) send(mail []*record.Envelope) {
 	for _, m := range mail {
 		if r := p.round(m.Slot); r.load >= window/2 {
 			r.missed = true
@@ -108,11 +108,11 @@ func (p *postman) send(mail []*record.Mail) {
 	}
 }
 
-func (p *postman) dispatch(r *round, m *record.Mail) {
-	cmd, sent := &record.Command{Mail: m}, parcel{round: r, slot: m.Slot, serial: m.Serial, weight: 1 + m.SizeVT()/1024}
-	if m.Holds != 0 && r.patient+sent.weight > maxPatient {
-		cmd.Impatient = true
-	} else if m.Holds != 0 {
+func (p *postman) dispatch(r *round, m *record.Envelope) {
+	cmd, sent := &record.Command{Envelope: m}, parcel{round: r, slot: m.Slot, serial: m.Serial, weight: 1 + m.SizeVT()/1024}
+	if m.BarrierInstance != 0 && r.patient+sent.weight > maxPatient {
+		cmd.SkipBarrierWait = true
+	} else if m.BarrierInstance != 0 {
 		sent.patient = sent.weight
 	}
 	command, _ := cmd.MarshalVT()
@@ -125,7 +125,7 @@ func (p *postman) dispatch(r *round, m *record.Mail) {
 	p.Node.Deliver(m.Slot, m.Binding, command, func(receipt *record.Receipt, outcome Outcome) {
 		p.after(0, func() {
 			switch {
-			case receipt.GetHeld():
+			case receipt.GetAskAgain():
 				p.setAside(sent)
 			case outcome == Logged:
 				p.confirm(sent, m, receipt)
@@ -139,7 +139,7 @@ func (p *postman) dispatch(r *round, m *record.Mail) {
 }
 
 // postpones lets signals through, since live instances may be waiting for them.
-func (r *round) postpones(m *record.Mail) bool {
+func (r *round) postpones(m *record.Envelope) bool {
 	return r.postponed && m.Call != nil && !m.Call.Cancelled
 }
 
@@ -159,7 +159,7 @@ func (p *postman) setAside(sent parcel) {
 	p.catchUp(sent.round)
 }
 
-func (p *postman) confirm(sent parcel, m *record.Mail, receipt *record.Receipt) {
+func (p *postman) confirm(sent parcel, m *record.Envelope, receipt *record.Receipt) {
 	if len(p.confirming) == 0 {
 		p.after(0, p.logConfirmations)
 	}
@@ -213,7 +213,7 @@ func (p *postman) catchUp(r *round) {
 	}
 	r.reading = false
 	passedOver := 0
-	p.shard.Outbox(r.slots, r.cursor, func(m *record.Mail) bool {
+	p.shard.Outbox(r.slots, r.cursor, func(m *record.Envelope) bool {
 		if _, sent := p.underWay[m.Serial]; sent || r.postpones(m) {
 			passedOver++
 		} else {

@@ -19,7 +19,7 @@ const (
 
 // readers sums up instances, once their journals are long enough.
 type readers struct {
-	*lead
+	*leaderState
 	waiting []reader
 	changes []shard.Change
 }

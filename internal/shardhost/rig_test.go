@@ -32,7 +32,7 @@ type rig struct {
 	t       *testing.T
 	clock   *looptest.Manual
 	rows    *store.Store
-	steward *Steward
+	steward *Host
 
 	latency  time.Duration
 	commands [][]byte
@@ -49,7 +49,7 @@ func newRig(t *testing.T) *rig {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, rows.Close()) })
 	r := &rig{t: t, clock: new(looptest.Manual), rows: rows, latency: roundTrip, supplied: map[string]bool{}}
-	r.steward, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Meter: new(Meter)})
+	r.steward, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Counters: new(Counters)})
 	require.NoError(t, err)
 	r.steward.Lead()
 	r.log(&record.Command{Model: &record.Model{
@@ -109,10 +109,10 @@ func (r *rig) Store() *store.Store        { return r.rows }
 func (r *rig) Now() int64                 { return r.clock.Wall().UnixMilli() }
 func (r *rig) Crowded() bool              { return r.crowded }
 func (r *rig) ReportBurst()               { r.bursts++ }
-func (*rig) Behaviour() uint32            { return record.Behaviour }
+func (*rig) ClusterVersion() uint32       { return record.ClusterVersion }
 func (*rig) BackedUp() bool               { return false }
 func (*rig) NearlyFull() bool             { return false }
-func (*rig) Breathe()                     {}
+func (*rig) Yield()                       {}
 func (*rig) ReportLateness(time.Duration) {}
 
 func (*rig) Owner(uint32) keys.Range { return keys.Range{Last: keys.Slots - 1} }

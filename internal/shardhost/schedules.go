@@ -7,7 +7,7 @@ const maxSchedules, maxScheduleBytes = 256, 1 << 20
 
 // newSchedules returns what the node's catalog says of timer start events that the
 // shard has yet to log. Nobody sends it: each leader looks for its own.
-func (l *lead) newSchedules() (news []*record.Schedule) {
+func (l *leaderState) newSchedules() (news []*record.Schedule) {
 	all, version := l.Node.Schedules(l.shard.Slots, l.scheduledAt)
 	size := 0
 	for _, schedule := range all {

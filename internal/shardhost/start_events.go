@@ -9,7 +9,7 @@ const maxStartEventBytes = 256 << 10
 // copy of the catalog; shard/start_events.go explains why. It logs one bounded round at a time, and
 // works each round out from the shard's rows, so a new leader simply carries on.
 type startEventSync struct {
-	lead *lead
+	lead *leaderState
 	// proposing says that a round is under way.
 	proposing bool
 }
@@ -35,7 +35,7 @@ func (s *startEventSync) poll() {
 		count++
 	}
 	s.propose(&record.Command{StartEvents: &record.StartEvents{
-		CatalogVersion: wanted.CatalogVersion, Events: updates[:count], Partial: count < len(updates), Relays: wanted.Relays,
+		CatalogVersion: wanted.CatalogVersion, Events: updates[:count], Partial: count < len(updates), BarrierPaths: wanted.BarrierPaths,
 	}})
 }
 

@@ -55,21 +55,21 @@ const (
 
 // Config describes a shard to its steward.
 type Config struct {
-	ID      uint64
-	Shard   shard.Config
-	Node    Node
-	Runtime loop.Runtime
-	Meter   *Meter
-	// Heir says that the shard began with another's rows.
-	Heir bool
+	ID       uint64
+	Shard    shard.Config
+	Node     Node
+	Runtime  loop.Runtime
+	Counters *Counters
+	// Successor says that the shard began with another's rows.
+	Successor bool
 	// Inherits is nil unless its parent was on this node.
-	Inherits, Leaves *Estate
+	Inherits, Leaves *LeaseHandoff
 }
 
-// A Steward is a replica.Machine.
-type Steward struct {
+// A Host is a replica.StateMachine.
+type Host struct {
 	Config
-	seat  replica.Seat
+	seat  replica.Env
 	loop  loop.Loop
 	shard *shard.Shard
 	view  *view.View
@@ -78,14 +78,14 @@ type Steward struct {
 	results                []shard.Result
 
 	leases map[uint64]lease
-	// lead is nil on a follower.
-	lead *lead
+	// leaderState is nil on a follower.
+	lead *leaderState
 }
 
 // Open returns the steward of the shard in a seat's store.
-func Open(seat replica.Seat, config Config) (*Steward, error) {
+func Open(seat replica.Env, config Config) (*Host, error) {
 	owner := uint64(0)
-	if config.Heir {
+	if config.Successor {
 		owner = uint64(config.Shard.Slots.First)<<32 | uint64(config.Shard.Slots.Last+1)
 	}
 	seat.Store().Confine(owner, config.Shard.Keeps)
@@ -93,7 +93,7 @@ func Open(seat replica.Seat, config Config) (*Steward, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Steward{Config: config, seat: seat, loop: seat.Loop(), shard: state, view: view.Open(state, seat.Store()), leases: map[uint64]lease{}}
+	s := &Host{Config: config, seat: seat, loop: seat.Loop(), shard: state, view: view.Open(state, seat.Store()), leases: map[uint64]lease{}}
 	s.tendView()
 	s.inherit()
 	if seat.Store().Durable().Index > 0 {
@@ -102,15 +102,15 @@ func Open(seat replica.Seat, config Config) (*Steward, error) {
 	return s, nil
 }
 
-// Apply implements replica.Machine.
-func (s *Steward) Apply(at replica.Stamp, commands [][]byte, replies []replica.Reply) {
-	s.shard.Behaviour = s.seat.Behaviour()
+// Apply implements replica.StateMachine.
+func (s *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Reply) {
+	s.shard.ClusterVersion = s.seat.ClusterVersion()
 	s.shard.Begin(at.Earliest, at.Latest)
 	s.results = s.results[:0]
 	var cmd record.Command
 	for i, command := range commands {
 		if i%commandsPerBreath == commandsPerBreath-1 {
-			s.seat.Breathe()
+			s.seat.Yield()
 		}
 		cmd = record.Command{}
 		if err := cmd.UnmarshalVT(command); err != nil {
@@ -127,19 +127,19 @@ func (s *Steward) Apply(at replica.Stamp, commands [][]byte, replies []replica.R
 	s.tendView()
 }
 
-func (s *Steward) apply(at replica.Stamp, cmd *record.Command) shard.Result {
+func (s *Host) apply(at replica.Stamp, cmd *record.Command) shard.Result {
 	if cmd.Work == nil {
 		return s.shard.Apply(cmd)
 	}
-	s.seat.Breathe()
+	s.seat.Yield()
 	if s.lead != nil {
 		return s.lead.chores.apply(at, cmd)
 	}
 	return s.shard.Apply(cmd)
 }
 
-// Query implements replica.Machine.
-func (s *Steward) Query(call *wire.Call, reply replica.Reply) {
+// Query implements replica.StateMachine.
+func (s *Host) Query(call *wire.Call, reply replica.Reply) {
 	var req api.Request
 	var lease wire.Lease
 	switch {
@@ -162,7 +162,7 @@ func (s *Steward) Query(call *wire.Call, reply replica.Reply) {
 	}
 }
 
-func (s *Steward) firstAnswer(body []byte) *wire.Reply {
+func (s *Host) firstAnswer(body []byte) *wire.Reply {
 	var cmd record.Command
 	if cmd.UnmarshalVT(body) != nil || cmd.Request.GetStart() == nil {
 		return &wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")}
@@ -170,17 +170,17 @@ func (s *Steward) firstAnswer(body []byte) *wire.Reply {
 	return replyTo(s.shard.FirstAnswer(&cmd))
 }
 
-// Lead implements replica.Machine.
-func (s *Steward) Lead() { s.lead = newLead(s) }
+// Lead implements replica.StateMachine.
+func (s *Host) Lead() { s.lead = newLeaderState(s) }
 
-// Follow implements replica.Machine.
-func (s *Steward) Follow() {
+// Follow implements replica.StateMachine.
+func (s *Host) Follow() {
 	s.lead.end()
 	s.lead = nil
 }
 
 // Suspect implements replica.Suspecter.
-func (s *Steward) Suspect() string {
+func (s *Host) Suspect() string {
 	const remedy = "`millrace set-aside --shard %d --%s %d`"
 	suspect := s.shard.Suspect()
 	command := fmt.Sprintf(remedy, s.ID, "command", suspect.Command)
@@ -197,16 +197,16 @@ func (s *Steward) Suspect() string {
 	}
 }
 
-// Record implements replica.Patcher.
-func (s *Steward) Record(on bool) { s.view.Tell(on) }
+// Record implements replica.WriteSetSource.
+func (s *Host) Record(on bool) { s.view.Tell(on) }
 
-// TakeNews implements replica.Patcher.
-func (s *Steward) TakeNews() []byte { return s.view.TakeNews() }
+// TakeIndexDelta implements replica.WriteSetSource.
+func (s *Host) TakeIndexDelta() []byte { return s.view.TakeIndexDelta() }
 
-// Patched implements replica.Patcher.
-func (s *Steward) Patched(news []byte) {
+// WriteSetApplied implements replica.WriteSetSource.
+func (s *Host) WriteSetApplied(news []byte) {
 	clear(s.leases) // The shard has had another leader, and this replica no longer hears which jobs end.
 	s.shard.Reload()
-	s.view.HearNews(news)
+	s.view.ApplyIndexDelta(news)
 	s.tendView()
 }

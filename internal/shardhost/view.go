@@ -11,8 +11,8 @@ const (
 )
 
 // tendView has the view advanced, if it has anything to do.
-func (s *Steward) tendView() {
-	s.Meter.noteViewLag(s.ID, s.view.Lag())
+func (s *Host) tendView() {
+	s.Counters.noteViewLag(s.ID, s.view.Lag())
 	if s.viewPosted || s.viewPaused || s.view.Lag() == 0 && !s.view.Busy() {
 		return
 	}
@@ -47,7 +47,7 @@ type ViewStatus struct {
 }
 
 // SteerView carries out an order.
-func (s *Steward) SteerView(order ViewOrder) ViewStatus {
+func (s *Host) SteerView(order ViewOrder) ViewStatus {
 	if order != "" {
 		s.viewPaused = order == PauseView
 	}

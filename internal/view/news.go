@@ -24,15 +24,15 @@ func (v *View) tell(key uint64, entry []byte) {
 	}
 }
 
-// TakeNews returns the steps since it or Tell was last called.
-func (v *View) TakeNews() []byte {
+// TakeIndexDelta returns the steps since it or Tell was last called.
+func (v *View) TakeIndexDelta() []byte {
 	news := v.news
 	v.news = append(make([]byte, 0, len(news)), index.Format)
 	return news
 }
 
-// HearNews takes in another view's news, of steps whose rows the shard has just been given.
-func (v *View) HearNews(news []byte) {
+// ApplyIndexDelta takes in another view's news, of steps whose rows the shard has just been given.
+func (v *View) ApplyIndexDelta(news []byte) {
 	readable := news[0] == index.Format
 	for news = news[1:]; len(news) > 0 && v.listening(); {
 		size, n := binary.Uvarint(news[8:])

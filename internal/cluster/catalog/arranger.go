@@ -22,7 +22,7 @@ const (
 // An arranger is the catalog's leader at work: it plans moves and logs them. What it
 // knows beyond the catalog only ever makes it wait.
 type arranger struct {
-	*Machine
+	*StateMachine
 	turn int
 	// The turns in which the members first and last changed since a plan was made.
 	firstStir, lastStir int
@@ -36,8 +36,8 @@ type arranger struct {
 
 type rest struct{ turns, until int }
 
-func newArranger(m *Machine) *arranger {
-	a := &arranger{Machine: m, rests: map[uint64]rest{}}
+func newArranger(m *StateMachine) *arranger {
+	a := &arranger{StateMachine: m, rests: map[uint64]rest{}}
 	a.attendance = newAttendance(a.callRoll)
 	return a
 }
@@ -118,7 +118,7 @@ func (a *arranger) rest(group uint64) {
 	a.rests[group] = rest{turns, a.turn + turns}
 }
 
-func (m *Machine) arrange(a *record.Arrangement) *api.Response {
+func (m *StateMachine) arrange(a *record.Arrangement) *api.Response {
 	if a.After == m.current.Version() {
 		m.commit(a.Change)
 		m.raiseBehaviour()
@@ -126,7 +126,7 @@ func (m *Machine) arrange(a *record.Arrangement) *api.Response {
 	return &api.Response{Key: m.current.Version()}
 }
 
-func (m *Machine) endMove(outcome *record.MoveOutcome) *api.Response {
+func (m *StateMachine) endMove(outcome *record.MoveOutcome) *api.Response {
 	switch move, ids := m.current.Move(outcome.Move), []uint64{outcome.Move}; {
 	case move == nil:
 	case outcome.Abandoned:

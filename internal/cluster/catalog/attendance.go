@@ -28,7 +28,7 @@ const rollCallTimeout = 3 * time.Second
 type RollCall func(nodes []uint64, done func(silent []uint64))
 
 // CallRoll is a RollCall for use on the Newsroom's loop.
-func (n *Newsroom) CallRoll(nodes []uint64, done func(silent []uint64)) {
+func (n *Gossip) CallRoll(nodes []uint64, done func(silent []uint64)) {
 	for _, node := range nodes {
 		delete(n.has, node)
 	}

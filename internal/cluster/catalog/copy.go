@@ -27,9 +27,9 @@ const (
 	pageBytes = 1 << 20
 )
 
-// A Copy is one node's copy of the catalog, a file for each change. A version
+// A Cache is one node's copy of the catalog, a file for each change. A version
 // shows only once it is on disk. Apart from Map, it belongs to the control loop.
-type Copy struct {
+type LocalCache struct {
 	fs            vfs.FS
 	dir           string
 	control, disk loop.Loop
@@ -42,9 +42,9 @@ type Copy struct {
 	marks    marks
 }
 
-// OpenCopy reads the copy in dir, as far as it is sound. The rest comes again from other nodes.
-func OpenCopy(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog.Logger, markFiles ...MarkFile) (*Copy, error) {
-	c := &Copy{fs: fs, dir: dir, control: control, disk: disk, logger: logger, marks: readMarks(markFiles)}
+// OpenLocalCache reads the copy in dir, as far as it is sound. The rest comes again from other nodes.
+func OpenLocalCache(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog.Logger, markFiles ...MarkFile) (*LocalCache, error) {
+	c := &LocalCache{fs: fs, dir: dir, control: control, disk: disk, logger: logger, marks: readMarks(markFiles)}
 	if err := folder.Make(fs, dir); err != nil {
 		return nil, err
 	}
@@ -64,13 +64,13 @@ func OpenCopy(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog.Logge
 }
 
 // Map returns the latest version. It is safe on any goroutine.
-func (c *Copy) Map() *Map { return c.current.Load() }
+func (c *LocalCache) Map() *Map { return c.current.Load() }
 
 // Watch has f called after each new version.
-func (c *Copy) Watch(f func()) { c.watchers = append(c.watchers, f) }
+func (c *LocalCache) Watch(f func()) { c.watchers = append(c.watchers, f) }
 
 // Add takes in the changes that follow a version, as far as they are new and sound.
-func (c *Copy) Add(after uint64, changes []*record.Change) {
+func (c *LocalCache) Add(after uint64, changes []*record.Change) {
 	has := c.ahead.version
 	if after > has || after+uint64(len(changes)) <= has {
 		return
@@ -90,7 +90,7 @@ func (c *Copy) Add(after uint64, changes []*record.Change) {
 }
 
 // save runs on the disk loop.
-func (c *Copy) save(after uint64, changes []*record.Change) {
+func (c *LocalCache) save(after uint64, changes []*record.Change) {
 	if err := c.writeAll(after, changes); err != nil {
 		c.logger.Error("cannot save the catalog; trying again", "error", err)
 		c.disk.After(time.Second, func() { c.save(after, changes) })
@@ -99,7 +99,7 @@ func (c *Copy) save(after uint64, changes []*record.Change) {
 	c.control.Post(func() { c.show(after, changes) })
 }
 
-func (c *Copy) writeAll(after uint64, changes []*record.Change) error {
+func (c *LocalCache) writeAll(after uint64, changes []*record.Change) error {
 	for i, change := range changes {
 		if err := c.write(after+uint64(i)+1, change); err != nil {
 			return err
@@ -108,7 +108,7 @@ func (c *Copy) writeAll(after uint64, changes []*record.Change) error {
 	return c.marks.raise(after + uint64(len(changes)))
 }
 
-func (c *Copy) show(after uint64, changes []*record.Change) {
+func (c *LocalCache) show(after uint64, changes []*record.Change) {
 	if after != c.Map().Version() {
 		// Earlier changes are being saved again.
 		c.control.After(100*time.Millisecond, func() { c.show(after, changes) })
@@ -121,13 +121,13 @@ func (c *Copy) show(after uint64, changes []*record.Change) {
 }
 
 // heading returns news without changes.
-func (c *Copy) heading() *wire.News {
+func (c *LocalCache) heading() *wire.Gossip {
 	m := c.Map()
-	return &wire.News{Version: m.Version(), Catalog: m.Catalog.GetId()}
+	return &wire.Gossip{Version: m.Version(), Catalog: m.Catalog.GetId()}
 }
 
 // news returns the copy's version, and the first of the changes after another.
-func (c *Copy) news(after uint64) *wire.News {
+func (c *LocalCache) news(after uint64) *wire.Gossip {
 	m, news := c.Map(), c.heading()
 	news.After = after
 	for size := 0; after < m.Version() && size < pageBytes; after++ {
@@ -136,10 +136,12 @@ func (c *Copy) news(after uint64) *wire.News {
 	return news
 }
 
-func (c *Copy) path(version uint64) string { return c.fs.PathJoin(c.dir, fmt.Sprintf("%08d", version)) }
+func (c *LocalCache) path(version uint64) string {
+	return c.fs.PathJoin(c.dir, fmt.Sprintf("%08d", version))
+}
 
 // read returns nil for a change that is missing or damaged.
-func (c *Copy) read(version uint64) (*record.Change, error) {
+func (c *LocalCache) read(version uint64) (*record.Change, error) {
 	file, err := c.fs.Open(c.path(version))
 	if oserror.IsNotExist(err) {
 		return nil, nil
@@ -162,7 +164,7 @@ func (c *Copy) read(version uint64) (*record.Change, error) {
 	return change, change.UnmarshalVT(body[1:])
 }
 
-func (c *Copy) write(version uint64, change *record.Change) error {
+func (c *LocalCache) write(version uint64, change *record.Change) error {
 	data, _ := change.MarshalVT()
 	data = append([]byte{fileFormat}, data...)
 	file, err := c.fs.Create(c.path(version), vfs.WriteCategoryUnspecified)

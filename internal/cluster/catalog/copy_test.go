@@ -18,8 +18,8 @@ import (
 
 var quiet = slog.New(slog.DiscardHandler)
 
-func openCopy(t *testing.T, fs vfs.FS, loops *looptest.Manual) *Copy {
-	c, err := OpenCopy(fs, "catalog", loops, loops, quiet)
+func openCopy(t *testing.T, fs vfs.FS, loops *looptest.Manual) *LocalCache {
+	c, err := OpenLocalCache(fs, "catalog", loops, loops, quiet)
 	require.NoError(t, err)
 	return c
 }
@@ -66,7 +66,7 @@ func TestVersionsShowInOrderWhenTheDiskFails(t *testing.T) {
 	require.Equal(t, changes, c.Map().Changes)
 }
 
-func overwrite(t *testing.T, c *Copy, version uint64, data []byte) {
+func overwrite(t *testing.T, c *LocalCache, version uint64, data []byte) {
 	file, err := c.fs.Create(c.path(version), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.Write(data)
@@ -87,7 +87,7 @@ func TestADamagedFileIsFetchedAgainButANewerOneIsNot(t *testing.T) {
 	}
 	newer := []byte{fileFormat + 1}
 	overwrite(t, c, 3, binary.LittleEndian.AppendUint64(newer, xxhash.Sum64(newer)))
-	_, err := OpenCopy(fs, "catalog", loops, loops, quiet)
+	_, err := OpenLocalCache(fs, "catalog", loops, loops, quiet)
 	require.ErrorContains(t, err, "run a newer build")
 }
 

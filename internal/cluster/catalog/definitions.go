@@ -125,8 +125,8 @@ func (m *Map) findRelays() (relays uint32) {
 	return relays
 }
 
-// Relays returns the ways in which one instance's step may open another's wait for a signal.
-func (m *Map) Relays() uint32 { return m.relays }
+// BarrierPaths returns the ways in which one instance's step may open another's wait for a signal.
+func (m *Map) BarrierPaths() uint32 { return m.relays }
 
 // StartedBy returns the keys of the definitions that a message name starts.
 func (m *Map) StartedBy(name string) []uint64 { return m.byMessage[name] }

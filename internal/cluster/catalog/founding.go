@@ -29,14 +29,14 @@ const (
 	maxUnexpected = 1024
 )
 
-// GreeterConfig is what a Greeter is handed.
-type GreeterConfig struct {
+// BootstrapConfig is what a Greeter is handed.
+type BootstrapConfig struct {
 	Runtime loop.Runtime
 	Loop    loop.Loop
 	Network mesh.Network
 	Rand    *rand.Rand
 	Logger  *slog.Logger
-	Copy    *Copy
+	Cache   *LocalCache
 
 	// Self lacks an id.
 	Self *record.Member
@@ -52,19 +52,19 @@ type GreeterConfig struct {
 	Admit func(*record.Member)
 	// WentOn reports whether the node has taken its replica of a group for sound.
 	WentOn func(group uint64) bool
-	// Outrun stops a node that went on alone, now that a member of its true cluster has reached it.
-	Outrun func(member string)
+	// SplitBrain stops a node that went on alone, now that a member of its true cluster has reached it.
+	SplitBrain func(member string)
 }
 
-// A Greeter brings a node into its cluster, and later welcomes others.
+// A Bootstrap brings a node into its cluster, and later welcomes others.
 //
 // A node that is not in its own copy of the catalog says hello to the addresses
 // that it was given. A member answers with the catalog. If all of them answer as
 // blank, the first of them founds a cluster once it has met enough nodes. So a
 // wiped node can never found a second cluster beside the one that it belongs to, unless
 // its list names only itself. That one goes by Former, and by what it overhears.
-type Greeter struct {
-	GreeterConfig
+type Bootstrap struct {
+	BootstrapConfig
 	// On a blank node: who has said hello, and who answered at each address.
 	met, answered map[string]sighting
 	// host is a member that has been heard from.
@@ -82,9 +82,9 @@ type sighting struct {
 	at     time.Duration
 }
 
-// NewGreeter returns a greeter that says hello until the node is a member.
-func NewGreeter(config GreeterConfig) *Greeter {
-	g := &Greeter{GreeterConfig: config, met: map[string]sighting{}, answered: map[string]sighting{}}
+// NewBootstrap returns a greeter that says hello until the node is a member.
+func NewBootstrap(config BootstrapConfig) *Bootstrap {
+	g := &Bootstrap{BootstrapConfig: config, met: map[string]sighting{}, answered: map[string]sighting{}}
 	if g.Join = slices.Compact(slices.Sorted(slices.Values(g.Join))); len(g.Join) == 0 {
 		g.Join = []string{g.Self.PeerAddress}
 	}
@@ -94,21 +94,21 @@ func NewGreeter(config GreeterConfig) *Greeter {
 	return g
 }
 
-func (g *Greeter) needsNoOther() bool { return g.Expect == 1 && len(g.Join) == 1 }
+func (g *Bootstrap) needsNoOther() bool { return g.Expect == 1 && len(g.Join) == 1 }
 
-func (g *Greeter) dialed() []string { return slices.Concat(g.Join, g.Former) }
+func (g *Bootstrap) dialed() []string { return slices.Concat(g.Join, g.Former) }
 
 // Overhear is told of a frame that only the members of a cluster send each other, while
 // the node knows of no other member.
-func (g *Greeter) Overhear() { g.listensUntil = g.Runtime.Now() + invitedWithin }
+func (g *Bootstrap) Overhear() { g.listensUntil = g.Runtime.Now() + invitedWithin }
 
 // Listening reports whether it is too early for such a node to conclude that there is none.
-func (g *Greeter) Listening() bool { return g.Runtime.Now() < g.listensUntil }
+func (g *Bootstrap) Listening() bool { return g.Runtime.Now() < g.listensUntil }
 
-func (g *Greeter) member() bool { return g.Copy.Map().Admitted(g.Self.PeerAddress) != nil }
+func (g *Bootstrap) member() bool { return g.Cache.Map().Admitted(g.Self.PeerAddress) != nil }
 
-func (g *Greeter) send(to string, kind wire.Greeting_Kind, dialed string, news *wire.News) {
-	body, _ := (&wire.Greeting{Kind: kind, From: g.Self, Dialed: dialed, News: news}).MarshalVT()
+func (g *Bootstrap) send(to string, kind wire.Greeting_Kind, dialed string, news *wire.Gossip) {
+	body, _ := (&wire.Greeting{Kind: kind, From: g.Self, Dialed: dialed, Gossip: news}).MarshalVT()
 	frame := append([]byte{GreetingFrame}, body...)
 	if to == g.Self.PeerAddress {
 		g.Loop.Post(func() { g.Receive(frame) })
@@ -117,15 +117,15 @@ func (g *Greeter) send(to string, kind wire.Greeting_Kind, dialed string, news *
 	}
 }
 
-func (g *Greeter) sayHello() {
+func (g *Bootstrap) sayHello() {
 	if g.member() {
 		return
 	}
 	maps.DeleteFunc(g.met, func(_ string, s sighting) bool { return !g.recent(s) })
-	m := g.Copy.Map()
+	m := g.Cache.Map()
 	for _, address := range append(g.dialed(), g.host) {
 		if address != "" {
-			g.send(address, wire.Greeting_HELLO, address, &wire.News{Version: m.Version(), Cluster: m.Cluster})
+			g.send(address, wire.Greeting_HELLO, address, &wire.Gossip{Version: m.Version(), Cluster: m.Cluster})
 		}
 	}
 	if now := g.Runtime.Now(); now >= g.nextLog {
@@ -137,21 +137,21 @@ func (g *Greeter) sayHello() {
 
 // Invite tells a member that does not answer where its cluster is. It may have
 // been wiped, and have only its own address to join.
-func (g *Greeter) Invite(address string) {
-	m := g.Copy.Map()
-	g.send(address, wire.Greeting_WELCOME, "", &wire.News{Cluster: m.Cluster, Catalog: m.Catalog.GetId()})
+func (g *Bootstrap) Invite(address string) {
+	m := g.Cache.Map()
+	g.send(address, wire.Greeting_WELCOME, "", &wire.Gossip{Cluster: m.Cluster, Catalog: m.Catalog.GetId()})
 }
 
 // Receive takes a frame that begins with GreetingFrame.
-func (g *Greeter) Receive(frame []byte) {
+func (g *Bootstrap) Receive(frame []byte) {
 	var greeting wire.Greeting
 	if greeting.UnmarshalVT(frame[1:]) != nil || greeting.From.GetPeerAddress() == "" {
 		return
 	}
-	from, news, ours := greeting.From, greeting.News, g.Copy.ahead.cluster
+	from, news, ours := greeting.From, greeting.Gossip, g.Cache.ahead.cluster
 	if theirs := news.GetCluster(); theirs != 0 && ours != 0 && theirs != ours {
 		if greeting.Kind == wire.Greeting_WELCOME && g.invitedElsewhere(news) {
-			g.Outrun(from.PeerAddress)
+			g.SplitBrain(from.PeerAddress)
 		}
 		return
 	}
@@ -166,7 +166,7 @@ func (g *Greeter) Receive(frame []byte) {
 	case g.member() || g.founding:
 	case greeting.Kind == wire.Greeting_WELCOME:
 		g.host = from.PeerAddress
-		g.Copy.take(news)
+		g.Cache.take(news)
 	case g.host != "" || ours != 0 || news.GetVersion() > 0:
 		// There is a cluster, and this node has nothing to say of it yet.
 	case greeting.Kind == wire.Greeting_HELLO:
@@ -183,32 +183,34 @@ func (g *Greeter) Receive(frame []byte) {
 
 // catchUp is for a member that is invited. It may have been away for so long that all the
 // nodes it knows have left, and the mesh hears none that it does not know.
-func (g *Greeter) catchUp(host string, news *wire.News) {
-	if m := g.Copy.Map(); news.GetVersion() == 0 {
-		g.send(host, wire.Greeting_HELLO, host, &wire.News{Version: m.Version(), Cluster: m.Cluster})
+func (g *Bootstrap) catchUp(host string, news *wire.Gossip) {
+	if m := g.Cache.Map(); news.GetVersion() == 0 {
+		g.send(host, wire.Greeting_HELLO, host, &wire.Gossip{Version: m.Version(), Cluster: m.Cluster})
 	} else if news.Cluster == m.Cluster {
-		g.Copy.take(news)
+		g.Cache.take(news)
 	}
 }
 
-func (g *Greeter) welcome(newcomer *record.Member, has uint64) {
-	if g.Copy.Map().MemberAt(newcomer.PeerAddress) == nil {
+func (g *Bootstrap) welcome(newcomer *record.Member, has uint64) {
+	if g.Cache.Map().MemberAt(newcomer.PeerAddress) == nil {
 		g.Admit(newcomer)
 	}
-	news := g.Copy.news(has)
-	news.Cluster = g.Copy.Map().Cluster
+	news := g.Cache.news(has)
+	news.Cluster = g.Cache.Map().Cluster
 	news.LoneRun = newcomer.LoneRun
-	news.LoneRunListed = g.Copy.Map().everListed(newcomer.LoneRun)
+	news.LoneRunListed = g.Cache.Map().everListed(newcomer.LoneRun)
 	g.send(newcomer.PeerAddress, wire.Greeting_WELCOME, "", news)
 }
 
-func (g *Greeter) recent(s sighting) bool { return s.member != nil && g.Runtime.Now()-s.at < blankFor }
+func (g *Bootstrap) recent(s sighting) bool {
+	return s.member != nil && g.Runtime.Now()-s.at < blankFor
+}
 
-func (g *Greeter) silent() []string {
+func (g *Bootstrap) silent() []string {
 	return slices.DeleteFunc(g.dialed(), func(address string) bool { return g.recent(g.answered[address]) })
 }
 
-func (g *Greeter) fresh() (members []*record.Member) {
+func (g *Bootstrap) fresh() (members []*record.Member) {
 	for _, address := range slices.Sorted(maps.Keys(g.met)) {
 		if g.recent(g.met[address]) {
 			members = append(members, g.met[address].member)
@@ -217,7 +219,7 @@ func (g *Greeter) fresh() (members []*record.Member) {
 	return members
 }
 
-func (g *Greeter) maybeFound() {
+func (g *Bootstrap) maybeFound() {
 	if len(g.met) < g.Expect || len(g.silent()) > 0 || g.needsNoOther() && g.Listening() {
 		return
 	}
@@ -231,6 +233,6 @@ func (g *Greeter) maybeFound() {
 	if founders := g.fresh(); onList && len(founders) >= g.Expect {
 		g.founding = true
 		g.Logger.Info("founding a cluster", "nodes", len(founders))
-		g.Copy.Add(0, []*record.Change{g.Found(g.Rand.Uint64()|1, founders)})
+		g.Cache.Add(0, []*record.Change{g.Found(g.Rand.Uint64()|1, founders)})
 	}
 }

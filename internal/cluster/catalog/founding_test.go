@@ -19,13 +19,13 @@ import (
 type lobby struct {
 	looptest.Manual
 	t        *testing.T
-	nodes    map[string]*Greeter
+	nodes    map[string]*Bootstrap
 	admitted map[string]bool
 	boots    uint64
 }
 
 func newLobby(t *testing.T) *lobby {
-	return &lobby{t: t, nodes: map[string]*Greeter{}, admitted: map[string]bool{}}
+	return &lobby{t: t, nodes: map[string]*Bootstrap{}, admitted: map[string]bool{}}
 }
 
 func (l *lobby) Send(address string, frame []byte) {
@@ -40,17 +40,17 @@ func (l *lobby) Send(address string, frame []byte) {
 func (l *lobby) boot(expect int, join []string, addresses ...string) {
 	for _, address := range addresses {
 		l.boots++
-		l.nodes[address] = NewGreeter(GreeterConfig{
+		l.nodes[address] = NewBootstrap(BootstrapConfig{
 			Runtime: l, Loop: l, Network: l, Rand: rand.New(rand.NewPCG(l.boots, 0)), Logger: quiet,
-			Copy: openCopy(l.t, vfs.NewMem(), &l.Manual), Self: &record.Member{PeerAddress: address}, Join: join, Expect: expect,
-			WentOn: func(uint64) bool { return true }, Outrun: func(string) { delete(l.nodes, address) },
+			Cache: openCopy(l.t, vfs.NewMem(), &l.Manual), Self: &record.Member{PeerAddress: address}, Join: join, Expect: expect,
+			WentOn: func(uint64) bool { return true }, SplitBrain: func(string) { delete(l.nodes, address) },
 			Found: Found, Admit: func(m *record.Member) { l.admitted[m.PeerAddress] = true },
 		})
 	}
 	l.Advance(2 * blankFor)
 }
 
-func (l *lobby) cluster(address string) uint64 { return l.nodes[address].Copy.Map().Cluster }
+func (l *lobby) cluster(address string) uint64 { return l.nodes[address].Cache.Map().Cluster }
 
 func (l *lobby) requireOneCluster(cluster uint64) {
 	l.t.Helper()
@@ -65,7 +65,7 @@ func TestFoundingNeedsTheWholeListAndEnoughNodes(t *testing.T) {
 		l.boot(3, join, early...)
 		l.requireOneCluster(0)
 		l.boot(3, join, last)
-		require.GreaterOrEqual(t, len(l.nodes["b"].Copy.Map().Members), 3)
+		require.GreaterOrEqual(t, len(l.nodes["b"].Cache.Map().Members), 3)
 		l.requireOneCluster(l.cluster("b"))
 	}
 }
@@ -87,7 +87,7 @@ func TestAWipedFounderFindsItsClusterAgain(t *testing.T) {
 func TestANodeOfAnotherClusterIsNotAdmitted(t *testing.T) {
 	l := newLobby(t)
 	l.boot(1, nil, "a")
-	l.nodes["a"].Receive(greeting(wire.Greeting_HELLO, "stranger", &wire.News{Version: 1, Cluster: l.cluster("a") + 1}))
+	l.nodes["a"].Receive(greeting(wire.Greeting_HELLO, "stranger", &wire.Gossip{Version: 1, Cluster: l.cluster("a") + 1}))
 	require.Empty(t, l.admitted)
 }
 
@@ -96,13 +96,13 @@ func TestOnlyALoneFounderStopsForAnotherClustersInvitation(t *testing.T) {
 	l.boot(1, nil, "alone")
 	l.boot(2, []string{"a"}, "a", "b")
 	for _, address := range []string{"alone", "a", "b"} {
-		l.nodes[address].Receive(greeting(wire.Greeting_WELCOME, "stranger", &wire.News{Cluster: l.cluster(address) + 1}))
+		l.nodes[address].Receive(greeting(wire.Greeting_WELCOME, "stranger", &wire.Gossip{Cluster: l.cluster(address) + 1}))
 		require.Equal(t, address == "alone", l.nodes[address] == nil, address)
 	}
 }
 
-func greeting(kind wire.Greeting_Kind, from string, news *wire.News) []byte {
-	body, _ := (&wire.Greeting{Kind: kind, From: &record.Member{PeerAddress: from}, Dialed: from, News: news}).MarshalVT()
+func greeting(kind wire.Greeting_Kind, from string, news *wire.Gossip) []byte {
+	body, _ := (&wire.Greeting{Kind: kind, From: &record.Member{PeerAddress: from}, Dialed: from, Gossip: news}).MarshalVT()
 	return append([]byte{GreetingFrame}, body...)
 }
 
@@ -117,14 +117,14 @@ func TestABlankNodeDoesNotHoardStrangers(t *testing.T) {
 	require.Less(t, len(g.met)+len(g.answered), 2000)
 	l.Advance(2 * blankFor)
 	l.boot(2, []string{"a", "b"}, "b")
-	require.Len(t, g.Copy.Map().Members, 2)
+	require.Len(t, g.Cache.Map().Members, 2)
 }
 
 func FuzzGreetings(f *testing.F) {
 	f.Add(greeting(wire.Greeting_HELLO, "b", nil), greeting(wire.Greeting_BLANK, "b", nil))
-	f.Add(greeting(wire.Greeting_WELCOME, "b", &wire.News{Changes: []*record.Change{founding()}}), greeting(wire.Greeting_HELLO, "c", nil))
+	f.Add(greeting(wire.Greeting_WELCOME, "b", &wire.Gossip{Changes: []*record.Change{founding()}}), greeting(wire.Greeting_HELLO, "c", nil))
 	for _, changes := range malformed() {
-		f.Add(greeting(wire.Greeting_WELCOME, "b", &wire.News{Changes: changes}), []byte{GreetingFrame})
+		f.Add(greeting(wire.Greeting_WELCOME, "b", &wire.Gossip{Changes: changes}), []byte{GreetingFrame})
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		const self = "kestrel-1:7400"
@@ -136,7 +136,7 @@ func FuzzGreetings(f *testing.F) {
 			}
 			l.Advance(helloEvery)
 		}
-		if m := openCopy(t, l.nodes[self].Copy.fs, &l.Manual).Map(); m.Version() > 0 {
+		if m := openCopy(t, l.nodes[self].Cache.fs, &l.Manual).Map(); m.Version() > 0 {
 			requireUsable(t, m)
 		}
 	})

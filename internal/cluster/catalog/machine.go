@@ -18,19 +18,19 @@ const (
 	tableChange = store.Ordered | 1 // version
 )
 
-// Machine is the catalog's replicated state. The key of each of its responses is
+// StateMachine is the catalog's replicated state. The key of each of its responses is
 // the version that a node needs in order to have seen the outcome.
-type Machine struct {
-	config  MachineConfig
+type StateMachine struct {
+	config  StateMachineConfig
 	rows    *store.Store
 	current *Map
-	seat    replica.Seat
+	seat    replica.Env
 	// arranger is nil on a follower.
 	arranger *arranger
 }
 
-// MachineConfig is what a Machine is handed.
-type MachineConfig struct {
+// StateMachineConfig is what a Machine is handed.
+type StateMachineConfig struct {
 	// Founding has the first changes. They are not logged: every replica is created from them.
 	Founding []*record.Change
 	// Changed hears of each new version.
@@ -41,8 +41,8 @@ type MachineConfig struct {
 	ReplaceSilent bool
 }
 
-// OpenMachine returns the catalog in a seat's store.
-func OpenMachine(seat replica.Seat, config MachineConfig) *Machine {
+// OpenStateMachine returns the catalog in a seat's store.
+func OpenStateMachine(seat replica.Env, config StateMachineConfig) *StateMachine {
 	changes := slices.Clone(config.Founding)
 	seat.Store().Scan([]byte{tableChange}, []byte{tableChange, 0xFF}, func(_, value []byte) bool {
 		change := new(record.Change)
@@ -50,7 +50,7 @@ func OpenMachine(seat replica.Seat, config MachineConfig) *Machine {
 		changes = append(changes, change)
 		return true
 	})
-	m := &Machine{seat: seat, rows: seat.Store(), current: new(Map).With(changes...), config: config}
+	m := &StateMachine{seat: seat, rows: seat.Store(), current: new(Map).With(changes...), config: config}
 	config.Changed(m.current)
 	return m
 }
@@ -61,8 +61,8 @@ func decode(value []byte, into interface{ UnmarshalVT([]byte) error }) {
 	}
 }
 
-// Apply implements replica.Machine.
-func (m *Machine) Apply(at replica.Stamp, commands [][]byte, replies []replica.Reply) {
+// Apply implements replica.StateMachine.
+func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []replica.Reply) {
 	for i, command := range commands {
 		var cmd record.CatalogCommand
 		var response *api.Response
@@ -85,31 +85,31 @@ func (m *Machine) Apply(at replica.Stamp, commands [][]byte, replies []replica.R
 		if len(replies) > 0 {
 			reply := &wire.Reply{Response: response}
 			if response.GetDeployment() != nil {
-				reply.Receipt = &record.Receipt{Fence: m.current.fenceFor(m.current.processesIn(cmd.Deploy, cmd.Delete))}
+				reply.Receipt = &record.Receipt{Rollout: m.current.fenceFor(m.current.processesIn(cmd.Deploy, cmd.Delete))}
 			}
 			replies[i](reply)
 		}
 	}
 }
 
-// Query implements replica.Machine. The only question is the version.
-func (m *Machine) Query(_ *wire.Call, reply replica.Reply) {
+// Query implements replica.StateMachine. The only question is the version.
+func (m *StateMachine) Query(_ *wire.Call, reply replica.Reply) {
 	reply(&wire.Reply{Response: &api.Response{Key: m.current.Version()}})
 }
 
-// Lead implements replica.Machine.
-func (m *Machine) Lead() {
+// Lead implements replica.StateMachine.
+func (m *StateMachine) Lead() {
 	m.arranger = newArranger(m)
 	m.arranger.run()
 }
 
-// Follow implements replica.Machine.
-func (m *Machine) Follow() { m.arranger = nil }
+// Follow implements replica.StateMachine.
+func (m *StateMachine) Follow() { m.arranger = nil }
 
-// Seal implements replica.Machine. All of the catalog is in its rows.
-func (m *Machine) Seal() {}
+// Seal implements replica.StateMachine. All of the catalog is in its rows.
+func (m *StateMachine) Seal() {}
 
-func (m *Machine) commit(change *record.Change) {
+func (m *StateMachine) commit(change *record.Change) {
 	m.current = m.current.With(change)
 	value, _ := change.MarshalVT()
 	m.rows.Insert(binary.BigEndian.AppendUint64([]byte{tableChange}, m.current.Version()), value)
@@ -117,7 +117,7 @@ func (m *Machine) commit(change *record.Change) {
 }
 
 // changeResources deploys, deletes or begins a backup, once for each request id.
-func (m *Machine) changeResources(cmd *record.CatalogCommand, now int64) *api.Response {
+func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *api.Response {
 	answerKey := append([]byte{tableAnswer}, cmd.RequestId...)
 	answer := new(record.DeployAnswer)
 	if row := m.rows.Get(answerKey); row != nil {
@@ -145,7 +145,7 @@ func (m *Machine) changeResources(cmd *record.CatalogCommand, now int64) *api.Re
 }
 
 // delete returns nil if there is no such resource.
-func (m *Machine) delete(key uint64, now int64) *api.Deployment {
+func (m *StateMachine) delete(key uint64, now int64) *api.Deployment {
 	r := m.current.Resource(key)
 	if isFile := r != nil && r.Decision == nil; !isFile && m.current.Definition(key) == nil || m.current.Deleted(key) {
 		return nil
@@ -156,7 +156,7 @@ func (m *Machine) delete(key uint64, now int64) *api.Deployment {
 
 // addVersions gives everything in a deployment a new version, unless none of it
 // differs from its latest. So what is deployed together can be bound together.
-func (m *Machine) addVersions(sources []*record.Source, now int64) *api.Deployment {
+func (m *StateMachine) addVersions(sources []*record.Source, now int64) *api.Deployment {
 	deployment, changed := new(api.Deployment), slices.ContainsFunc(sources, m.current.differsFrom)
 	lastKey := uint64(len(m.current.definitions))
 	for _, source := range sources {

@@ -18,9 +18,9 @@ func founding() *record.Change { return Found(7, founders(3, 1, layouts["no zone
 
 // A catalog is a machine on a store of its own. It needs no more of a seat than that.
 type catalog struct {
-	replica.Seat
+	replica.Env
 	rows    *store.Store
-	machine *Machine
+	machine *StateMachine
 	*Map
 }
 
@@ -35,10 +35,10 @@ func newCatalog(t *testing.T) *catalog {
 	return c
 }
 
-func (c *catalog) Behaviour() uint32 { return c.Map.Behaviour }
+func (c *catalog) ClusterVersion() uint32 { return c.Map.ClusterVersion }
 
 func (c *catalog) reopen() {
-	c.machine = OpenMachine(c, MachineConfig{Founding: []*record.Change{founding()}, Changed: func(m *Map) { c.Map = m }})
+	c.machine = OpenStateMachine(c, StateMachineConfig{Founding: []*record.Change{founding()}, Changed: func(m *Map) { c.Map = m }})
 }
 
 func (c *catalog) apply(cmd *record.CatalogCommand) (response *api.Response) {

@@ -22,9 +22,9 @@ type Map struct {
 	// Cluster is the cluster's id. That is also the salt of its slots, unless it was restored.
 	Cluster uint64
 	Salt    keys.Salt
-	// Behaviour is the latest that all nodes know, and LastBackup the id of the latest begun.
-	Behaviour  uint32
-	LastBackup uint64
+	// ClusterVersion is the latest that all nodes know, and LastBackup the id of the latest begun.
+	ClusterVersion uint32
+	LastBackup     uint64
 	// Members are in order of id, from 1, and Shards in order of slot.
 	Members []*record.Member
 	Shards  []*record.Placement
@@ -88,7 +88,7 @@ func (m *Map) apply(c *record.Change) {
 		m.found(c)
 	}
 	m.applyMoves(c)
-	m.Behaviour = max(m.Behaviour, c.Behaviour)
+	m.ClusterVersion = max(m.ClusterVersion, c.ClusterVersion)
 	for _, member := range c.Members {
 		if m.Member(member.Id) != nil {
 			m.Members[member.Id-1] = member

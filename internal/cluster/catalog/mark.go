@@ -99,13 +99,13 @@ func (m *marks) raise(version uint64) error {
 }
 
 // proven reports whether a mark shows that the copy has all that it ever had.
-func (c *Copy) proven() bool {
+func (c *LocalCache) proven() bool {
 	m, found := c.Map(), c.marks.found
 	return found.cluster == m.Cluster && found.version <= m.Version()
 }
 
 // vouch begins the marks anew, once the copy is known to have all that it owes.
-func (c *Copy) vouch() {
+func (c *LocalCache) vouch() {
 	m := c.Map()
 	c.disk.Post(func() {
 		c.marks.kept = mark{m.Cluster, m.Version()}

@@ -65,21 +65,21 @@ func (m *Map) Listing(self *record.Member) *record.Member {
 func sharedBehaviour(members []*record.Member) (shared uint32) {
 	first := true
 	for _, member := range members {
-		if !member.Gone && (first || member.Behaviour < shared) {
-			shared, first = member.Behaviour, false
+		if !member.Gone && (first || member.ClusterVersion < shared) {
+			shared, first = member.ClusterVersion, false
 		}
 	}
 	return shared
 }
 
-func (m *Machine) join(node *record.Member) *api.Response {
-	if node.Behaviour < m.current.Behaviour {
-		return api.Failure(api.Code_INVALID_STATE, "the node does not know behaviour %d: run a newer build", m.current.Behaviour)
+func (m *StateMachine) join(node *record.Member) *api.Response {
+	if node.ClusterVersion < m.current.ClusterVersion {
+		return api.Failure(api.Code_INVALID_STATE, "the node does not know behaviour %d: run a newer build", m.current.ClusterVersion)
 	}
 	return m.list(m.current.Listing(node))
 }
 
-func (m *Machine) list(member *record.Member) *api.Response {
+func (m *StateMachine) list(member *record.Member) *api.Response {
 	if !proto.Equal(member, m.current.Member(member.Id)) {
 		m.commit(&record.Change{Members: []*record.Member{member}})
 		m.raiseBehaviour()
@@ -91,14 +91,14 @@ func (m *Machine) list(member *record.Member) *api.Response {
 }
 
 // raiseBehaviour switches the cluster to the latest behaviour that all its members know.
-func (m *Machine) raiseBehaviour() {
-	if shared := sharedBehaviour(m.current.Members); shared > m.current.Behaviour {
-		m.commit(&record.Change{Behaviour: shared})
+func (m *StateMachine) raiseBehaviour() {
+	if shared := sharedBehaviour(m.current.Members); shared > m.current.ClusterVersion {
+		m.commit(&record.Change{ClusterVersion: shared})
 	}
 }
 
 // amend changes what the catalog says of a node.
-func (m *Machine) amend(id uint64, change func(*record.Member)) *api.Response {
+func (m *StateMachine) amend(id uint64, change func(*record.Member)) *api.Response {
 	if m.current.Member(id) == nil {
 		return api.Failure(api.Code_NOT_FOUND, "there is no node %d: millrace status lists them", id)
 	}
@@ -107,7 +107,7 @@ func (m *Machine) amend(id uint64, change func(*record.Member)) *api.Response {
 	return m.list(member)
 }
 
-func (m *Machine) drain(op *api.Drain) *api.Response {
+func (m *StateMachine) drain(op *api.Drain) *api.Response {
 	others := slices.DeleteFunc(m.current.active(), func(member *record.Member) bool { return member.Id == op.Node })
 	// A move under way may be giving a group more replicas, and no group ever gets fewer.
 	needed := 0

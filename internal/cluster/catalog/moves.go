@@ -64,13 +64,13 @@ func (m *Map) Move(id uint64) *record.Move {
 	return nil
 }
 
-// Heirs returns the groups that are to take a group's place, in order of slot.
-func (m *Map) Heirs(group uint64) []*record.Placement { return m.MoveOf(group).GetTo() }
+// Successors returns the groups that are to take a group's place, in order of slot.
+func (m *Map) Successors(group uint64) []*record.Placement { return m.MoveOf(group).GetTo() }
 
 // Span returns the slots around one that are sure to have the same owner, however far a move has got.
 func (m *Map) Span(slot uint32) keys.Range {
 	owner := m.Owner(slot)
-	for _, heir := range m.Heirs(owner.Id) {
+	for _, heir := range m.Successors(owner.Id) {
 		if slot <= heir.LastSlot {
 			return Slots(heir)
 		}

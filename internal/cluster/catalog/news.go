@@ -20,21 +20,21 @@ const (
 	catalogPatience = 3 * time.Second
 )
 
-// NewsroomConfig is what a Newsroom is handed.
-type NewsroomConfig struct {
-	Self    uint64
-	Runtime loop.Runtime
-	Loop    loop.Loop
-	Mesh    *mesh.Mesh
-	Router  *router.Router
-	Copy    *Copy
-	Greeter *Greeter
+// GossipConfig is what a Newsroom is handed.
+type GossipConfig struct {
+	Self      uint64
+	Runtime   loop.Runtime
+	Loop      loop.Loop
+	Mesh      *mesh.Mesh
+	Router    *router.Router
+	Cache     *LocalCache
+	Bootstrap *Bootstrap
 }
 
-// A Newsroom keeps a member's copy up to date, and its neighbours'. Nodes tell each
+// A Gossip keeps a member's copy up to date, and its neighbours'. Nodes tell each
 // other their versions, and whoever has more sends the difference.
-type Newsroom struct {
-	NewsroomConfig
+type Gossip struct {
+	GossipConfig
 	// has is the latest version that each node has said it has on disk.
 	has map[uint64]uint64
 	// sources have sent changes, and are told when those are saved.
@@ -56,71 +56,71 @@ type versionWait struct {
 	done     func(lacking []uint64)
 }
 
-// NewNewsroom starts the gossip.
-func NewNewsroom(config NewsroomConfig) *Newsroom {
-	n := &Newsroom{NewsroomConfig: config, has: map[uint64]uint64{}}
-	mesh.Handle(n.Mesh, mesh.News, n.receive)
-	n.Copy.Watch(n.saved)
+// NewGossip starts the gossip.
+func NewGossip(config GossipConfig) *Gossip {
+	n := &Gossip{GossipConfig: config, has: map[uint64]uint64{}}
+	mesh.Handle(n.Mesh, mesh.Gossip, n.receive)
+	n.Cache.Watch(n.saved)
 	loop.Every(n.Loop, gossipEvery, n.gossip)
 	return n
 }
 
-func (n *Newsroom) tell(node uint64, haste mesh.Haste, wantReply bool) {
+func (n *Gossip) tell(node uint64, haste mesh.Priority, wantReply bool) {
 	if node != n.Self {
-		news := n.Copy.heading()
+		news := n.Cache.heading()
 		news.WantReply = wantReply
-		n.Mesh.Send(node, mesh.News, haste, news)
+		n.Mesh.Send(node, mesh.Gossip, haste, news)
 	}
 }
 
 // Ask has a node send the changes that it has and this one lacks.
-func (n *Newsroom) Ask(node uint64) { n.tell(node, mesh.Soon, false) }
+func (n *Gossip) Ask(node uint64) { n.tell(node, mesh.Batched, false) }
 
-func (n *Newsroom) gossip() {
-	m := n.Copy.Map()
+func (n *Gossip) gossip() {
+	m := n.Cache.Map()
 	for _, node := range m.Neighbours(n.Self) {
-		n.tell(node, mesh.Later, false)
+		n.tell(node, mesh.Piggyback, false)
 		if n.Mesh.Suspect(node) {
-			n.Greeter.Invite(m.Member(node).PeerAddress)
+			n.Bootstrap.Invite(m.Member(node).PeerAddress)
 		}
 	}
 	for _, member := range m.goneBefore(n.Self) {
 		if !member.Draining {
-			n.Greeter.Invite(member.PeerAddress)
+			n.Bootstrap.Invite(member.PeerAddress)
 		}
 	}
 }
 
-func (n *Newsroom) receive(from uint64, news *wire.News) {
-	if !n.Greeter.mayTake(n.Copy.Map().Member(from).GetPeerAddress(), news) {
+func (n *Gossip) receive(from uint64, news *wire.Gossip) {
+	if !n.Bootstrap.mayTake(n.Cache.Map().Member(from).GetPeerAddress(), news) {
 		return
 	}
 	n.has[from] = news.Version
 	n.witness(from, news)
-	switch mine := n.Copy.Map().Version(); {
+	switch mine := n.Cache.Map().Version(); {
 	case len(news.Changes) > 0:
 		if news.After+uint64(len(news.Changes)) > mine && !slices.Contains(n.sources, from) {
 			n.sources = append(n.sources, from)
 		}
-		n.Copy.take(news)
+		n.Cache.take(news)
 	case news.Version < mine:
-		n.Mesh.Send(from, mesh.News, mesh.Now, n.Copy.news(news.Version))
+		n.Mesh.Send(from, mesh.Gossip, mesh.Immediate, n.Cache.news(news.Version))
 	case news.Version > mine || news.WantReply:
-		n.tell(from, mesh.Now, false)
+		n.tell(from, mesh.Immediate, false)
 	}
 	n.review()
 }
 
-func (n *Newsroom) saved() {
-	for _, node := range append(n.sources, n.Copy.Map().Neighbours(n.Self)...) {
-		n.tell(node, mesh.Now, false)
+func (n *Gossip) saved() {
+	for _, node := range append(n.sources, n.Cache.Map().Neighbours(n.Self)...) {
+		n.tell(node, mesh.Immediate, false)
 	}
 	n.sources = nil
 	n.review()
 }
 
 // await calls done once the nodes have a version, or with those that lack it at the deadline.
-func (n *Newsroom) await(version uint64, nodes []uint64, patience time.Duration, done func(lacking []uint64)) {
+func (n *Gossip) await(version uint64, nodes []uint64, patience time.Duration, done func(lacking []uint64)) {
 	w := &versionWait{version, nodes, n.Runtime.Now() + patience, done}
 	n.waits = append(n.waits, w)
 	var ask func()
@@ -129,19 +129,19 @@ func (n *Newsroom) await(version uint64, nodes []uint64, patience time.Duration,
 			return
 		}
 		asked := w.nodes
-		if m := n.Copy.Map(); m.Version() < version {
+		if m := n.Cache.Map(); m.Version() < version {
 			asked = append(m.Neighbours(n.Self), m.Catalog.Replicas...)
 		}
 		for _, node := range asked {
-			n.tell(node, mesh.Now, true)
+			n.tell(node, mesh.Immediate, true)
 		}
 		n.Loop.After(askEvery, ask)
 	}
 	ask()
 }
 
-func (n *Newsroom) review() {
-	n.has[n.Self] = n.Copy.Map().Version()
+func (n *Gossip) review() {
+	n.has[n.Self] = n.Cache.Map().Version()
 	var ended []*versionWait
 	n.waits = slices.DeleteFunc(n.waits, func(w *versionWait) bool {
 		// Late news does not count, even if this node was paused; see Settle.
@@ -161,10 +161,10 @@ func (n *Newsroom) review() {
 
 // Announce brings a version to every node, and names those not reached in time, or without a witness.
 // It does not wait for those that are gone, nor for those of the catalog's members that this node's copy lacks.
-func (n *Newsroom) Announce(version uint64, members []uint64, done func(unreached []uint64)) {
+func (n *Gossip) Announce(version uint64, members []uint64, done func(unreached []uint64)) {
 	began := n.Runtime.Now()
 	n.await(version, []uint64{n.Self}, AnnounceFor, func([]uint64) {
-		m := n.Copy.Map()
+		m := n.Cache.Map()
 		var everyone []uint64
 		away := slices.DeleteFunc(members, func(id uint64) bool { return m.Member(id) != nil })
 		for _, member := range m.Members {
@@ -182,31 +182,31 @@ func (n *Newsroom) Announce(version uint64, members []uint64, done func(unreache
 	})
 }
 
-// Canvass is how a group's only replica checks its disk, which may be from before the group moved
+// PollMembers is how a group's only replica checks its disk, which may be from before the group moved
 // to more nodes. It asks the members that may have a later version than this node, and returns them.
 // The replica must wait while there are any, and while the copy may be from before any joined.
-func (n *Newsroom) Canvass() (unsure []uint64, mustWait bool) {
-	m := n.Copy.Map()
+func (n *Gossip) PollMembers() (unsure []uint64, mustWait bool) {
+	m := n.Cache.Map()
 	for _, member := range m.Members {
 		version, heard := n.has[member.Id]
 		if member.Id != n.Self && (version > m.Version() || !heard && !member.Gone) {
 			unsure = append(unsure, member.Id)
-			n.tell(member.Id, mesh.Soon, true)
+			n.tell(member.Id, mesh.Batched, true)
 		}
 	}
-	mayHaveMembers := len(m.Members) == 1 && n.Greeter.Listening()
-	return unsure, len(unsure) > 0 || n.Greeter.latestCatalog > m.Catalog.Id || mayHaveMembers
+	mayHaveMembers := len(m.Members) == 1 && n.Bootstrap.Listening()
+	return unsure, len(unsure) > 0 || n.Bootstrap.latestCatalog > m.Catalog.Id || mayHaveMembers
 }
 
 // Refresh makes the copy as new as the catalog is now, and says whether it could.
-func (n *Newsroom) Refresh(done func(ok bool)) {
+func (n *Gossip) Refresh(done func(ok bool)) {
 	if n.next = append(n.next, done); n.refreshing {
 		return
 	}
 	n.refresh()
 }
 
-func (n *Newsroom) refresh() {
+func (n *Gossip) refresh() {
 	waiting := n.next
 	n.refreshing, n.next = true, nil
 	finish := func(ok bool) {

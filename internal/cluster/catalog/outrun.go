@@ -26,8 +26,8 @@ import (
 
 // invitedElsewhere reports whether an invitation shows that the node founded its cluster in
 // place of one that it already belonged to.
-func (g *Greeter) invitedElsewhere(news *wire.News) bool {
-	m := g.Copy.Map()
+func (g *Bootstrap) invitedElsewhere(news *wire.Gossip) bool {
+	m := g.Cache.Map()
 	if !g.member() || !g.needsNoOther() || m.Restored() != nil || news.GetVersion() > 0 {
 		return false
 	}
@@ -37,8 +37,8 @@ func (g *Greeter) invitedElsewhere(news *wire.News) bool {
 
 // mayTake looks at news from a member, and reports whether the node may act on it. It stops a
 // node that has gone on with a catalog that had ended.
-func (g *Greeter) mayTake(from string, news *wire.News) bool {
-	m := g.Copy.Map()
+func (g *Bootstrap) mayTake(from string, news *wire.Gossip) bool {
+	m := g.Cache.Map()
 	g.latestCatalog = max(g.latestCatalog, news.GetCatalog())
 	if !g.HoldsCatalogAlone() || news.GetCatalog() <= m.Catalog.Id {
 		return true
@@ -46,22 +46,22 @@ func (g *Greeter) mayTake(from string, news *wire.News) bool {
 	run := g.Self.LoneRun
 	switch {
 	case g.WentOn(m.Catalog.Id):
-		g.Outrun(from)
+		g.SplitBrain(from)
 	case run == 0:
 		return true
 	case news.LoneRun != run:
-		g.send(from, wire.Greeting_HELLO, from, &wire.News{Version: m.Version(), Cluster: m.Cluster})
+		g.send(from, wire.Greeting_HELLO, from, &wire.Gossip{Version: m.Version(), Cluster: m.Cluster})
 	case news.LoneRunListed:
 		return true
 	default:
-		g.Outrun(from)
+		g.SplitBrain(from)
 	}
 	return false
 }
 
 // HoldsCatalogAlone reports whether the node's copy has it as the catalog's only replica, with no move planned.
-func (g *Greeter) HoldsCatalogAlone() bool {
-	m := g.Copy.Map()
+func (g *Bootstrap) HoldsCatalogAlone() bool {
+	m := g.Cache.Map()
 	if !g.member() || m.MoveOf(m.Catalog.Id) != nil {
 		return false
 	}
@@ -81,7 +81,7 @@ func (m *Map) everListed(loneRun uint64) bool {
 }
 
 // take passes over the changes of a node whose catalog has ended. Any that are new here are its own.
-func (c *Copy) take(news *wire.News) {
+func (c *LocalCache) take(news *wire.Gossip) {
 	if news.GetCatalog() >= c.Map().Catalog.GetId() {
 		c.Add(news.GetAfter(), news.GetChanges())
 	}

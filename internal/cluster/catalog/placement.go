@@ -24,7 +24,7 @@ func Found(cluster uint64, founders []*record.Member) *record.Change {
 		m.Id = uint64(i + 1)
 	}
 
-	change := &record.Change{Cluster: cluster, Members: founders, Behaviour: sharedBehaviour(founders)}
+	change := &record.Change{Cluster: cluster, Members: founders, ClusterVersion: sharedBehaviour(founders)}
 	cells, p, perNode := deal(founders), newPlacer(founders), shardsPerNode(founders)
 	teams := p.teams(cells, func(uint64) []*record.Member { return nil })
 	var everyCell []*record.Member

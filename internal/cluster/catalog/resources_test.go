@@ -72,7 +72,7 @@ func TestRelaysFollowFromWhatIsDeployed(t *testing.T) {
 			p.Definition = &api.Definition{ProcessId: fmt.Sprint("p", n)}
 		}
 		c.deployResources("r", &record.Source{Xml: []byte(name), Processes: test.processes})
-		require.Equal(t, test.want, c.Relays(), name)
+		require.Equal(t, test.want, c.BarrierPaths(), name)
 	}
 }
 

@@ -28,7 +28,7 @@ func Refound(first *record.Change, name string, old *Map, parts []keys.Range) {
 func (m *Map) Legacy() (changes []*record.Change) {
 	for _, c := range m.Changes[1:] {
 		c = proto.CloneOf(c)
-		c.Members, c.Moves, c.Finished, c.Abandoned, c.Backup, c.Behaviour = nil, nil, nil, nil, false, 0
+		c.Members, c.Moves, c.Finished, c.Abandoned, c.Backup, c.ClusterVersion = nil, nil, nil, nil, false, 0
 		changes = append(changes, c)
 	}
 	return changes

@@ -29,25 +29,25 @@ type settling struct {
 }
 
 // Settle calls done once the node may trust its copy.
-func (n *Newsroom) Settle(done func()) {
+func (n *Gossip) Settle(done func()) {
 	n.settling = settling{done: done, nonce: n.Mesh.Boot | 1, answers: map[uint64]uint64{}}
 	n.askCatalog()
 	// By then, a deployment that this node confirmed before it stopped takes no more witnesses.
 	n.Loop.After(max(catalogPatience, AnnounceFor), n.settleWithoutCatalog)
 }
 
-func (n *Newsroom) settle() {
+func (n *Gossip) settle() {
 	if done := n.settling.done; done != nil {
 		n.settling = settling{}
-		n.Copy.vouch()
+		n.Cache.vouch()
 		done()
 	}
 }
 
-func (n *Newsroom) askCatalog() {
-	m := n.Copy.Map()
+func (n *Gossip) askCatalog() {
+	m := n.Cache.Map()
 	for _, node := range append(m.Neighbours(n.Self), m.Catalog.Replicas...) {
-		n.tell(node, mesh.Now, true)
+		n.tell(node, mesh.Immediate, true)
 	}
 	n.Refresh(func(ok bool) {
 		if ok {
@@ -58,11 +58,11 @@ func (n *Newsroom) askCatalog() {
 	})
 }
 
-func (n *Newsroom) settleWithoutCatalog() {
-	if n.Copy.proven() {
+func (n *Gossip) settleWithoutCatalog() {
+	if n.Cache.proven() {
 		n.settle()
 	}
-	s, m := &n.settling, n.Copy.Map()
+	s, m := &n.settling, n.Cache.Map()
 	if s.done == nil {
 		return
 	}
@@ -75,9 +75,9 @@ func (n *Newsroom) settleWithoutCatalog() {
 		return node == n.Self || answered && version <= m.Version()
 	})
 	for _, node := range unsure {
-		news := n.Copy.heading()
+		news := n.Cache.heading()
 		news.Nonce = s.nonce
-		n.Mesh.Send(node, mesh.News, mesh.Now, news)
+		n.Mesh.Send(node, mesh.Gossip, mesh.Immediate, news)
 	}
 	shards = slices.DeleteFunc(shards, func(p *record.Placement) bool {
 		return slices.ContainsFunc(p.Replicas, func(node uint64) bool { return slices.Contains(unsure, node) })
@@ -88,7 +88,7 @@ func (n *Newsroom) settleWithoutCatalog() {
 }
 
 // settleUnlessEnded reads nothing from a shard. One that has ended does not answer even that.
-func (n *Newsroom) settleUnlessEnded(shard uint64) {
+func (n *Gossip) settleUnlessEnded(shard uint64) {
 	s := &n.settling
 	s.checking, s.checks = true, s.checks+1
 	n.Router.Send(&router.Request{
@@ -103,11 +103,11 @@ func (n *Newsroom) settleUnlessEnded(shard uint64) {
 
 // witness answers a node that is settling, or takes such an answer. Any other news may be
 // from before the asker started.
-func (n *Newsroom) witness(from uint64, news *wire.News) {
+func (n *Gossip) witness(from uint64, news *wire.Gossip) {
 	if news.Nonce != 0 {
-		answer := n.Copy.heading()
+		answer := n.Cache.heading()
 		answer.Echo = news.Nonce
-		n.Mesh.Send(from, mesh.News, mesh.Now, answer)
+		n.Mesh.Send(from, mesh.Gossip, mesh.Immediate, answer)
 	}
 	if s := &n.settling; s.done != nil && news.Echo == s.nonce {
 		s.answers[from] = news.Version

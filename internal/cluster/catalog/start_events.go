@@ -18,7 +18,7 @@ func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 // StartEvents returns the start events that the shard of some slots must have: those of every
 // message name, and those of the signal names in its slots.
 func (m *Map) StartEvents(slots keys.Range) *record.StartEvents {
-	all := &record.StartEvents{CatalogVersion: m.startEventsVersion, Relays: m.relays}
+	all := &record.StartEvents{CatalogVersion: m.startEventsVersion, BarrierPaths: m.relays}
 	for _, name := range slices.Sorted(maps.Keys(m.byMessage)) {
 		all.Events = append(all.Events, &record.StartEvent{Name: name, Definitions: m.byMessage[name], Caught: m.caught[name]})
 	}
@@ -35,13 +35,13 @@ func (m *Map) StartEvents(slots keys.Range) *record.StartEvents {
 //
 // All versions of the processes count, not only the last two. An earlier change that dropped a
 // start event may never have been acknowledged, so some shard may still have that event.
-func (m *Map) fenceFor(processIDs []string) *record.Fence {
-	fence := &record.Fence{CatalogVersion: m.startEventsVersion}
+func (m *Map) fenceFor(processIDs []string) *record.Rollout {
+	fence := &record.Rollout{CatalogVersion: m.startEventsVersion}
 	for _, id := range processIDs {
 		for _, d := range m.versions[id] {
 			catchesStartingName := slices.ContainsFunc(d.MessageCatches, func(name string) bool { return m.everStarting[name] })
 			if len(d.MessageStarts) > 0 || catchesStartingName {
-				return &record.Fence{CatalogVersion: m.startEventsVersion, AllSlots: true}
+				return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
 			}
 			for _, name := range d.SignalStarts {
 				fence.Slots = append(fence.Slots, keys.SlotOf(m.Salt, name))

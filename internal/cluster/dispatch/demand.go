@@ -69,7 +69,7 @@ func (d *Dispatcher) tell() {
 	}
 	d.untold, d.toldAt, d.urgent = d.untold[:0], now, false
 	for _, node := range d.Map().Neighbours(d.Self) {
-		d.Mesh.Send(node, mesh.Demand, mesh.Soon, demand)
+		d.Mesh.Send(node, mesh.Demand, mesh.Batched, demand)
 	}
 }
 
@@ -116,12 +116,12 @@ func (d *Dispatcher) sendTip(m *market, shard, node uint64) {
 		others := d.Map().Neighbours(d.Self)
 		to = others[m.turn/max(1, len(m.workers))%len(others)]
 	}
-	d.Mesh.Send(to, mesh.Supply, mesh.Soon, &wire.Supply{JobType: m.jobType, Shard: shard, Node: node})
+	d.Mesh.Send(to, mesh.Supply, mesh.Batched, &wire.Supply{JobType: m.jobType, Shard: shard, Node: node})
 }
 
 func (d *Dispatcher) hearSupply(_ uint64, s *wire.Supply) {
 	if s.Node != d.Self {
-		d.Mesh.Send(s.Node, mesh.Supply, mesh.Soon, s)
+		d.Mesh.Send(s.Node, mesh.Supply, mesh.Batched, s)
 	} else if m := d.markets[s.JobType]; m != nil && d.Map().Placement(s.Shard) != nil {
 		d.tip(m, s.Shard)
 	}

@@ -24,7 +24,7 @@ type Cluster struct {
 	CatalogGroup    uint64   `json:"catalogGroup" doc:"The id under which they hold them, as if it were a shard's."`
 	Moves           []Move   `json:"moves"`
 	Settled         bool     `json:"settled" doc:"No move is under way, and none is called for."`
-	Behaviour       uint32   `json:"behaviour,omitempty" doc:"The one that the shards switch to: the latest that all nodes know."`
+	ClusterVersion  uint32   `json:"clusterVersion,omitempty" doc:"The one that the shards switch to: the latest that all nodes know."`
 }
 
 // A Move is a shard's splitting or moving, after which the new shards have its keys.
@@ -36,17 +36,17 @@ type Move struct {
 
 // A Node is a member of the cluster.
 type Node struct {
-	ID          uint64 `json:"id"`
-	Address     string `json:"address" doc:"Where it serves HTTP."`
-	GRPCAddress string `json:"grpcAddress"`
-	PeerAddress string `json:"peerAddress"`
-	State       string `json:"state" doc:"READY, RECOVERING or UNREACHABLE."`
-	Detail      string `json:"detail,omitempty" doc:"Why it is not ready."`
-	Machine     string `json:"machine"`
-	Zone        string `json:"zone,omitempty"`
-	Draining    bool   `json:"draining,omitempty" doc:"An operator has said that it is to hold no replicas."`
-	Gone        bool   `json:"gone,omitempty" doc:"It has been silent for so long that its replicas are made again on others."`
-	Behaviour   uint32 `json:"behaviour,omitempty" doc:"The latest that it can and may run."`
+	ID             uint64 `json:"id"`
+	Address        string `json:"address" doc:"Where it serves HTTP."`
+	GRPCAddress    string `json:"grpcAddress"`
+	PeerAddress    string `json:"peerAddress"`
+	State          string `json:"state" doc:"READY, RECOVERING or UNREACHABLE."`
+	Detail         string `json:"detail,omitempty" doc:"Why it is not ready."`
+	Machine        string `json:"machine"`
+	Zone           string `json:"zone,omitempty"`
+	Draining       bool   `json:"draining,omitempty" doc:"An operator has said that it is to hold no replicas."`
+	Gone           bool   `json:"gone,omitempty" doc:"It has been silent for so long that its replicas are made again on others."`
+	ClusterVersion uint32 `json:"clusterVersion,omitempty" doc:"The latest that it can and may run."`
 
 	Activity Activity `json:"activity,omitzero" doc:"Left out while it is unreachable."`
 }
@@ -85,9 +85,9 @@ func clusterOf(resp *api.Response) Cluster {
 	return Cluster{
 		ID: c.GetId(), Self: c.GetSelf(), CatalogReplicas: ids(c.GetCatalogReplicas()), Shards: list(c.GetShards(), shardOf),
 		Nodes: list(c.GetNodes(), func(n *api.Node) Node {
-			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.Behaviour, activityOf(n.Activity)}
+			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.ClusterVersion, activityOf(n.Activity)}
 		}),
-		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), Behaviour: c.GetBehaviour(),
+		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), ClusterVersion: c.GetClusterVersion(),
 		Moves: list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
 	}
 }

@@ -67,19 +67,19 @@ func (s *System) gauges(kind Kind) []*gauge {
 	}
 }
 
-// Beat implements Runtime.
-func (s *System) Beat() time.Duration {
+// BatchInterval implements Runtime.
+func (s *System) BatchInterval() time.Duration {
 	return shortBeat + time.Duration(max(s.working.beat.Load(), s.applying.beat.Load()))
 }
 
-// Breathe implements Runtime. Go would let a goroutine keep its thread for 10 ms, at
+// Yield implements Runtime. Go would let a goroutine keep its thread for 10 ms, at
 // each of a request's several hops.
-func (*System) Breathe() { runtime.Gosched() }
+func (*System) Yield() { runtime.Gosched() }
 
-// Yield is for bulk work to call every millisecond or so. It waits a little while
+// YieldToLoops is for bulk work to call every millisecond or so. It waits a little while
 // the loops need every core. The kernel would give such work an equal share, and a
 // fifth of a second of that shows in every request's latency.
-func (s *System) Yield() {
+func (s *System) YieldToLoops() {
 	for step := 0; step < yieldSteps && int(s.working.busy.Load()) >= runtime.NumCPU(); step++ {
 		time.Sleep(yieldStep)
 	}

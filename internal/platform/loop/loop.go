@@ -14,15 +14,15 @@ type Runtime interface {
 	Now() time.Duration
 	// Wall is the machine's clock, which may be wrong and may jump.
 	Wall() time.Time
-	// Beat is how long work should gather before a turn is spent on it. It grows with the load.
-	Beat() time.Duration
-	// Breathe is for a long function to call every millisecond or so, to let other loops run.
-	Breathe()
-	// Rush runs f, for which callers wait.
-	Rush(f func())
-	// Unhurried runs f, for which nobody waits. It calls giveWay in place of Breathe, and is then
+	// BatchInterval is how long work should gather before a turn is spent on it. It grows with the load.
+	BatchInterval() time.Duration
+	// Yield is for a long function to call every millisecond or so, to let other loops run.
+	Yield()
+	// RunHigh runs f, for which callers wait.
+	RunHigh(f func())
+	// RunLow runs f, for which nobody waits. It calls giveWay in place of Breathe, and is then
 	// kept waiting a little while every core has such a function or a rushed one.
-	Unhurried(f func(giveWay func()))
+	RunLow(f func(giveWay func()))
 	// NewLoop starts a loop.
 	NewLoop(kind Kind) Loop
 }

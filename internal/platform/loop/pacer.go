@@ -45,7 +45,7 @@ func (p *Pacer) Begin() (pace func()) {
 			return
 		}
 		time.Sleep(p.restAfter(min(turn, longestTurn), now))
-		p.Yield()
+		p.YieldToLoops()
 		began.Store(int64(p.system.Now()))
 	}
 }
@@ -71,5 +71,5 @@ func (p *Pacer) Press(pressure float64) {
 	}
 }
 
-// Yield is the system's, for work that needs no rests.
-func (p *Pacer) Yield() { p.system.Yield() }
+// YieldToLoops is the system's, for work that needs no rests.
+func (p *Pacer) YieldToLoops() { p.system.YieldToLoops() }

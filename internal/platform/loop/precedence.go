@@ -57,15 +57,15 @@ func (p *precedence) queue() {
 	}
 }
 
-// Rush implements Runtime.
-func (s *System) Rush(f func()) {
+// RunHigh implements Runtime.
+func (s *System) RunHigh(f func()) {
 	s.precedence.enter()
 	defer s.precedence.leave()
 	f()
 }
 
-// Unhurried implements Runtime.
-func (s *System) Unhurried(f func(giveWay func())) {
+// RunLow implements Runtime.
+func (s *System) RunLow(f func(giveWay func())) {
 	s.precedence.queue()
 	defer s.precedence.leave()
 	f(func() {

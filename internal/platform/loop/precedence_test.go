@@ -24,7 +24,7 @@ func TestUnhurriedWorkEndsThoughEveryCoreStaysTaken(t *testing.T) {
 	for range runtime.NumCPU() {
 		s.precedence.enter()
 	}
-	s.Unhurried(func(giveWay func()) { giveWay() })
+	s.RunLow(func(giveWay func()) { giveWay() })
 	require.Empty(t, s.precedence.waiting)
 	require.Equal(t, runtime.NumCPU(), s.precedence.running)
 }

@@ -28,12 +28,12 @@ type applier struct {
 	host  *Host
 
 	store    *store.Store
-	machine  Machine
+	machine  StateMachine
 	closed   bool
 	leading  bool
 	applied  store.Position
 	decision decision
-	noted    *record.Note
+	noted    *record.ControlEntry
 	capture  *capture
 	scratch  [][]byte
 	// The entry being applied: when it was handed over, and giveWay if there is no hurry.
@@ -285,7 +285,7 @@ func (a *applier) upkeep() {
 var errNotRunning = errors.New("this node has no running replica of that shard")
 
 // Visit has f called with the machine of this node's replica of a group, on its loop.
-func (h *Host) Visit(id uint64, f func(Machine)) error {
+func (h *Host) Visit(id uint64, f func(StateMachine)) error {
 	g := h.byID[id]
 	if g == nil || g.run == nil {
 		return errNotRunning

@@ -115,7 +115,7 @@ func (c *comparer) tick() {
 		if g.run.leading {
 			c.recheck(c.disputed)
 		} else {
-			g.host.Mesh.Send(g.run.leader, mesh.Comparison, mesh.Soon, &wire.Comparison{Group: g.ID, From: c.disputed.From, To: c.disputed.To})
+			g.host.Mesh.Send(g.run.leader, mesh.Comparison, mesh.Batched, &wire.Comparison{Group: g.ID, From: c.disputed.From, To: c.disputed.To})
 		}
 	}
 	if c.sweepAt == 0 {
@@ -171,7 +171,7 @@ func (a *applier) applyComparison(e *raftpb.Entry) {
 		return
 	}
 	a.digesting = true
-	finish := a.store.DigestSpan(span, a.Breathe)
+	finish := a.store.DigestSpan(span, a.Yield)
 	a.host.verifying.Post(func() {
 		digest, err := finish(a.host.beginPacedWork())
 		a.Post(func() { a.digesting = false })
@@ -204,7 +204,7 @@ func (c *comparer) reportOwn(own *wire.Comparison) {
 	c.ownApplier = g.applier
 	c.ownAgreed = false
 	for _, node := range g.others() {
-		g.host.Mesh.Send(node, mesh.Comparison, mesh.Soon, own)
+		g.host.Mesh.Send(node, mesh.Comparison, mesh.Batched, own)
 	}
 	c.judge()
 }

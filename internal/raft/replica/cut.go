@@ -42,7 +42,7 @@ type capture struct {
 type cutting struct {
 	// wroteAt is when that last got anywhere, and outcome is how it ended.
 	wroteAt time.Duration
-	outcome *record.Note
+	outcome *record.ControlEntry
 }
 
 // proposeCut reports whether the log is past the cut of every backup that this node has heard of.
@@ -51,7 +51,7 @@ func (r *run) proposeCut() bool {
 	if r.CreatePart == nil || latest <= max(r.noted.GetBackup(), r.noting.cut) {
 		return true
 	}
-	if r.proposeNote(&record.Note{Backup: latest}) {
+	if r.proposeNote(&record.ControlEntry{Backup: latest}) {
 		r.noting.cut = latest
 	}
 	return r.noting.cut == latest
@@ -80,7 +80,7 @@ func (r *run) tickCut() {
 
 // withCut returns the sum of the notes after one more, as far as backups go. A later backup
 // takes the place of one that has not ended.
-func (a *applier) withCut(note *record.Note) *record.Note {
+func (a *applier) withCut(note *record.ControlEntry) *record.ControlEntry {
 	switch was := a.noted; {
 	case note.Backup > was.Backup:
 		a.releaseCapture()
@@ -93,7 +93,7 @@ func (a *applier) withCut(note *record.Note) *record.Note {
 	default:
 		note = was
 	}
-	return &record.Note{Backup: note.Backup, Ended: note.Ended, Failure: note.Failure}
+	return &record.ControlEntry{Backup: note.Backup, Ended: note.Ended, Failure: note.Failure}
 }
 
 // forBackup leaves out what only means something in this cluster.
@@ -102,9 +102,9 @@ func forBackup(key, value []byte) []byte {
 	case tableDecision:
 		return nil
 	case tableNote:
-		var note record.Note
+		var note record.ControlEntry
 		_ = note.UnmarshalVT(value) // It was read when the replica was opened.
-		value, _ = (&record.Note{Behaviour: note.Behaviour}).MarshalVT()
+		value, _ = (&record.ControlEntry{ClusterVersion: note.ClusterVersion}).MarshalVT()
 	}
 	return value
 }
@@ -159,7 +159,7 @@ func (a *applier) writePart(c *capture) {
 	}
 	a.tell(func(g *group) { g.wroteAt = g.host.Runtime.Now() })
 	if pacer := a.host.Store.Pacer; pacer != nil {
-		pacer.Yield()
+		pacer.YieldToLoops()
 	}
 	a.host.archive.Post(func() { a.writePart(c) })
 }
@@ -170,7 +170,7 @@ func (a *applier) endPart(id uint64, err error) {
 		if id < g.outcome.GetBackup() {
 			return
 		}
-		if g.outcome = (&record.Note{Backup: id, Ended: true}); err != nil {
+		if g.outcome = (&record.ControlEntry{Backup: id, Ended: true}); err != nil {
 			g.logger.Error("cannot write this shard's part of a backup", "backup", id, "error", err)
 			g.outcome.Failure = fmt.Sprintf("node %d: %v", g.host.Self, err)
 		}

@@ -49,7 +49,7 @@ type group struct {
 	decision decision
 	hollowness
 	// noted is the sum of the notes applied. It is replaced, never changed.
-	noted *record.Note
+	noted *record.ControlEntry
 	cutting
 	moving
 	heir
@@ -124,7 +124,7 @@ func (g *group) square() {
 	g.hollow = at.Index < g.logBase()
 	term, err := g.log.Term(at.Index)
 	if logLags := !g.hollow && at.Index > 0 && (err != nil || term != at.Term); logLags {
-		if !g.applier.wasInstalling && !g.log.Proven() {
+		if !g.applier.wasInstalling && !g.log.Verified() {
 			// Only a snapshot puts a store ahead of its log, so the log has lost its end.
 			g.loseLog()
 		}
@@ -205,7 +205,7 @@ func (g *group) trouble() string {
 		return "waits for its rows, from --restore or from a replica that has read them"
 	case g.run.leader == 0:
 		return "has no leader"
-	case !g.log.Proven() || !g.run.current():
+	case !g.log.Verified() || !g.run.current():
 		return "catching up"
 	default:
 		return ""

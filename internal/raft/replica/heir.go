@@ -62,7 +62,7 @@ func (g *group) dormant() bool {
 		return true
 	}
 	// An heir that has not heard from the others cannot tell whether it is in charge already.
-	return g.unborn() && g.Origin.Pending && (g.log.Proven() || g.readiness.founding) && !g.forking && g.waited == 0 && g.recovery.Floor().Index == 0 &&
+	return g.unborn() && g.Origin.Pending && (g.log.Verified() || g.readiness.founding) && !g.forking && g.waited == 0 && g.recovery.Floor().Index == 0 &&
 		!slices.ContainsFunc(g.host.groups, func(parent *group) bool { return parent.decision.sealed && parent.decision.move == g.Origin.Move })
 }
 

@@ -102,7 +102,7 @@ func (r *run) permitSkip(node uint64) {
 		g.coveredTo = g.durable.Index
 		snapshot, _ := storage{g.log, g}.Snapshot()
 		snapshot.Data = skipPermit
-		r.send(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &g.host.Self, To: &node, Term: new(r.term), Snapshot: snapshot}, mesh.Now)
+		r.send(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &g.host.Self, To: &node, Term: new(r.term), Snapshot: snapshot}, mesh.Immediate)
 	}
 }
 
@@ -122,7 +122,7 @@ func (r *run) skip(offer *raftpb.Message) bool {
 func (g *group) tickHollow() {
 	h, t := g.host, &g.transfers
 	if g.coverNoted && !g.coverChanging {
-		h.Mesh.Send(g.covered, mesh.Probe, mesh.Later, &wire.Probe{Group: g.ID})
+		h.Mesh.Send(g.covered, mesh.Probe, mesh.Piggyback, &wire.Probe{Group: g.ID})
 	}
 	if now := h.Runtime.Now(); g.hollow && len(g.Replicas) > 1 && t.fetched == nil && now >= t.refetchAt {
 		source := g.run.leader

@@ -47,7 +47,7 @@ type Config struct {
 	// A store is checkpointed at least this often.
 	CheckpointEvery time.Duration
 	// A leader sends a patch this long after the first entry in it, or with zero none.
-	PatchEvery time.Duration
+	WriteSetEvery time.Duration
 	// ScrubEvery is the least time between two scrubs of the same files. With zero there are none.
 	ScrubEvery time.Duration
 	// CompareEvery is the least time between two routine comparisons of a group's replicas, and
@@ -62,9 +62,9 @@ type Config struct {
 	// Established says that this node leads a move's first heir, and Abandoned that it leads a
 	// group that has given up a move. They are called each tick until an Arrangement has the news.
 	Established, Abandoned func(move uint64)
-	// Canvass asks the other nodes for a later catalog. It returns those that may have one,
+	// PollMembers asks the other nodes for a later catalog. It returns those that may have one,
 	// and whether a group's only replica must wait.
-	Canvass func() (unsure []uint64, mustWait bool)
+	PollMembers func() (unsure []uint64, mustWait bool)
 	// Fatal stops the node.
 	Fatal func(error)
 }
@@ -76,7 +76,7 @@ type GroupConfig struct {
 	// among them is an apprentice.
 	Replicas []uint64
 	// Open returns the machine whose state is in the seat's store.
-	Open func(Seat) (Machine, error)
+	Open func(Env) (StateMachine, error)
 	// Preamble, if set, is the first command of each term that this replica leads.
 	Preamble []byte
 	Origin   Origin
@@ -131,10 +131,10 @@ func NewHost(config Config) (*Host, error) {
 	}
 	h.turnFunc = h.turn
 	h.scrubber = newScrubber(h)
-	h.logWasReplaced = h.Log.Belied() || h.Log.Damaged()
+	h.logWasReplaced = h.Log.RolledBack() || h.Log.Damaged()
 	h.markRolledBack()
 	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
-	h.Mesh.HandleBytes(mesh.Patch, h.receivePatch)
+	h.Mesh.HandleBytes(mesh.WriteSet, h.receivePatch)
 	mesh.Handle(h.Mesh, mesh.Probe, func(from uint64, p *wire.Probe) {
 		if g := h.sharedWith(from, p.Group); g != nil {
 			g.receiveProbe(from, p)
@@ -145,12 +145,12 @@ func NewHost(config Config) (*Host, error) {
 			g.receiveChunk(from, c)
 		}
 	})
-	mesh.Handle(h.Mesh, mesh.Tail, func(from uint64, t *wire.Tail) {
+	mesh.Handle(h.Mesh, mesh.LogStream, func(from uint64, t *wire.LogStream) {
 		if g := h.byID[t.Group]; g != nil {
 			g.receiveTail(from, t)
 		}
 	})
-	mesh.Handle(h.Mesh, mesh.Standing, func(from uint64, s *wire.Standing) {
+	mesh.Handle(h.Mesh, mesh.MoveProgress, func(from uint64, s *wire.MoveProgress) {
 		if g := h.byID[s.Group]; g != nil {
 			g.receiveStanding(from, s)
 		}
@@ -225,14 +225,14 @@ type Status struct {
 	// Lateness is what a leader's machine last reported.
 	Lateness time.Duration
 	Applied  uint64
-	// Patched counts the entries for which it took the leader's rows, since it was opened.
-	Patched uint64
+	// WriteSetApplied counts the entries for which it took the leader's rows, since it was opened.
+	WriteSetEntries uint64
 	// Halted says that it applies nothing because of a panic, and Panics counts those since the node started.
 	Halted bool
 	Panics uint64
 	Store  store.Health
-	// Verified says that all its files have been scrubbed since the node started.
-	Verified bool
+	// Scrubbed says that all its files have been scrubbed since the node started.
+	Scrubbed bool
 	Comparisons
 }
 
@@ -245,12 +245,12 @@ func (h *Host) Status() []Status {
 			continue
 		}
 		s := Status{Group: g.ID, Trouble: g.unreadiness(), Store: g.vitals.Health, Lateness: time.Duration(g.applier.lateness.Load())}
-		s.Patched = g.applier.patched.Load()
+		s.WriteSetEntries = g.applier.patched.Load()
 		s.Trouble = cmp.Or(g.comparer.trouble(), s.Trouble, h.scrubber.trouble(g))
 		s.Comparisons = g.comparer.Comparisons
 		s.Halted = g.breaker.stopped()
 		s.Panics = g.breaker.total
-		s.Verified = g.scrub.verified
+		s.Scrubbed = g.scrub.verified
 		s.Wait = g.wait()
 		if r := g.run; r != nil {
 			s.Term, s.Leading, s.Delay, s.Applied = r.term, r.serving, r.delay(), r.applied
@@ -264,7 +264,7 @@ func (h *Host) Status() []Status {
 func (h *Host) tick() {
 	for _, g := range h.groups {
 		g.tick()
-		g.readiness.observe(h.Runtime.Now(), g.log.Proven(), g.trouble() == "")
+		g.readiness.observe(h.Runtime.Now(), g.log.Verified(), g.trouble() == "")
 		g.comparer.tick()
 	}
 	h.scrubber.beginPassIfDue()

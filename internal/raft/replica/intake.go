@@ -73,8 +73,8 @@ func (r *run) serve(call *wire.Call, reply Reply) {
 	switch call.Kind {
 	case wire.Call_PING:
 		reply(&wire.Reply{Leader: r.host.Self, Term: r.term})
-	case wire.Call_NOTE:
-		reply(&wire.Reply{Note: r.noted})
+	case wire.Call_CONTROL_STATE:
+		reply(&wire.Reply{ControlState: r.noted})
 	case wire.Call_OVERRIDE:
 		r.serveOverride(call.Body, reply)
 	case wire.Call_LEASE:
@@ -115,7 +115,7 @@ func (r *run) cutIfDue() {
 		return
 	}
 	now := r.host.Runtime.Now()
-	if wait := r.lastCut + r.host.Mesh.Beat() - now; wait > 0 {
+	if wait := r.lastCut + r.host.Mesh.BatchInterval() - now; wait > 0 {
 		r.cutPosted = true
 		r.host.Loop.After(wait, func() {
 			r.cutPosted = false
@@ -183,7 +183,7 @@ func (r *run) ripen() (Stamp, bool) {
 	doubt := r.sentBy - at.Earliest
 	if doubt > sharpStamp && !r.ripenPosted {
 		wait := time.Duration(doubt-1) * time.Millisecond
-		r.ripenPosted, r.ripensSoon = true, wait < r.host.Mesh.Beat()/2
+		r.ripenPosted, r.ripensSoon = true, wait < r.host.Mesh.BatchInterval()/2
 		r.host.Loop.After(wait, func() {
 			if r.ripenPosted, r.ripensSoon = false, false; r.leading {
 				r.drain()

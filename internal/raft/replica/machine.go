@@ -10,8 +10,8 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
-// A Machine is what a group replicates. All its methods run on its Seat's loop.
-type Machine interface {
+// A StateMachine is what a group replicates. All its methods run on its Seat's loop.
+type StateMachine interface {
 	// Apply runs the commands of one committed entry. replies is empty, unless
 	// this replica proposed the entry: then it has one for each command.
 	Apply(at Stamp, commands [][]byte, replies []Reply)
@@ -34,8 +34,8 @@ type Reply func(*wire.Reply)
 // clocks of a majority of the replicas.
 type Stamp struct{ Earliest, Latest int64 }
 
-// A Seat is what a Machine is given to work with.
-type Seat interface {
+// A Env is what a Machine is given to work with.
+type Env interface {
 	// Loop stops running the machine's functions once the replica is closed. A
 	// store.Failure that escapes from one has the replica reopened. For other panics, see halt.go.
 	Loop() loop.Loop
@@ -43,16 +43,16 @@ type Seat interface {
 	// Propose logs a command of the machine's own, if this replica still leads. It is
 	// never refused for load. reply is called on Loop.
 	Propose(command []byte, reply Reply)
-	// Behaviour is the latest that the group has switched to; see record.Behaviour.
-	Behaviour() uint32
+	// ClusterVersion is the latest that the group has switched to; see record.ClusterVersion.
+	ClusterVersion() uint32
 	// Now estimates the Earliest of a stamp taken now. It is only good on a leader.
 	Now() int64
 	// BackedUp reports whether the store holds more in memory than checkpoints can keep up with.
 	BackedUp() bool
 	// NearlyFull reports whether starts are refused for want of room on the disk.
 	NearlyFull() bool
-	// Breathe is for Apply to call every millisecond or so, to let other loops run.
-	Breathe()
+	// Yield is for Apply to call every millisecond or so, to let other loops run.
+	Yield()
 	// Crowded reports whether any of the node's replicas is short of time to apply its log.
 	Crowded() bool
 	// ReportBurst says that the machine is working off a storm or a fan-out, so that a somewhat

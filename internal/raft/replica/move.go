@@ -104,7 +104,7 @@ type moving struct {
 }
 
 type standing struct {
-	stage wire.Standing_Stage
+	stage wire.MoveProgress_Stage
 	// at is when the node was last heard, and activeAt when it was last getting anywhere.
 	at, activeAt time.Duration
 }
@@ -142,49 +142,49 @@ func (g *group) tickMove() {
 func (g *group) reportStage() {
 	stage := g.stage()
 	for _, node := range g.Replicas {
-		g.sendStanding(node, &wire.Standing{Stage: stage})
+		g.sendStanding(node, &wire.MoveProgress{Stage: stage})
 	}
-	if stage >= wire.Standing_CURRENT {
+	if stage >= wire.MoveProgress_CURRENT {
 		for _, heir := range g.heirs(g.Move.ID) {
 			heir.readiness.observeParent(g.host.Runtime.Now())
 		}
 	}
 }
 
-func (g *group) sendStanding(to uint64, s *wire.Standing) {
+func (g *group) sendStanding(to uint64, s *wire.MoveProgress) {
 	if s.Group, s.Move = g.ID, g.Move.ID; to == g.host.Self {
 		g.receiveStanding(to, s)
 	} else {
-		g.host.Mesh.Send(to, mesh.Standing, mesh.Soon, s)
+		g.host.Mesh.Send(to, mesh.MoveProgress, mesh.Batched, s)
 	}
 }
 
 // stage says how near this node is to taking its part in the heirs.
-func (g *group) stage() wire.Standing_Stage {
+func (g *group) stage() wire.MoveProgress_Stage {
 	now := g.host.Runtime.Now()
 	heirs := g.heirs(g.Move.ID)
 	switch {
 	case len(heirs) == 0 || g.host.disk.nearlyFull.Load() && g.apprentice():
-		return wire.Standing_STALLED
-	case slices.ContainsFunc(heirs, func(heir *group) bool { return heir.run == nil || !heir.log.Proven() }):
-		return wire.Standing_STALLED
+		return wire.MoveProgress_STALLED
+	case slices.ContainsFunc(heirs, func(heir *group) bool { return heir.run == nil || !heir.log.Verified() }):
+		return wire.MoveProgress_STALLED
 	case !g.squared || g.apprentice() && now-g.tail.currentAt > standingLife || !g.apprentice() && g.trouble() != "":
 		if g.advancing() {
-			return wire.Standing_COPYING
+			return wire.MoveProgress_COPYING
 		}
-		return wire.Standing_STALLED
+		return wire.MoveProgress_STALLED
 	case g.tidyAt == 0 || now-g.tidyAt > tidyLife || g.durable.Index < g.tidyIndex:
-		return wire.Standing_CURRENT
+		return wire.MoveProgress_CURRENT
 	default:
-		return wire.Standing_READY
+		return wire.MoveProgress_READY
 	}
 }
 
-func (g *group) receiveStanding(from uint64, s *wire.Standing) {
+func (g *group) receiveStanding(from uint64, s *wire.MoveProgress) {
 	now, r := g.host.Runtime.Now(), g.run
 	switch {
 	case s.Move != g.Move.ID:
-	case s.Tidy:
+	case s.CheckpointNow:
 		if g.tidyAt == 0 || now-g.tidyAt > tidyLife && g.durable.Index >= g.tidyIndex {
 			g.tidyIndex = g.appliedIndex()
 		}
@@ -194,7 +194,7 @@ func (g *group) receiveStanding(from uint64, s *wire.Standing) {
 		}
 	case r != nil && r.serving && g.moving.term == r.term && slices.Contains(g.Move.Nodes, from):
 		latest := standing{s.Stage, now, now}
-		if s.Stage == wire.Standing_STALLED {
+		if s.Stage == wire.MoveProgress_STALLED {
 			latest.activeAt = g.standings[from].activeAt
 		}
 		g.standings[from] = latest
@@ -207,28 +207,28 @@ func (r *run) watchMove() {
 	if m.term != r.term {
 		m.term, m.since, m.proposed, m.standings = r.term, now, false, map[uint64]standing{}
 	}
-	least := wire.Standing_READY
+	least := wire.MoveProgress_READY
 	var stalled []uint64
 	for _, node := range r.Move.Nodes {
 		if now-max(m.since, m.standings[node].activeAt) > stalledAfter {
 			stalled = append(stalled, node)
 		}
 		if s := m.standings[node]; now-s.at > standingLife {
-			least = wire.Standing_STALLED
+			least = wire.MoveProgress_STALLED
 		} else {
 			least = min(least, s.stage)
 		}
 	}
 	switch {
 	case m.proposed:
-	case least == wire.Standing_READY && !r.owesPart():
+	case least == wire.MoveProgress_READY && !r.owesPart():
 		r.proposeDecision(true)
 	case now-m.since > longestMove || len(stalled) > 0:
 		r.logger.Warn("giving up a move", "move", r.Move.ID, "stalled nodes", stalled)
 		r.proposeDecision(false)
-	case least == wire.Standing_CURRENT:
+	case least == wire.MoveProgress_CURRENT:
 		for _, node := range r.Move.Nodes {
-			r.sendStanding(node, &wire.Standing{Tidy: true})
+			r.sendStanding(node, &wire.MoveProgress{CheckpointNow: true})
 		}
 	}
 }

@@ -23,7 +23,7 @@ type noting struct {
 	cut, asked, ended uint64
 }
 
-func (r *run) proposeNote(note *record.Note) bool {
+func (r *run) proposeNote(note *record.ControlEntry) bool {
 	data, _ := note.MarshalVT()
 	if r.raft.Propose(append([]byte{noteFormat}, data...)) != nil {
 		return false // The lead is being handed over.
@@ -34,8 +34,8 @@ func (r *run) proposeNote(note *record.Note) bool {
 }
 
 func (r *run) tickNotes() {
-	wanted := r.host.wanted.Behaviour
-	if wanted > max(firstBehaviour, r.noted.GetBehaviour(), r.noting.behaviour) && r.proposeNote(&record.Note{Behaviour: wanted}) {
+	wanted := r.host.wanted.ClusterVersion
+	if wanted > max(firstBehaviour, r.noted.GetClusterVersion(), r.noting.behaviour) && r.proposeNote(&record.ControlEntry{ClusterVersion: wanted}) {
 		r.noting.behaviour = wanted
 	}
 	r.proposeCut()
@@ -56,23 +56,23 @@ func (a *applier) applyNote(data []byte) error {
 		return err
 	}
 	sum := a.withCut(note)
-	sum.Behaviour = max(a.noted.Behaviour, note.Behaviour)
+	sum.ClusterVersion = max(a.noted.ClusterVersion, note.ClusterVersion)
 	row, _ := sum.MarshalVT()
 	a.store.Put([]byte{tableNote}, row)
 	a.setNote(sum)
 	return nil
 }
 
-func readNote(data []byte) (*record.Note, error) {
-	note := new(record.Note)
+func readNote(data []byte) (*record.ControlEntry, error) {
+	note := new(record.ControlEntry)
 	err := note.UnmarshalVT(data)
-	if err == nil && note.Behaviour > record.Behaviour {
-		err = fmt.Errorf("a log has switched to behaviour %d and this build knows only %d: run a newer build", note.Behaviour, record.Behaviour)
+	if err == nil && note.ClusterVersion > record.ClusterVersion {
+		err = fmt.Errorf("a log has switched to behaviour %d and this build knows only %d: run a newer build", note.ClusterVersion, record.ClusterVersion)
 	}
 	return note, err
 }
 
-func (a *applier) setNote(sum *record.Note) {
+func (a *applier) setNote(sum *record.ControlEntry) {
 	a.noted = sum
 	// This reaches the control loop before anything that the next entries cause.
 	a.tell(func(g *group) {
@@ -81,4 +81,4 @@ func (a *applier) setNote(sum *record.Note) {
 	})
 }
 
-func (a *applier) Behaviour() uint32 { return max(firstBehaviour, a.noted.Behaviour) }
+func (a *applier) ClusterVersion() uint32 { return max(firstBehaviour, a.noted.ClusterVersion) }

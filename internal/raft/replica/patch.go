@@ -33,14 +33,14 @@ const (
 	patchSlack = 16
 )
 
-// A Patcher is a Machine whose followers can take its rows instead of running its commands.
-type Patcher interface {
+// A WriteSetSource is a Machine whose followers can take its rows instead of running its commands.
+type WriteSetSource interface {
 	// Record begins or ends the gathering of news: what followers need beside the rows.
 	Record(on bool)
-	// TakeNews returns the news since it or Record was last called.
-	TakeNews() []byte
-	// Patched says that the store has been given a leader's rows.
-	Patched(news []byte)
+	// TakeIndexDelta returns the news since it or Record was last called.
+	TakeIndexDelta() []byte
+	// WriteSetApplied says that the store has been given a leader's rows.
+	WriteSetApplied(news []byte)
 }
 
 // A patch has what the entries after one index, up to another, did on the leader.
@@ -78,13 +78,13 @@ func (p *patch) decode(payload []byte) bool {
 // patching is a leading applier's part.
 type patching struct {
 	// patcher is nil unless patches are being made.
-	patcher Patcher
+	patcher WriteSetSource
 	// The next patch is for the entries after patchedTo.
 	patchedTo uint64
 }
 
 func (a *applier) beginPatches() {
-	if patcher, ok := a.machine.(Patcher); ok && a.host.PatchEvery > 0 && len(a.group.Replicas) > 1 {
+	if patcher, ok := a.machine.(WriteSetSource); ok && a.host.WriteSetEvery > 0 && len(a.group.Replicas) > 1 {
 		a.patching = patching{patcher, a.applied.Index}
 		a.store.Record(true)
 		patcher.Record(true)
@@ -112,7 +112,7 @@ func (a *applier) tendPatch(e *raftpb.Entry) {
 	case a.store.RecordedBytes() > patchBytes:
 		a.sendPatch()
 	case a.applied.Index == from+1:
-		a.After(a.host.PatchEvery, func() {
+		a.After(a.host.WriteSetEvery, func() {
 			if a.patcher != nil && a.patchedTo == from {
 				a.sendPatch()
 			}
@@ -132,8 +132,8 @@ func (a *applier) sendPendingPatch() {
 // takePatch returns one for no entries if theirs is not worth sending, which tells a follower
 // not to wait. In a burst it is the leader's time that is short, and sending would take some.
 func (a *applier) takePatch() *patch {
-	p, news := &patch{group: a.group.ID, after: a.applied.Index, index: a.applied.Index}, a.patcher.TakeNews()
-	if rows, ok := a.store.TakePatch(); ok && !a.host.bursting() {
+	p, news := &patch{group: a.group.ID, after: a.applied.Index, index: a.applied.Index}, a.patcher.TakeIndexDelta()
+	if rows, ok := a.store.TakeWriteSet(); ok && !a.host.bursting() {
 		p.after, p.term, p.rows, p.news = a.patchedTo, a.applied.Term, rows, news
 	}
 	a.patchedTo = a.applied.Index
@@ -149,7 +149,7 @@ func (a *applier) sendPatch() {
 		g.run.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			// A follower that is short of entries needs its link for those.
 			if id != g.host.Self && progress.State == tracker.StateReplicate && progress.Match+patchSlack >= p.after {
-				g.host.Mesh.SendBytes(id, mesh.Patch, mesh.Later, p.encode)
+				g.host.Mesh.SendBytes(id, mesh.WriteSet, mesh.Piggyback, p.encode)
 			}
 		})
 	})
@@ -169,7 +169,7 @@ func (a *applier) audit(p *patch) {
 		if a.applied.Index != p.index {
 			panic(fmt.Sprintf("replica: group %d audits the patch up to entry %d at entry %d", a.group.ID, p.index, a.applied.Index))
 		}
-		if differs := a.store.CheckPatch(p.rows); differs != nil {
+		if differs := a.store.CheckWriteSet(p.rows); differs != nil {
 			a.tell(func(g *group) { g.comparer.suspectRow(differs) })
 		}
 	})
@@ -180,9 +180,9 @@ func (a *applier) patch(p *patch, done func()) {
 	a.Post(func() {
 		var differs []byte
 		a.inTurn(handed, func() {
-			differs = a.store.Patch(p.rows)
+			differs = a.store.ApplyWriteSet(p.rows)
 			if differs == nil {
-				a.machine.(Patcher).Patched(p.news)
+				a.machine.(WriteSetSource).WriteSetApplied(p.news)
 			}
 		})
 		if differs != nil {

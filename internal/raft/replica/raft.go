@@ -94,7 +94,7 @@ func (r *run) drain() {
 		}
 		r.releaseReads()
 		if r.leading && r.handed > handed {
-			r.applier.Post(func() { r.host.Loop.Post(r.host.Mesh.Prompt) }) // Behind the replies.
+			r.applier.Post(func() { r.host.Loop.Post(r.host.Mesh.FlushHint) }) // Behind the replies.
 		}
 	}
 }
@@ -146,9 +146,9 @@ func (r *run) append(m *raftpb.Message) {
 			case response.GetTo() == r.host.Self:
 				_ = r.raft.Step(response)
 			case response.GetType() == raftpb.MsgAppResp && len(m.Entries) == 0 && !response.GetReject():
-				r.send(response, mesh.Later)
+				r.send(response, mesh.Piggyback)
 			default:
-				r.send(response, mesh.Now)
+				r.send(response, mesh.Immediate)
 			}
 		}
 	})
@@ -177,16 +177,16 @@ func (r *run) apply(m *raftpb.Message) {
 // hasteOf lets news of a commit wait for other traffic: only a follower's apply
 // loop wants it, and nobody waits for that. The answer to a heartbeat waits for the
 // answer to the entries that came with it.
-func hasteOf(m *raftpb.Message, withEntries bool) mesh.Haste {
+func hasteOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 	if m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 || m.GetType() == raftpb.MsgHeartbeatResp && withEntries {
-		return mesh.Later
+		return mesh.Piggyback
 	}
-	return mesh.Now
+	return mesh.Immediate
 }
 
 // send wraps a message with its group, the sender's commit index, which Raft does
 // not show a follower that lags, how much every replica has, and the sender's traits.
-func (r *run) send(m *raftpb.Message, haste mesh.Haste) {
+func (r *run) send(m *raftpb.Message, haste mesh.Priority) {
 	if r.recovery.Fences(m.GetTo()) {
 		return
 	}

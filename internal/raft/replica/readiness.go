@@ -50,7 +50,7 @@ func (r *readiness) excuses(now time.Duration, electing bool) bool {
 func (g *group) unreadiness() string {
 	// A new leader's first entry is part of the election.
 	electing := g.run != nil && (g.run.leader == 0 || g.run.leading && !g.run.serving)
-	if g.log.Proven() && !g.hollow && !g.breaker.stopped() && g.readiness.excuses(g.host.Runtime.Now(), electing) {
+	if g.log.Verified() && !g.hollow && !g.breaker.stopped() && g.readiness.excuses(g.host.Runtime.Now(), electing) {
 		return ""
 	}
 	return g.trouble()

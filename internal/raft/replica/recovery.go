@@ -36,7 +36,7 @@ func (g *group) newRecovery() recovery.Machine {
 		// No peer can tell an only replica that its group was founded long ago.
 		durable.Disk = recovery.Lost
 	}
-	config := recovery.Config{Durable: durable, Trusted: g.log.Proven() || h.TrustDisks, Nonce: h.Rand.Uint64()}
+	config := recovery.Config{Durable: durable, Trusted: g.log.Verified() || h.TrustDisks, Nonce: h.Rand.Uint64()}
 	if !g.apprentice() {
 		config.Peers = g.others()
 	}
@@ -71,7 +71,7 @@ func (g *group) advanceRecovery() {
 // soleReplicaMayDecide looks for signs that the disk is from before the group moved on to
 // more nodes. Any of those then has a later catalog, which ends the group here too.
 func (g *group) soleReplicaMayDecide() bool {
-	awaited, mustWait := g.host.Canvass()
+	awaited, mustWait := g.host.PollMembers()
 	g.awaitedMembers = awaited
 	return !mustWait
 }
@@ -84,7 +84,7 @@ func (g *group) saveRecovery() {
 		g.logger.Warn("changing the replica that is fenced off for its long absence", "from", before.Fenced, "to", after.Fenced)
 	}
 	g.log.SetRecovery(after.Encode())
-	g.log.SetProven(m.Phase() == recovery.Verified)
+	g.log.SetVerified(m.Phase() == recovery.Verified)
 	if term := m.TakeTerm(); term != 0 {
 		g.log.SetHardState(term, h.Self, g.log.HardState().GetCommit())
 	}
@@ -122,7 +122,7 @@ func (g *group) tickRecovery() {
 	// Two followers may have nothing to say to each other, which must not pass for absence.
 	for _, peer := range g.others() {
 		if g.recovery.Fences(peer) || g.host.fences() && g.host.Mesh.Silence(peer) > g.host.FenceAfter/2 {
-			g.host.Mesh.Send(peer, mesh.Probe, mesh.Later, &wire.Probe{Group: g.ID})
+			g.host.Mesh.Send(peer, mesh.Probe, mesh.Piggyback, &wire.Probe{Group: g.ID})
 		}
 	}
 }
@@ -144,7 +144,7 @@ func (g *group) contact(peer uint64) recovery.Contact {
 
 func (g *group) sendProbes(probes []recovery.Probe) {
 	for _, p := range probes {
-		g.host.Mesh.Send(p.To, mesh.Probe, mesh.Now, &wire.Probe{Group: g.ID, Purpose: wire.Probe_Purpose(p.Purpose), Nonce: p.Nonce})
+		g.host.Mesh.Send(p.To, mesh.Probe, mesh.Immediate, &wire.Probe{Group: g.ID, Purpose: wire.Probe_Purpose(p.Purpose), Nonce: p.Nonce})
 	}
 }
 
@@ -178,7 +178,7 @@ func (g *group) answerProbe(to uint64, probe *wire.Probe) {
 		answer := encodeReport(report.WithLog(g.recoveryLog()))
 		answer.Group = g.ID
 		answer.Stored = g.durable.Index
-		g.host.Mesh.Send(to, mesh.Probe, mesh.Now, answer)
+		g.host.Mesh.Send(to, mesh.Probe, mesh.Immediate, answer)
 	})
 }
 
@@ -245,10 +245,10 @@ func (g *group) wait() Wait {
 	return w
 }
 
-// Proven reports whether this node trusts its replica of a group that has not ended.
-func (h *Host) Proven(id uint64) bool {
+// Verified reports whether this node trusts its replica of a group that has not ended.
+func (h *Host) Verified(id uint64) bool {
 	g := h.byID[id]
-	return g != nil && g.log.Proven() && !g.decision.sealed
+	return g != nil && g.log.Verified() && !g.decision.sealed
 }
 
 // AcceptLoss lets a replica that waits go on with what the replicas at hand hold. Writes that

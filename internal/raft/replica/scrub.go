@@ -168,7 +168,7 @@ func (s *scrubber) scrubLog(checks []wal.SegmentCheck) {
 // pace returns the function that makes the reading of one file give way to requests.
 func (s *scrubber) pace() func() {
 	if s.startingUp() {
-		return s.host.Runtime.Breathe
+		return s.host.Runtime.Yield
 	}
 	return s.host.beginPacedWork()
 }

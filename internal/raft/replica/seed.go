@@ -56,7 +56,7 @@ func (g *group) readSeed(s *seeding, err error) {
 	}
 	if err == io.EOF {
 		s.file.Close()
-		s.file, err = nil, s.staged.Seal(seeded)
+		s.file, err = nil, s.staged.Finish(seeded)
 	}
 	if err != nil {
 		s.abort()

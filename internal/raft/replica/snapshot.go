@@ -162,7 +162,7 @@ func (t *transfers) reportInstalled(g *group, m *raftpb.Message) bool {
 	t.installed = false
 	g.run.send(&raftpb.Message{
 		Type: raftpb.MsgAppResp.Enum(), From: m.To, To: m.From, Term: m.Term, Index: new(max(g.durable.Index, g.logBase())),
-	}, mesh.Now)
+	}, mesh.Immediate)
 	return true
 }
 
@@ -179,7 +179,7 @@ func (f *fetching) askNext(g *group) {
 
 func (f *fetching) ask(g *group) {
 	f.askedAt = g.host.Runtime.Now()
-	g.host.Mesh.Send(f.from, mesh.Chunk, mesh.Now, &wire.Chunk{Group: g.ID, Transfer: f.id, Number: f.next})
+	g.host.Mesh.Send(f.from, mesh.Chunk, mesh.Immediate, &wire.Chunk{Group: g.ID, Transfer: f.id, Number: f.next})
 }
 
 func (g *group) receiveChunk(from uint64, c *wire.Chunk) {
@@ -208,7 +208,7 @@ func (g *group) sendChunk(to uint64, ask *wire.Chunk) {
 	switch {
 	case s.busy:
 	case ask.Number == s.latest.Number:
-		g.host.Mesh.Send(to, mesh.Chunk, mesh.Now, s.latest)
+		g.host.Mesh.Send(to, mesh.Chunk, mesh.Immediate, s.latest)
 	case ask.Number == s.latest.Number+1 && !s.latest.Last:
 		s.busy = true
 		a := g.applier
@@ -248,7 +248,7 @@ func (a *applier) readChunk(s *sending, number uint64) {
 		s.latest = &wire.Chunk{
 			Group: g.ID, Transfer: s.id, Number: number, Answer: true, Data: data, Last: last, Index: at.Index, Term: at.Term,
 		}
-		g.host.Mesh.Send(s.to, mesh.Chunk, mesh.Now, s.latest)
+		g.host.Mesh.Send(s.to, mesh.Chunk, mesh.Immediate, s.latest)
 	})
 }
 
@@ -264,7 +264,7 @@ func (g *group) stageChunk(f *fetching, c *wire.Chunk) {
 			err = f.staged.Add(c.Data)
 		}
 		if err == nil && c.Last {
-			err = f.staged.Seal(store.Position{Index: c.Index, Term: c.Term})
+			err = f.staged.Finish(store.Position{Index: c.Index, Term: c.Term})
 		}
 		a.tell(func(g *group) { g.staged(f, c, err) })
 	})

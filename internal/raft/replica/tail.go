@@ -69,7 +69,7 @@ func (g *group) beginTail() {
 func (g *group) askTail() {
 	t := &g.tail
 	if t.asking, t.askedAt = !g.decision.sealed, g.host.Runtime.Now(); t.asking && g.transfers.fetched == nil {
-		g.host.Mesh.Send(t.source, mesh.Tail, mesh.Now, &wire.Tail{Group: g.ID, After: t.applied})
+		g.host.Mesh.Send(t.source, mesh.LogStream, mesh.Immediate, &wire.LogStream{Group: g.ID, After: t.applied})
 	}
 }
 
@@ -88,7 +88,7 @@ func (g *group) nextSource() {
 	g.tail.source = g.Replicas[(slices.Index(g.Replicas, g.tail.source)+1)%len(g.Replicas)]
 }
 
-func (g *group) receiveTail(from uint64, m *wire.Tail) {
+func (g *group) receiveTail(from uint64, m *wire.LogStream) {
 	switch t := &g.tail; {
 	case !m.Answer && g.run != nil && !g.hollow:
 		g.run.answerTail(from, m.After)
@@ -102,7 +102,7 @@ func (g *group) receiveTail(from uint64, m *wire.Tail) {
 	}
 }
 
-func (g *group) applyTail(from uint64, m *wire.Tail) {
+func (g *group) applyTail(from uint64, m *wire.LogStream) {
 	t, a := &g.tail, g.applier
 	work := make([]committedEntry, len(m.Entries))
 	for i, e := range m.Entries {
@@ -138,7 +138,7 @@ func (g *group) applyTail(from uint64, m *wire.Tail) {
 func (r *run) answerTail(to, after uint64) {
 	r.tailers = slices.DeleteFunc(r.tailers, func(t tailer) bool { return t.node == to })
 	r.tailers = append(r.tailers, tailer{to, after, r.host.Runtime.Now()})
-	answer := &wire.Tail{Group: r.ID, After: after, Answer: true, Leader: r.leader}
+	answer := &wire.LogStream{Group: r.ID, After: after, Answer: true, Leader: r.leader}
 	if end := min(r.handed, r.last().Index); after < end {
 		entries, err := r.log.Entries(after+1, end+1, tailBytes)
 		for _, e := range entries {
@@ -150,7 +150,7 @@ func (r *run) answerTail(to, after uint64) {
 	if answer.Released {
 		answer.Entries = nil
 	}
-	r.host.Mesh.Send(to, mesh.Tail, mesh.Now, answer)
+	r.host.Mesh.Send(to, mesh.LogStream, mesh.Immediate, answer)
 }
 
 // tailed returns the index from which apprentices need the log, or else the given one.

@@ -45,9 +45,9 @@ func (a *applier) inTurn(handed time.Duration, f func()) {
 	case rank == ordinary || !a.host.bursting():
 		f()
 	case rank == rushed:
-		runtime.Rush(f)
+		runtime.RunHigh(f)
 	default:
-		runtime.Unhurried(func(giveWay func()) {
+		runtime.RunLow(func(giveWay func()) {
 			a.giveWay = giveWay
 			defer func() { a.giveWay = nil }()
 			f()
@@ -55,12 +55,12 @@ func (a *applier) inTurn(handed time.Duration, f func()) {
 	}
 }
 
-func (a *applier) Breathe() {
+func (a *applier) Yield() {
 	a.noteWait()
 	if a.giveWay != nil {
 		a.giveWay()
 	} else {
-		a.host.Runtime.Breathe()
+		a.host.Runtime.Yield()
 	}
 }
 

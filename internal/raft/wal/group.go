@@ -135,9 +135,9 @@ func (g *Group) HardState() *raftpb.HardState {
 	}
 }
 
-// Proven reports whether the group is known to have forgotten nothing: SetProven
+// Verified reports whether the group is known to have forgotten nothing: SetVerified
 // said so, and the mark has matched at every Open since.
-func (g *Group) Proven() bool { return g.proven }
+func (g *Group) Verified() bool { return g.proven }
 
 // RolledBack reports whether the mark showed, at Open, that the group may have promised more than this log holds.
 func (g *Group) RolledBack() bool { return g.rolledBack }
@@ -184,7 +184,7 @@ func (g *Group) Blank() {
 	g.Reset(0, 0)
 	g.SetHardState(0, 0, 0)
 	g.SetRecovery(0)
-	g.SetProven(false)
+	g.SetVerified(false)
 }
 
 // Recovery returns what SetRecovery last staged, durable or not, or zero in a blank log.
@@ -209,8 +209,8 @@ func (g *Group) Replacing() bool {
 	})
 }
 
-// SetProven stages what Proven will report.
-func (g *Group) SetProven(proven bool) {
+// SetVerified stages what Proven will report.
+func (g *Group) SetVerified(proven bool) {
 	if proven != g.staged.proven {
 		g.staged.proven, g.log.pending = proven, true
 	}

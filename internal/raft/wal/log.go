@@ -80,9 +80,9 @@ func (l *Log) Damaged() bool { return l.damaged }
 // was last open here. Only Group.Proven says that no earlier Open found otherwise.
 func (l *Log) Intact() bool { return l.intact }
 
-// Belied reports whether the mark showed, at Open, that this log is not the one
+// RolledBack reports whether the mark showed, at Open, that this log is not the one
 // that was last open here: it is an older copy, or has lost its end.
-func (l *Log) Belied() bool { return l.belied }
+func (l *Log) RolledBack() bool { return l.belied }
 
 // Group returns a group's log, which is blank if the id is new.
 func (l *Log) Group(id uint64) *Group {

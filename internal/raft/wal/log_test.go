@@ -174,7 +174,7 @@ func TestRealFilesWithConcurrentWriter(t *testing.T) {
 	l, err := Open(options)
 	require.NoError(t, err)
 	g := l.Group(1)
-	g.SetProven(true)
+	g.SetVerified(true)
 	for index := uint64(1); index <= 200; index++ {
 		b, written := l.Take(), make(chan error)
 		go func() { written <- b.Write() }()
@@ -189,7 +189,7 @@ func TestRealFilesWithConcurrentWriter(t *testing.T) {
 
 	l, err = Open(options)
 	require.NoError(t, err)
-	require.True(t, l.Group(1).Proven())
+	require.True(t, l.Group(1).Verified())
 	require.True(t, slices.EqualFunc(held, allEntries(t, l.Group(1)), sameEntry))
 	require.Less(t, len(held), 50)
 	require.NoError(t, l.Close())

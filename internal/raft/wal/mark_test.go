@@ -13,9 +13,9 @@ import (
 func provenRig(t *testing.T) *rig {
 	r := newRig(t)
 	require.False(t, r.Intact(), "a blank log matched")
-	r.Group(1).SetProven(true)
+	r.Group(1).SetVerified(true)
 	require.True(t, r.Pending())
-	require.False(t, r.Group(1).Proven(), "visible before Finish")
+	require.False(t, r.Group(1).Verified(), "visible before Finish")
 	r.grow(1, 3)
 	return r
 }
@@ -34,8 +34,8 @@ func TestMarkVouchesForTheSameDisk(t *testing.T) {
 	r := provenRig(t)
 	for range 2 {
 		r.restart()
-		require.True(t, r.Intact() && r.Group(1).Proven())
-		require.False(t, r.Group(2).Proven())
+		require.True(t, r.Intact() && r.Group(1).Verified())
+		require.False(t, r.Group(2).Verified())
 	}
 }
 
@@ -45,25 +45,25 @@ func TestMarkCatchesUpAfterAKill(t *testing.T) {
 	r.Group(1).SetHardState(2, 1, 0)
 	r.killBeforeMark()
 	r.restart()
-	require.True(t, r.Group(1).Proven())
+	require.True(t, r.Group(1).Verified())
 	require.EqualValues(t, 2, r.Group(1).HardState().GetTerm())
 
 	r.restore(older)
-	require.False(t, r.Group(1).Proven())
+	require.False(t, r.Group(1).Verified())
 }
 
 func TestProofIsRevokedBeforeEntriesAreErased(t *testing.T) {
 	r := provenRig(t)
-	r.Group(2).SetProven(true)
+	r.Group(2).SetVerified(true)
 	r.commit()
-	r.Group(1).SetProven(false)
+	r.Group(1).SetVerified(false)
 	r.Group(1).Reset(0, 0)
 	r.killBeforeMark()
 
 	r.restart()
 	require.Empty(t, allEntries(t, r.Group(1)))
-	require.False(t, r.Group(1).Proven())
-	require.True(t, r.Group(2).Proven())
+	require.False(t, r.Group(1).Verified())
+	require.True(t, r.Group(2).Verified())
 }
 
 func TestMarkDoesNotVouchForAnotherDisk(t *testing.T) {
@@ -94,11 +94,11 @@ func TestMarkDoesNotVouchForAnotherDisk(t *testing.T) {
 			r := provenRig(t)
 			mishap(r)
 			r.restart()
-			require.False(t, r.Intact() || r.Group(1).Proven())
+			require.False(t, r.Intact() || r.Group(1).Verified())
 
 			r.grow(1, 1)
 			r.restart()
-			require.False(t, r.Group(1).Proven(), "a restart restored the proof")
+			require.False(t, r.Group(1).Verified(), "a restart restored the proof")
 		})
 	}
 }
@@ -112,12 +112,12 @@ func TestUnwritableMarkIsRemoved(t *testing.T) {
 
 	r.onMemory = failing(errorfs.OpFileWriteAt)
 	r.grow(1, 3)
-	require.True(t, r.Group(1).Proven())
+	require.True(t, r.Group(1).Verified())
 	require.Equal(t, 1, strings.Count(warnings.String(), "cannot write the high-water mark"))
 
 	r.onMemory = nil
 	r.restore(older)
-	require.False(t, r.Group(1).Proven())
+	require.False(t, r.Group(1).Verified())
 }
 
 func TestLogWorksWithNoPlaceForAMark(t *testing.T) {

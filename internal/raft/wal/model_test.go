@@ -124,7 +124,7 @@ func (tr *trial) stage(g *Group, m *groupModel) {
 		}
 	case step < 97:
 		m.proven = !tr.oneIn(3)
-		g.SetProven(m.proven)
+		g.SetVerified(m.proven)
 	default:
 		m.base = entryID{}
 		if !tr.oneIn(3) {
@@ -200,7 +200,7 @@ func (tr *trial) crash(taken logModel, written bool) {
 		require.NoError(tr.t, before.differsFrom(tr.t, tr.Log))
 	}
 	for id := range tr.finished {
-		was, asked, is := before[id].proven, taken[id].proven, tr.Group(uint64(id)).Proven()
+		was, asked, is := before[id].proven, taken[id].proven, tr.Group(uint64(id)).Verified()
 		switch {
 		case rebooted:
 			require.False(tr.t, is)
@@ -234,6 +234,6 @@ func (tr *trial) survivesPowerLoss() {
 
 func (tr *trial) checkProofs() {
 	for id, m := range tr.finished {
-		require.Equal(tr.t, m.proven, tr.Group(uint64(id)).Proven())
+		require.Equal(tr.t, m.proven, tr.Group(uint64(id)).Verified())
 	}
 }

@@ -19,7 +19,7 @@ func TestEveryBadByteIsNoticed(t *testing.T) {
 	r := newRig(t)
 	r.settings.SegmentBytes = 450
 	r.restart()
-	r.Group(1).SetProven(true)
+	r.Group(1).SetVerified(true)
 	var lastBatch int64
 	for index := range uint64(6) {
 		lastBatch = r.end
@@ -38,7 +38,7 @@ func TestEveryBadByteIsNoticed(t *testing.T) {
 			r.flip(r.disk, path, offset)
 			require.NoError(t, r.mark.write(chain, []uint64{1}))
 			r.restart()
-			require.False(t, r.Group(1).Proven())
+			require.False(t, r.Group(1).Verified())
 			if s.start+offset < lastBatch {
 				require.True(t, r.Damaged(), "byte %d of %s", offset, path)
 			} else {
@@ -99,12 +99,12 @@ func TestDamagedLogIsSetAside(t *testing.T) {
 			r := newRig(t)
 			for range 2 {
 				r.Group(1).SetHardState(3, 1, 0)
-				r.Group(1).SetProven(true)
+				r.Group(1).SetVerified(true)
 				r.grow(1, 40)
 				damage(r, r.files())
 				r.restart()
 				require.True(t, r.Damaged())
-				require.False(t, r.Intact() || r.Group(1).Proven())
+				require.False(t, r.Intact() || r.Group(1).Verified())
 				require.NoError(t, groupModel{}.differsFrom(t, r.Group(1)))
 			}
 			folders, err := r.disk.List("data/node")
@@ -134,7 +134,7 @@ func TestNewerFormatIsRefusedAndKept(t *testing.T) {
 
 func TestFailureDuringOpenLosesNothing(t *testing.T) {
 	r := newRig(t)
-	r.Group(1).SetProven(true)
+	r.Group(1).SetVerified(true)
 	r.grow(1, 40)
 	for n := int32(0); ; n++ {
 		r.onDisk = errorfs.ErrInjected.If(errorfs.OnIndex(n)).MaybeError
@@ -144,7 +144,7 @@ func TestFailureDuringOpenLosesNothing(t *testing.T) {
 		}
 	}
 	r.onDisk = nil
-	require.True(t, r.Group(1).Proven())
+	require.True(t, r.Group(1).Verified())
 	require.Len(t, allEntries(t, r.Group(1)), 40)
 }
 

@@ -18,7 +18,7 @@ func TestADamagedSegmentGoesOnceItIsReleasedAndTheLogSurvivesARestart(t *testing
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.Group(1).SetHardState(7, 3, 0)
-			r.Group(1).SetProven(true)
+			r.Group(1).SetVerified(true)
 			r.grow(1, 40)
 			require.False(t, r.scrub())
 
@@ -36,7 +36,7 @@ func TestADamagedSegmentGoesOnceItIsReleasedAndTheLogSurvivesARestart(t *testing
 
 			r.restart()
 			require.False(t, r.Damaged())
-			require.True(t, r.Group(1).Proven())
+			require.True(t, r.Group(1).Verified())
 			require.EqualValues(t, 3, r.Group(1).HardState().GetVote())
 			entries := allEntries(t, r.Group(1))
 			require.EqualValues(t, 42, entries[len(entries)-1].GetIndex())

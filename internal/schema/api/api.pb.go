@@ -6087,8 +6087,8 @@ type Cluster struct {
 	// The nodes that hold membership and deployments.
 	CatalogReplicas []uint64 `protobuf:"varint,5,rep,packed,name=catalog_replicas,json=catalogReplicas,proto3" json:"catalog_replicas,omitempty"`
 	// The behaviour that all nodes know, and that the shards switch to.
-	Behaviour uint32  `protobuf:"varint,80,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
-	Moves     []*Move `protobuf:"bytes,6,rep,name=moves,proto3" json:"moves,omitempty"`
+	ClusterVersion uint32  `protobuf:"varint,80,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Moves          []*Move `protobuf:"bytes,6,rep,name=moves,proto3" json:"moves,omitempty"`
 	// No move is under way, and none is called for.
 	Settled bool `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`
 	// The id of the catalog's group, which changes when it moves.
@@ -6162,9 +6162,9 @@ func (x *Cluster) GetCatalogReplicas() []uint64 {
 	return nil
 }
 
-func (x *Cluster) GetBehaviour() uint32 {
+func (x *Cluster) GetClusterVersion() uint32 {
 	if x != nil {
-		return x.Behaviour
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -6266,7 +6266,7 @@ type Node struct {
 	Machine string `protobuf:"bytes,7,opt,name=machine,proto3" json:"machine,omitempty"`
 	Zone    string `protobuf:"bytes,8,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The latest behaviour that it can and may run.
-	Behaviour uint32 `protobuf:"varint,80,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,80,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// It is to hold no replicas: an operator has said so, or it has long been silent.
 	Draining bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
 	Gone     bool `protobuf:"varint,10,opt,name=gone,proto3" json:"gone,omitempty"`
@@ -6362,9 +6362,9 @@ func (x *Node) GetZone() string {
 	return ""
 }
 
-func (x *Node) GetBehaviour() uint32 {
+func (x *Node) GetClusterVersion() uint32 {
 	if x != nil {
-		return x.Behaviour
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -7067,21 +7067,21 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\x04R\x04keys\"3\n" +
 	"\x05Drain\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\xb3\x02\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\xbe\x02\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\x04R\x04self\x12'\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x11.millrace.v1.NodeR\x05nodes\x12*\n" +
 	"\x06shards\x18\x04 \x03(\v2\x12.millrace.v1.ShardR\x06shards\x12)\n" +
-	"\x10catalog_replicas\x18\x05 \x03(\x04R\x0fcatalogReplicas\x12\x1c\n" +
-	"\tbehaviour\x18P \x01(\rR\tbehaviour\x12'\n" +
+	"\x10catalog_replicas\x18\x05 \x03(\x04R\x0fcatalogReplicas\x12'\n" +
+	"\x0fcluster_version\x18P \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x05moves\x18\x06 \x03(\v2\x11.millrace.v1.MoveR\x05moves\x12\x18\n" +
 	"\asettled\x18\a \x01(\bR\asettled\x12#\n" +
 	"\rcatalog_group\x18\b \x01(\x04R\fcatalogGroup\"l\n" +
 	"\x04Move\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.millrace.v1.ShardR\x04from\x12\"\n" +
 	"\x02to\x18\x02 \x03(\v2\x12.millrace.v1.ShardR\x02to\x12\x18\n" +
-	"\acatalog\x18\x03 \x01(\bR\acatalog\"\xd3\x02\n" +
+	"\acatalog\x18\x03 \x01(\bR\acatalog\"\xde\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -7090,8 +7090,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x18\n" +
 	"\amachine\x18\a \x01(\tR\amachine\x12\x12\n" +
-	"\x04zone\x18\b \x01(\tR\x04zone\x12\x1c\n" +
-	"\tbehaviour\x18P \x01(\rR\tbehaviour\x12\x1a\n" +
+	"\x04zone\x18\b \x01(\tR\x04zone\x12'\n" +
+	"\x0fcluster_version\x18P \x01(\rR\x0eclusterVersion\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\n" +
 	" \x01(\bR\x04gone\x121\n" +

@@ -5781,8 +5781,8 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Behaviour != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Behaviour))
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -5981,8 +5981,8 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
-	if m.Behaviour != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Behaviour))
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -8776,8 +8776,8 @@ func (m *Cluster) SizeVT() (n int) {
 	if m.CatalogGroup != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CatalogGroup))
 	}
-	if m.Behaviour != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Behaviour))
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8849,8 +8849,8 @@ func (m *Node) SizeVT() (n int) {
 	if m.Gone {
 		n += 2
 	}
-	if m.Behaviour != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Behaviour))
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	if m.Activity != nil {
 		l = m.Activity.SizeVT()
@@ -22594,9 +22594,9 @@ func (m *Cluster) UnmarshalVT(dAtA []byte) error {
 			}
 		case 80:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Behaviour", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
 			}
-			m.Behaviour = 0
+			m.ClusterVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -22606,7 +22606,7 @@ func (m *Cluster) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Behaviour |= uint32(b&0x7F) << shift
+				m.ClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -23088,9 +23088,9 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			m.Gone = bool(v != 0)
 		case 80:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Behaviour", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
 			}
-			m.Behaviour = 0
+			m.ClusterVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -23100,7 +23100,7 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Behaviour |= uint32(b&0x7F) << shift
+				m.ClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

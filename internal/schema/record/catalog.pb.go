@@ -45,7 +45,7 @@ type Change struct {
 	// A backup begins, whose id is this change's version.
 	Backup bool `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Every node knows this behaviour, so the groups may switch to it.
-	Behaviour uint32 `protobuf:"varint,81,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,81,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Only in the first change.
 	Restored      *Restoration `protobuf:"bytes,82,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -159,9 +159,9 @@ func (x *Change) GetBackup() bool {
 	return false
 }
 
-func (x *Change) GetBehaviour() uint32 {
+func (x *Change) GetClusterVersion() uint32 {
 	if x != nil {
-		return x.Behaviour
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -255,7 +255,7 @@ type Member struct {
 	Zone        string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	Cores       uint32 `protobuf:"varint,7,opt,name=cores,proto3" json:"cores,omitempty"`
 	// The latest behaviour that it can and may run.
-	Behaviour uint32 `protobuf:"varint,80,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,80,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The latest time that its disk was taken for sound with no other replica to confirm it, or
 	// zero. This is a random id, not a clock reading; see catalog/outrun.go.
 	LoneRun uint64 `protobuf:"fixed64,90,opt,name=lone_run,json=loneRun,proto3" json:"lone_run,omitempty"`
@@ -347,9 +347,9 @@ func (x *Member) GetCores() uint32 {
 	return 0
 }
 
-func (x *Member) GetBehaviour() uint32 {
+func (x *Member) GetClusterVersion() uint32 {
 	if x != nil {
-		return x.Behaviour
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -983,7 +983,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\x92\x04\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\x9d\x04\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -995,8 +995,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tabandoned\x18H \x03(\x04R\tabandoned\x12\x18\n" +
 	"\adeleted\x18\x1e \x01(\x04R\adeleted\x12\x1b\n" +
 	"\tlogged_at\x18Z \x01(\x03R\bloggedAt\x12\x16\n" +
-	"\x06backup\x18P \x01(\bR\x06backup\x12\x1c\n" +
-	"\tbehaviour\x18Q \x01(\rR\tbehaviour\x12;\n" +
+	"\x06backup\x18P \x01(\bR\x06backup\x12'\n" +
+	"\x0fcluster_version\x18Q \x01(\rR\x0eclusterVersion\x12;\n" +
 	"\brestored\x18R \x01(\v2\x1f.millrace.record.v1.RestorationR\brestored\"s\n" +
 	"\vRestoration\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\tR\x06backup\x12\x12\n" +
@@ -1004,7 +1004,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"\xc2\x02\n" +
+	"generation\"\xcd\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -1012,8 +1012,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x04 \x01(\tR\vgrpcAddress\x12\x18\n" +
 	"\amachine\x18\x05 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05cores\x18\a \x01(\rR\x05cores\x12\x1c\n" +
-	"\tbehaviour\x18P \x01(\rR\tbehaviour\x12\x19\n" +
+	"\x05cores\x18\a \x01(\rR\x05cores\x12'\n" +
+	"\x0fcluster_version\x18P \x01(\rR\x0eclusterVersion\x12\x19\n" +
 	"\blone_run\x18Z \x01(\x06R\aloneRun\x12\x12\n" +
 	"\x04cell\x18\b \x01(\rR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +

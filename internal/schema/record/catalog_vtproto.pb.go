@@ -69,8 +69,8 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.Behaviour != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Behaviour))
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -302,8 +302,8 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
-	if m.Behaviour != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Behaviour))
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -1058,8 +1058,8 @@ func (m *Change) SizeVT() (n int) {
 	if m.Backup {
 		n += 3
 	}
-	if m.Behaviour != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Behaviour))
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	if m.Restored != nil {
 		l = m.Restored.SizeVT()
@@ -1136,8 +1136,8 @@ func (m *Member) SizeVT() (n int) {
 	if m.Gone {
 		n += 2
 	}
-	if m.Behaviour != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Behaviour))
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	if m.LoneRun != 0 {
 		n += 10
@@ -1781,9 +1781,9 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			m.Backup = bool(v != 0)
 		case 81:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Behaviour", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
 			}
-			m.Behaviour = 0
+			m.ClusterVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1793,7 +1793,7 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Behaviour |= uint32(b&0x7F) << shift
+				m.ClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2294,9 +2294,9 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 			m.Gone = bool(v != 0)
 		case 80:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Behaviour", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
 			}
-			m.Behaviour = 0
+			m.ClusterVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2306,7 +2306,7 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Behaviour |= uint32(b&0x7F) << shift
+				m.ClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -146,24 +146,24 @@ type Command struct {
 	Definitions []uint64 `protobuf:"varint,4,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
 	// The definition is deleted, so only a repeat of an earlier request can succeed.
 	Deleted bool `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// The node's catalog says what Meta.relays does.
-	Relays uint32 `protobuf:"varint,32,opt,name=relays,proto3" json:"relays,omitempty"`
+	// The node's catalog says what Meta.barrier_paths does.
+	BarrierPaths uint32 `protobuf:"varint,32,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
 	// An announcement is to be delivered, but to start nothing until it comes again.
 	PostponeStarts bool `protobuf:"varint,33,opt,name=postpone_starts,json=postponeStarts,proto3" json:"postpone_starts,omitempty"`
 	// A message without a correlation key comes from the slot of its id; see Receipt.referred.
 	Referred bool `protobuf:"varint,34,opt,name=referred,proto3" json:"referred,omitempty"`
-	// The mail's sender has no room to wait for a reply that is held; see Receipt.held.
-	Impatient     bool            `protobuf:"varint,35,opt,name=impatient,proto3" json:"impatient,omitempty"`
-	Mail          *Mail           `protobuf:"bytes,5,opt,name=mail,proto3" json:"mail,omitempty"`
-	Confirmations []*Confirmation `protobuf:"bytes,6,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
-	Work          *Work           `protobuf:"bytes,7,opt,name=work,proto3" json:"work,omitempty"`
-	Model         *Model          `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
-	Settings      *Settings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
-	Schedules     []*Schedule     `protobuf:"bytes,31,rep,name=schedules,proto3" json:"schedules,omitempty"`
-	StartEvents   *StartEvents    `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
-	SetAside      *SetAside       `protobuf:"bytes,140,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The mail's sender has no room to wait for a reply that is held; see Receipt.ask_again.
+	SkipBarrierWait bool            `protobuf:"varint,35,opt,name=skip_barrier_wait,json=skipBarrierWait,proto3" json:"skip_barrier_wait,omitempty"`
+	Envelope        *Envelope       `protobuf:"bytes,5,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	Confirmations   []*Confirmation `protobuf:"bytes,6,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	Work            *Work           `protobuf:"bytes,7,opt,name=work,proto3" json:"work,omitempty"`
+	Model           *Model          `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	Settings        *Settings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	Schedules       []*Schedule     `protobuf:"bytes,31,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	StartEvents     *StartEvents    `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
+	SetAside        *SetAside       `protobuf:"bytes,140,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -231,9 +231,9 @@ func (x *Command) GetDeleted() bool {
 	return false
 }
 
-func (x *Command) GetRelays() uint32 {
+func (x *Command) GetBarrierPaths() uint32 {
 	if x != nil {
-		return x.Relays
+		return x.BarrierPaths
 	}
 	return 0
 }
@@ -252,16 +252,16 @@ func (x *Command) GetReferred() bool {
 	return false
 }
 
-func (x *Command) GetImpatient() bool {
+func (x *Command) GetSkipBarrierWait() bool {
 	if x != nil {
-		return x.Impatient
+		return x.SkipBarrierWait
 	}
 	return false
 }
 
-func (x *Command) GetMail() *Mail {
+func (x *Command) GetEnvelope() *Envelope {
 	if x != nil {
-		return x.Mail
+		return x.Envelope
 	}
 	return nil
 }
@@ -323,8 +323,8 @@ type StartEvents struct {
 	Events         []*StartEvent          `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	// More updates are needed to reach that version.
 	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
-	// Meta.relays by the same catalog. The processes may need it, and a message may come through a node that lacks it.
-	Relays        uint32 `protobuf:"varint,4,opt,name=relays,proto3" json:"relays,omitempty"`
+	// Meta.barrier_paths by the same catalog. The processes may need it, and a message may come through a node that lacks it.
+	BarrierPaths  uint32 `protobuf:"varint,4,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,9 +380,9 @@ func (x *StartEvents) GetPartial() bool {
 	return false
 }
 
-func (x *StartEvents) GetRelays() uint32 {
+func (x *StartEvents) GetBarrierPaths() uint32 {
 	if x != nil {
-		return x.Relays
+		return x.BarrierPaths
 	}
 	return 0
 }
@@ -510,9 +510,9 @@ func (x *StartEventsProgress) GetLastSlot() uint32 {
 	return 0
 }
 
-// Fence names the shards that must have the start events of a version of the catalog before
+// Rollout names the shards that must have the start events of a version of the catalog before
 // a deployment or a deletion is acknowledged: all of them, or the owners of some slots.
-type Fence struct {
+type Rollout struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CatalogVersion uint64                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	AllSlots       bool                   `protobuf:"varint,2,opt,name=all_slots,json=allSlots,proto3" json:"all_slots,omitempty"`
@@ -521,20 +521,20 @@ type Fence struct {
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *Fence) Reset() {
-	*x = Fence{}
+func (x *Rollout) Reset() {
+	*x = Rollout{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Fence) String() string {
+func (x *Rollout) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Fence) ProtoMessage() {}
+func (*Rollout) ProtoMessage() {}
 
-func (x *Fence) ProtoReflect() protoreflect.Message {
+func (x *Rollout) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -546,26 +546,26 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
-func (*Fence) Descriptor() ([]byte, []int) {
+// Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
+func (*Rollout) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Fence) GetCatalogVersion() uint64 {
+func (x *Rollout) GetCatalogVersion() uint64 {
 	if x != nil {
 		return x.CatalogVersion
 	}
 	return 0
 }
 
-func (x *Fence) GetAllSlots() bool {
+func (x *Rollout) GetAllSlots() bool {
 	if x != nil {
 		return x.AllSlots
 	}
 	return false
 }
 
-func (x *Fence) GetSlots() []uint32 {
+func (x *Rollout) GetSlots() []uint32 {
 	if x != nil {
 		return x.Slots
 	}
@@ -625,10 +625,10 @@ func (x *SetAside) GetInstance() uint64 {
 	return 0
 }
 
-// Note is an entry for a group's replicas themselves, and the row that sums those up.
-type Note struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Behaviour uint32                 `protobuf:"varint,1,opt,name=behaviour,proto3" json:"behaviour,omitempty"`
+// ControlEntry is an entry for a group's replicas themselves, and the row that sums those up.
+type ControlEntry struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Without `ended`, the entry is this backup's cut.
 	Backup uint64 `protobuf:"varint,2,opt,name=backup,proto3" json:"backup,omitempty"`
 	// The group's part is written, unless there is a failure.
@@ -638,20 +638,20 @@ type Note struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Note) Reset() {
-	*x = Note{}
+func (x *ControlEntry) Reset() {
+	*x = ControlEntry{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Note) String() string {
+func (x *ControlEntry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Note) ProtoMessage() {}
+func (*ControlEntry) ProtoMessage() {}
 
-func (x *Note) ProtoReflect() protoreflect.Message {
+func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -663,33 +663,33 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Note.ProtoReflect.Descriptor instead.
-func (*Note) Descriptor() ([]byte, []int) {
+// Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
+func (*ControlEntry) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Note) GetBehaviour() uint32 {
+func (x *ControlEntry) GetClusterVersion() uint32 {
 	if x != nil {
-		return x.Behaviour
+		return x.ClusterVersion
 	}
 	return 0
 }
 
-func (x *Note) GetBackup() uint64 {
+func (x *ControlEntry) GetBackup() uint64 {
 	if x != nil {
 		return x.Backup
 	}
 	return 0
 }
 
-func (x *Note) GetEnded() bool {
+func (x *ControlEntry) GetEnded() bool {
 	if x != nil {
 		return x.Ended
 	}
 	return false
 }
 
-func (x *Note) GetFailure() string {
+func (x *ControlEntry) GetFailure() string {
 	if x != nil {
 		return x.Failure
 	}
@@ -888,9 +888,9 @@ func (x *Settings) GetRetention() int64 {
 	return 0
 }
 
-// Mail goes from one shard to the owner of a slot, at least once and in any
+// Envelope goes from one shard to the owner of a slot, at least once and in any
 // order. Each kind is made so that a repeat changes nothing.
-type Mail struct {
+type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Slot  uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	// A signal is for all the slots up to this one.
@@ -898,49 +898,49 @@ type Mail struct {
 	// Tells this mail from an earlier one that it replaced in the outbox.
 	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Left out of the outbox row, since the message or signal has them.
-	Variables    []byte        `protobuf:"bytes,3,opt,name=variables,proto3" json:"variables,omitempty"`
-	Wait         *WaitNews     `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
-	Offer        *Offer        `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
-	Interest     *InterestNews `protobuf:"bytes,6,opt,name=interest,proto3" json:"interest,omitempty"`
-	Signal       *Signal       `protobuf:"bytes,7,opt,name=signal,proto3" json:"signal,omitempty"`
-	Reached      *Reached      `protobuf:"bytes,8,opt,name=reached,proto3" json:"reached,omitempty"`
-	Vacancy      *Vacancy      `protobuf:"bytes,9,opt,name=vacancy,proto3" json:"vacancy,omitempty"`
-	Announcement *Announcement `protobuf:"bytes,10,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	Variables            []byte                `protobuf:"bytes,3,opt,name=variables,proto3" json:"variables,omitempty"`
+	Wait                 *SubscriptionUpdate   `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	Offer                *Offer                `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
+	Interest             *InterestUpdate       `protobuf:"bytes,6,opt,name=interest,proto3" json:"interest,omitempty"`
+	Signal               *Signal               `protobuf:"bytes,7,opt,name=signal,proto3" json:"signal,omitempty"`
+	Reached              *FanoutResult         `protobuf:"bytes,8,opt,name=reached,proto3" json:"reached,omitempty"`
+	StartedInstanceEnded *StartedInstanceEnded `protobuf:"bytes,9,opt,name=started_instance_ended,json=startedInstanceEnded,proto3" json:"started_instance_ended,omitempty"`
+	BroadcastRequest     *BroadcastRequest     `protobuf:"bytes,10,opt,name=broadcast_request,json=broadcastRequest,proto3" json:"broadcast_request,omitempty"`
 	// With the opening of a wait: those of the instance's earlier waits at the same
 	// mailbox, if they are still under way. They are heard first.
-	Before []*WaitNews `protobuf:"bytes,11,rep,name=before,proto3" json:"before,omitempty"`
+	Before []*SubscriptionUpdate `protobuf:"bytes,11,rep,name=before,proto3" json:"before,omitempty"`
 	// The variables of each of Offer.following. They too are left out of the outbox row.
 	FollowingVariables [][]byte `protobuf:"bytes,12,rep,name=following_variables,json=followingVariables,proto3" json:"following_variables,omitempty"`
 	// Asks the node that sends the mail to look a resource up in the catalog, and to
 	// put its key, if there is one, in Command.definitions.
-	Binding *Binding   `protobuf:"bytes,30,opt,name=binding,proto3" json:"binding,omitempty"`
-	Call    *Call      `protobuf:"bytes,31,opt,name=call,proto3" json:"call,omitempty"`
-	Child   *ChildNews `protobuf:"bytes,32,opt,name=child,proto3" json:"child,omitempty"`
-	Throw   *Throw     `protobuf:"bytes,33,opt,name=throw,proto3" json:"throw,omitempty"`
-	Decide  *Decide    `protobuf:"bytes,20,opt,name=decide,proto3" json:"decide,omitempty"`
+	Binding *Binding     `protobuf:"bytes,30,opt,name=binding,proto3" json:"binding,omitempty"`
+	Call    *Call        `protobuf:"bytes,31,opt,name=call,proto3" json:"call,omitempty"`
+	Child   *ChildUpdate `protobuf:"bytes,32,opt,name=child,proto3" json:"child,omitempty"`
+	Throw   *Throw       `protobuf:"bytes,33,opt,name=throw,proto3" json:"throw,omitempty"`
+	Decide  *Decide      `protobuf:"bytes,20,opt,name=decide,proto3" json:"decide,omitempty"`
 	// The instance that is held until this mail is confirmed. The receiver holds its
 	// reply in turn, until the signal waits that the mail leads to are open.
-	Holds uint64 `protobuf:"fixed64,34,opt,name=holds,proto3" json:"holds,omitempty"`
-	// The sender's Meta.relays.
-	Relays        uint32 `protobuf:"varint,35,opt,name=relays,proto3" json:"relays,omitempty"`
+	BarrierInstance uint64 `protobuf:"fixed64,34,opt,name=barrier_instance,json=barrierInstance,proto3" json:"barrier_instance,omitempty"`
+	// The sender's Meta.barrier_paths.
+	BarrierPaths  uint32 `protobuf:"varint,35,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Mail) Reset() {
-	*x = Mail{}
+func (x *Envelope) Reset() {
+	*x = Envelope{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Mail) String() string {
+func (x *Envelope) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Mail) ProtoMessage() {}
+func (*Envelope) ProtoMessage() {}
 
-func (x *Mail) ProtoReflect() protoreflect.Message {
+func (x *Envelope) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -952,147 +952,147 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Mail.ProtoReflect.Descriptor instead.
-func (*Mail) Descriptor() ([]byte, []int) {
+// Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
+func (*Envelope) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Mail) GetSlot() uint32 {
+func (x *Envelope) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
 	}
 	return 0
 }
 
-func (x *Mail) GetLastSlot() uint32 {
+func (x *Envelope) GetLastSlot() uint32 {
 	if x != nil {
 		return x.LastSlot
 	}
 	return 0
 }
 
-func (x *Mail) GetSerial() uint64 {
+func (x *Envelope) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
 	}
 	return 0
 }
 
-func (x *Mail) GetVariables() []byte {
+func (x *Envelope) GetVariables() []byte {
 	if x != nil {
 		return x.Variables
 	}
 	return nil
 }
 
-func (x *Mail) GetWait() *WaitNews {
+func (x *Envelope) GetWait() *SubscriptionUpdate {
 	if x != nil {
 		return x.Wait
 	}
 	return nil
 }
 
-func (x *Mail) GetOffer() *Offer {
+func (x *Envelope) GetOffer() *Offer {
 	if x != nil {
 		return x.Offer
 	}
 	return nil
 }
 
-func (x *Mail) GetInterest() *InterestNews {
+func (x *Envelope) GetInterest() *InterestUpdate {
 	if x != nil {
 		return x.Interest
 	}
 	return nil
 }
 
-func (x *Mail) GetSignal() *Signal {
+func (x *Envelope) GetSignal() *Signal {
 	if x != nil {
 		return x.Signal
 	}
 	return nil
 }
 
-func (x *Mail) GetReached() *Reached {
+func (x *Envelope) GetReached() *FanoutResult {
 	if x != nil {
 		return x.Reached
 	}
 	return nil
 }
 
-func (x *Mail) GetVacancy() *Vacancy {
+func (x *Envelope) GetStartedInstanceEnded() *StartedInstanceEnded {
 	if x != nil {
-		return x.Vacancy
+		return x.StartedInstanceEnded
 	}
 	return nil
 }
 
-func (x *Mail) GetAnnouncement() *Announcement {
+func (x *Envelope) GetBroadcastRequest() *BroadcastRequest {
 	if x != nil {
-		return x.Announcement
+		return x.BroadcastRequest
 	}
 	return nil
 }
 
-func (x *Mail) GetBefore() []*WaitNews {
+func (x *Envelope) GetBefore() []*SubscriptionUpdate {
 	if x != nil {
 		return x.Before
 	}
 	return nil
 }
 
-func (x *Mail) GetFollowingVariables() [][]byte {
+func (x *Envelope) GetFollowingVariables() [][]byte {
 	if x != nil {
 		return x.FollowingVariables
 	}
 	return nil
 }
 
-func (x *Mail) GetBinding() *Binding {
+func (x *Envelope) GetBinding() *Binding {
 	if x != nil {
 		return x.Binding
 	}
 	return nil
 }
 
-func (x *Mail) GetCall() *Call {
+func (x *Envelope) GetCall() *Call {
 	if x != nil {
 		return x.Call
 	}
 	return nil
 }
 
-func (x *Mail) GetChild() *ChildNews {
+func (x *Envelope) GetChild() *ChildUpdate {
 	if x != nil {
 		return x.Child
 	}
 	return nil
 }
 
-func (x *Mail) GetThrow() *Throw {
+func (x *Envelope) GetThrow() *Throw {
 	if x != nil {
 		return x.Throw
 	}
 	return nil
 }
 
-func (x *Mail) GetDecide() *Decide {
+func (x *Envelope) GetDecide() *Decide {
 	if x != nil {
 		return x.Decide
 	}
 	return nil
 }
 
-func (x *Mail) GetHolds() uint64 {
+func (x *Envelope) GetBarrierInstance() uint64 {
 	if x != nil {
-		return x.Holds
+		return x.BarrierInstance
 	}
 	return 0
 }
 
-func (x *Mail) GetRelays() uint32 {
+func (x *Envelope) GetBarrierPaths() uint32 {
 	if x != nil {
-		return x.Relays
+		return x.BarrierPaths
 	}
 	return 0
 }
@@ -1385,8 +1385,8 @@ func (x *Call) GetTimedOut() bool {
 	return false
 }
 
-// ChildNews tells a parent how its call stands.
-type ChildNews struct {
+// ChildUpdate tells a parent how its call stands.
+type ChildUpdate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Caller *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Zero if none could be started.
@@ -1399,20 +1399,20 @@ type ChildNews struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ChildNews) Reset() {
-	*x = ChildNews{}
+func (x *ChildUpdate) Reset() {
+	*x = ChildUpdate{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ChildNews) String() string {
+func (x *ChildUpdate) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ChildNews) ProtoMessage() {}
+func (*ChildUpdate) ProtoMessage() {}
 
-func (x *ChildNews) ProtoReflect() protoreflect.Message {
+func (x *ChildUpdate) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1424,40 +1424,40 @@ func (x *ChildNews) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ChildNews.ProtoReflect.Descriptor instead.
-func (*ChildNews) Descriptor() ([]byte, []int) {
+// Deprecated: Use ChildUpdate.ProtoReflect.Descriptor instead.
+func (*ChildUpdate) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *ChildNews) GetCaller() *Caller {
+func (x *ChildUpdate) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
 	}
 	return nil
 }
 
-func (x *ChildNews) GetChild() uint64 {
+func (x *ChildUpdate) GetChild() uint64 {
 	if x != nil {
 		return x.Child
 	}
 	return 0
 }
 
-func (x *ChildNews) GetCompleted() bool {
+func (x *ChildUpdate) GetCompleted() bool {
 	if x != nil {
 		return x.Completed
 	}
 	return false
 }
 
-func (x *ChildNews) GetVariables() []byte {
+func (x *ChildUpdate) GetVariables() []byte {
 	if x != nil {
 		return x.Variables
 	}
 	return nil
 }
 
-func (x *ChildNews) GetFailure() string {
+func (x *ChildUpdate) GetFailure() string {
 	if x != nil {
 		return x.Failure
 	}
@@ -1818,7 +1818,7 @@ func (x *Confirmation) GetPlain() bool {
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Answers interest in a name.
-	Past *Past `protobuf:"bytes,1,opt,name=past,proto3" json:"past,omitempty"`
+	Past *PastSignals `protobuf:"bytes,1,opt,name=past,proto3" json:"past,omitempty"`
 	// Answers an announcement: the signal's key, unless its id had other content.
 	Signal uint64 `protobuf:"fixed64,2,opt,name=signal,proto3" json:"signal,omitempty"`
 	// Answers a signal that was for more slots than the receiver has: the first of the others.
@@ -1829,7 +1829,7 @@ type Receipt struct {
 	Referred bool `protobuf:"varint,3,opt,name=referred,proto3" json:"referred,omitempty"`
 	// The mail is logged, but is to be sent again, not confirmed. It answers an impatient mail,
 	// and the news of a wait with a deadline that may still be owed an acknowledged message.
-	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	AskAgain bool `protobuf:"varint,4,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	// Answers a throw whose reply could not be held, since its call still was.
 	Early bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
 	// Answers a signal whose id the receiver has had with other content.
@@ -1837,7 +1837,7 @@ type Receipt struct {
 	// Answers an update of the start events.
 	StartEvents *StartEventsProgress `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
 	// From the catalog, with its answer to a deployment or a deletion.
-	Fence         *Fence `protobuf:"bytes,61,opt,name=fence,proto3" json:"fence,omitempty"`
+	Rollout       *Rollout `protobuf:"bytes,61,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1872,7 +1872,7 @@ func (*Receipt) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *Receipt) GetPast() *Past {
+func (x *Receipt) GetPast() *PastSignals {
 	if x != nil {
 		return x.Past
 	}
@@ -1907,9 +1907,9 @@ func (x *Receipt) GetReferred() bool {
 	return false
 }
 
-func (x *Receipt) GetHeld() bool {
+func (x *Receipt) GetAskAgain() bool {
 	if x != nil {
-		return x.Held
+		return x.AskAgain
 	}
 	return false
 }
@@ -1935,15 +1935,15 @@ func (x *Receipt) GetStartEvents() *StartEventsProgress {
 	return nil
 }
 
-func (x *Receipt) GetFence() *Fence {
+func (x *Receipt) GetRollout() *Rollout {
 	if x != nil {
-		return x.Fence
+		return x.Rollout
 	}
 	return nil
 }
 
-// Past is the signals that a name had when a shard joined its directory.
-type Past struct {
+// PastSignals is the signals that a name had when a shard joined its directory.
+type PastSignals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hashes of their request ids.
 	Ids []uint64 `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
@@ -1953,20 +1953,20 @@ type Past struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Past) Reset() {
-	*x = Past{}
+func (x *PastSignals) Reset() {
+	*x = PastSignals{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Past) String() string {
+func (x *PastSignals) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Past) ProtoMessage() {}
+func (*PastSignals) ProtoMessage() {}
 
-func (x *Past) ProtoReflect() protoreflect.Message {
+func (x *PastSignals) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1978,27 +1978,27 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Past.ProtoReflect.Descriptor instead.
-func (*Past) Descriptor() ([]byte, []int) {
+// Deprecated: Use PastSignals.ProtoReflect.Descriptor instead.
+func (*PastSignals) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *Past) GetIds() []uint64 {
+func (x *PastSignals) GetIds() []uint64 {
 	if x != nil {
 		return x.Ids
 	}
 	return nil
 }
 
-func (x *Past) GetUnlistedUntil() int64 {
+func (x *PastSignals) GetUnlistedUntil() int64 {
 	if x != nil {
 		return x.UnlistedUntil
 	}
 	return 0
 }
 
-// Taker is an instance's wait for a message, as its mailbox knows it.
-type Taker struct {
+// Subscription is an instance's wait for a message, as its mailbox knows it.
+type Subscription struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Instance uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
 	Wait     uint64                 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
@@ -2007,9 +2007,9 @@ type Taker struct {
 	// clocks are only known within bounds. Doubt goes in the taker's favour.
 	Leeway int64 `protobuf:"varint,4,opt,name=leeway,proto3" json:"leeway,omitempty"`
 	// Taking a message may open a wait for a signal.
-	Chained bool `protobuf:"varint,5,opt,name=chained,proto3" json:"chained,omitempty"`
-	// Those of Meta.relays that would make it so.
-	Relays uint32 `protobuf:"varint,6,opt,name=relays,proto3" json:"relays,omitempty"`
+	LeadsToSignalWait bool `protobuf:"varint,5,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
+	// Those of Meta.barrier_paths that would make it so.
+	BarrierPaths uint32 `protobuf:"varint,6,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
 	// A timer would take the wait away.
 	HasDeadline bool `protobuf:"varint,7,opt,name=has_deadline,json=hasDeadline,proto3" json:"has_deadline,omitempty"`
 	// After taking a message, the instance may at once open another wait for one.
@@ -2020,20 +2020,20 @@ type Taker struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Taker) Reset() {
-	*x = Taker{}
+func (x *Subscription) Reset() {
+	*x = Subscription{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Taker) String() string {
+func (x *Subscription) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Taker) ProtoMessage() {}
+func (*Subscription) ProtoMessage() {}
 
-func (x *Taker) ProtoReflect() protoreflect.Message {
+func (x *Subscription) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2045,81 +2045,81 @@ func (x *Taker) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Taker.ProtoReflect.Descriptor instead.
-func (*Taker) Descriptor() ([]byte, []int) {
+// Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
+func (*Subscription) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *Taker) GetInstance() uint64 {
+func (x *Subscription) GetInstance() uint64 {
 	if x != nil {
 		return x.Instance
 	}
 	return 0
 }
 
-func (x *Taker) GetWait() uint64 {
+func (x *Subscription) GetWait() uint64 {
 	if x != nil {
 		return x.Wait
 	}
 	return 0
 }
 
-func (x *Taker) GetOpenedAt() int64 {
+func (x *Subscription) GetOpenedAt() int64 {
 	if x != nil {
 		return x.OpenedAt
 	}
 	return 0
 }
 
-func (x *Taker) GetLeeway() int64 {
+func (x *Subscription) GetLeeway() int64 {
 	if x != nil {
 		return x.Leeway
 	}
 	return 0
 }
 
-func (x *Taker) GetChained() bool {
+func (x *Subscription) GetLeadsToSignalWait() bool {
 	if x != nil {
-		return x.Chained
+		return x.LeadsToSignalWait
 	}
 	return false
 }
 
-func (x *Taker) GetRelays() uint32 {
+func (x *Subscription) GetBarrierPaths() uint32 {
 	if x != nil {
-		return x.Relays
+		return x.BarrierPaths
 	}
 	return 0
 }
 
-func (x *Taker) GetHasDeadline() bool {
+func (x *Subscription) GetHasDeadline() bool {
 	if x != nil {
 		return x.HasDeadline
 	}
 	return false
 }
 
-func (x *Taker) GetReturns() bool {
+func (x *Subscription) GetReturns() bool {
 	if x != nil {
 		return x.Returns
 	}
 	return false
 }
 
-func (x *Taker) GetStaysOpen() bool {
+func (x *Subscription) GetStaysOpen() bool {
 	if x != nil {
 		return x.StaysOpen
 	}
 	return false
 }
 
-// WaitNews tells a mailbox how a wait stands now.
-type WaitNews struct {
+// SubscriptionUpdate tells a mailbox how a wait stands now.
+type SubscriptionUpdate struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	CorrelationKey string                 `protobuf:"bytes,2,opt,name=correlation_key,json=correlationKey,proto3" json:"correlation_key,omitempty"`
 	ProcessId      string                 `protobuf:"bytes,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Taker          *Taker                 `protobuf:"bytes,4,opt,name=taker,proto3" json:"taker,omitempty"`
+	Subscription   *Subscription          `protobuf:"bytes,4,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	Closed         bool                   `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The message of the last offer that the wait accepted, and those of Offer.following that its
 	// instance took as well.
@@ -2128,27 +2128,27 @@ type WaitNews struct {
 	// The position in the mailbox of the last of them.
 	TookThrough uint64 `protobuf:"varint,8,opt,name=took_through,json=tookThrough,proto3" json:"took_through,omitempty"`
 	// The wait with which the instance came back to this mailbox when it accepted that offer.
-	Successor *Taker `protobuf:"bytes,9,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor *Subscription `protobuf:"bytes,9,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Only in the row that a wait which stays open keeps of its last answer: that offer's nothing_owed.
 	NothingOwed   bool `protobuf:"varint,10,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WaitNews) Reset() {
-	*x = WaitNews{}
+func (x *SubscriptionUpdate) Reset() {
+	*x = SubscriptionUpdate{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WaitNews) String() string {
+func (x *SubscriptionUpdate) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WaitNews) ProtoMessage() {}
+func (*SubscriptionUpdate) ProtoMessage() {}
 
-func (x *WaitNews) ProtoReflect() protoreflect.Message {
+func (x *SubscriptionUpdate) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2160,89 +2160,89 @@ func (x *WaitNews) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WaitNews.ProtoReflect.Descriptor instead.
-func (*WaitNews) Descriptor() ([]byte, []int) {
+// Deprecated: Use SubscriptionUpdate.ProtoReflect.Descriptor instead.
+func (*SubscriptionUpdate) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
-func (x *WaitNews) GetName() string {
+func (x *SubscriptionUpdate) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *WaitNews) GetCorrelationKey() string {
+func (x *SubscriptionUpdate) GetCorrelationKey() string {
 	if x != nil {
 		return x.CorrelationKey
 	}
 	return ""
 }
 
-func (x *WaitNews) GetProcessId() string {
+func (x *SubscriptionUpdate) GetProcessId() string {
 	if x != nil {
 		return x.ProcessId
 	}
 	return ""
 }
 
-func (x *WaitNews) GetTaker() *Taker {
+func (x *SubscriptionUpdate) GetSubscription() *Subscription {
 	if x != nil {
-		return x.Taker
+		return x.Subscription
 	}
 	return nil
 }
 
-func (x *WaitNews) GetClosed() bool {
+func (x *SubscriptionUpdate) GetClosed() bool {
 	if x != nil {
 		return x.Closed
 	}
 	return false
 }
 
-func (x *WaitNews) GetTook() uint64 {
+func (x *SubscriptionUpdate) GetTook() uint64 {
 	if x != nil {
 		return x.Took
 	}
 	return 0
 }
 
-func (x *WaitNews) GetTookFollowing() []uint64 {
+func (x *SubscriptionUpdate) GetTookFollowing() []uint64 {
 	if x != nil {
 		return x.TookFollowing
 	}
 	return nil
 }
 
-func (x *WaitNews) GetTookThrough() uint64 {
+func (x *SubscriptionUpdate) GetTookThrough() uint64 {
 	if x != nil {
 		return x.TookThrough
 	}
 	return 0
 }
 
-func (x *WaitNews) GetSuccessor() *Taker {
+func (x *SubscriptionUpdate) GetSuccessor() *Subscription {
 	if x != nil {
 		return x.Successor
 	}
 	return nil
 }
 
-func (x *WaitNews) GetNothingOwed() bool {
+func (x *SubscriptionUpdate) GetNothingOwed() bool {
 	if x != nil {
 		return x.NothingOwed
 	}
 	return false
 }
 
-// Offer asks a wait to take a message. The answer is a WaitNews. Without a
+// Offer asks a wait to take a message. The answer is a SubscriptionUpdate. Without a
 // message, it only asks whether the wait has closed.
 type Offer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	CorrelationKey string                 `protobuf:"bytes,2,opt,name=correlation_key,json=correlationKey,proto3" json:"correlation_key,omitempty"`
 	ProcessId      string                 `protobuf:"bytes,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Taker          *Taker                 `protobuf:"bytes,4,opt,name=taker,proto3" json:"taker,omitempty"`
+	Subscription   *Subscription          `protobuf:"bytes,4,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	Message        uint64                 `protobuf:"fixed64,5,opt,name=message,proto3" json:"message,omitempty"`
 	MessageId      string                 `protobuf:"bytes,6,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
 	Position       uint64                 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
@@ -2305,9 +2305,9 @@ func (x *Offer) GetProcessId() string {
 	return ""
 }
 
-func (x *Offer) GetTaker() *Taker {
+func (x *Offer) GetSubscription() *Subscription {
 	if x != nil {
-		return x.Taker
+		return x.Subscription
 	}
 	return nil
 }
@@ -2416,8 +2416,8 @@ func (x *FollowingMessage) GetExpiresAt() int64 {
 	return 0
 }
 
-// Vacancy tells a mailbox that the instance which it started has ended.
-type Vacancy struct {
+// StartedInstanceEnded tells a mailbox that the instance which it started has ended.
+type StartedInstanceEnded struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	CorrelationKey string                 `protobuf:"bytes,2,opt,name=correlation_key,json=correlationKey,proto3" json:"correlation_key,omitempty"`
@@ -2428,20 +2428,20 @@ type Vacancy struct {
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *Vacancy) Reset() {
-	*x = Vacancy{}
+func (x *StartedInstanceEnded) Reset() {
+	*x = StartedInstanceEnded{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Vacancy) String() string {
+func (x *StartedInstanceEnded) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Vacancy) ProtoMessage() {}
+func (*StartedInstanceEnded) ProtoMessage() {}
 
-func (x *Vacancy) ProtoReflect() protoreflect.Message {
+func (x *StartedInstanceEnded) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2453,49 +2453,49 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
-func (*Vacancy) Descriptor() ([]byte, []int) {
+// Deprecated: Use StartedInstanceEnded.ProtoReflect.Descriptor instead.
+func (*StartedInstanceEnded) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
-func (x *Vacancy) GetName() string {
+func (x *StartedInstanceEnded) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Vacancy) GetCorrelationKey() string {
+func (x *StartedInstanceEnded) GetCorrelationKey() string {
 	if x != nil {
 		return x.CorrelationKey
 	}
 	return ""
 }
 
-func (x *Vacancy) GetProcessId() string {
+func (x *StartedInstanceEnded) GetProcessId() string {
 	if x != nil {
 		return x.ProcessId
 	}
 	return ""
 }
 
-func (x *Vacancy) GetInstance() uint64 {
+func (x *StartedInstanceEnded) GetInstance() uint64 {
 	if x != nil {
 		return x.Instance
 	}
 	return 0
 }
 
-func (x *Vacancy) GetSince() int64 {
+func (x *StartedInstanceEnded) GetSince() int64 {
 	if x != nil {
 		return x.Since
 	}
 	return 0
 }
 
-// InterestNews tells a signal name's directory whether some slots want it. It
+// InterestUpdate tells a signal name's directory whether some slots want it. It
 // is also the directory's row.
-type InterestNews struct {
+type InterestUpdate struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	FirstSlot uint32                 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
@@ -2507,20 +2507,20 @@ type InterestNews struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *InterestNews) Reset() {
-	*x = InterestNews{}
+func (x *InterestUpdate) Reset() {
+	*x = InterestUpdate{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *InterestNews) String() string {
+func (x *InterestUpdate) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*InterestNews) ProtoMessage() {}
+func (*InterestUpdate) ProtoMessage() {}
 
-func (x *InterestNews) ProtoReflect() protoreflect.Message {
+func (x *InterestUpdate) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2532,40 +2532,40 @@ func (x *InterestNews) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use InterestNews.ProtoReflect.Descriptor instead.
-func (*InterestNews) Descriptor() ([]byte, []int) {
+// Deprecated: Use InterestUpdate.ProtoReflect.Descriptor instead.
+func (*InterestUpdate) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
-func (x *InterestNews) GetName() string {
+func (x *InterestUpdate) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *InterestNews) GetFirstSlot() uint32 {
+func (x *InterestUpdate) GetFirstSlot() uint32 {
 	if x != nil {
 		return x.FirstSlot
 	}
 	return 0
 }
 
-func (x *InterestNews) GetLastSlot() uint32 {
+func (x *InterestUpdate) GetLastSlot() uint32 {
 	if x != nil {
 		return x.LastSlot
 	}
 	return 0
 }
 
-func (x *InterestNews) GetEpoch() uint64 {
+func (x *InterestUpdate) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *InterestNews) GetWithdrawn() bool {
+func (x *InterestUpdate) GetWithdrawn() bool {
 	if x != nil {
 		return x.Withdrawn
 	}
@@ -2641,8 +2641,8 @@ func (x *Signal) GetFingerprint() uint64 {
 	return 0
 }
 
-// Announcement asks the shard of a name to broadcast a signal, if it has not.
-type Announcement struct {
+// BroadcastRequest asks the shard of a name to broadcast a signal, if it has not.
+type BroadcastRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	RequestId   string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -2656,20 +2656,20 @@ type Announcement struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Announcement) Reset() {
-	*x = Announcement{}
+func (x *BroadcastRequest) Reset() {
+	*x = BroadcastRequest{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Announcement) String() string {
+func (x *BroadcastRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Announcement) ProtoMessage() {}
+func (*BroadcastRequest) ProtoMessage() {}
 
-func (x *Announcement) ProtoReflect() protoreflect.Message {
+func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2681,55 +2681,55 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
-func (*Announcement) Descriptor() ([]byte, []int) {
+// Deprecated: Use BroadcastRequest.ProtoReflect.Descriptor instead.
+func (*BroadcastRequest) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
-func (x *Announcement) GetName() string {
+func (x *BroadcastRequest) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Announcement) GetRequestId() string {
+func (x *BroadcastRequest) GetRequestId() string {
 	if x != nil {
 		return x.RequestId
 	}
 	return ""
 }
 
-func (x *Announcement) GetFingerprint() uint64 {
+func (x *BroadcastRequest) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
 	}
 	return 0
 }
 
-func (x *Announcement) GetVariables() []byte {
+func (x *BroadcastRequest) GetVariables() []byte {
 	if x != nil {
 		return x.Variables
 	}
 	return nil
 }
 
-func (x *Announcement) GetThrower() uint64 {
+func (x *BroadcastRequest) GetThrower() uint64 {
 	if x != nil {
 		return x.Thrower
 	}
 	return 0
 }
 
-func (x *Announcement) GetConfirmed() bool {
+func (x *BroadcastRequest) GetConfirmed() bool {
 	if x != nil {
 		return x.Confirmed
 	}
 	return false
 }
 
-// Heard is a shard's note of having had a signal.
-type Heard struct {
+// SeenSignal is a shard's note of having had a signal.
+type SeenSignal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero while the shard has had it only by a detour.
 	Key         uint64 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2741,20 +2741,20 @@ type Heard struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Heard) Reset() {
-	*x = Heard{}
+func (x *SeenSignal) Reset() {
+	*x = SeenSignal{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Heard) String() string {
+func (x *SeenSignal) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Heard) ProtoMessage() {}
+func (*SeenSignal) ProtoMessage() {}
 
-func (x *Heard) ProtoReflect() protoreflect.Message {
+func (x *SeenSignal) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2766,41 +2766,41 @@ func (x *Heard) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Heard.ProtoReflect.Descriptor instead.
-func (*Heard) Descriptor() ([]byte, []int) {
+// Deprecated: Use SeenSignal.ProtoReflect.Descriptor instead.
+func (*SeenSignal) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
-func (x *Heard) GetKey() uint64 {
+func (x *SeenSignal) GetKey() uint64 {
 	if x != nil {
 		return x.Key
 	}
 	return 0
 }
 
-func (x *Heard) GetFingerprint() uint64 {
+func (x *SeenSignal) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
 	}
 	return 0
 }
 
-func (x *Heard) GetReached() uint64 {
+func (x *SeenSignal) GetReached() uint64 {
 	if x != nil {
 		return x.Reached
 	}
 	return 0
 }
 
-func (x *Heard) GetSlot() uint32 {
+func (x *SeenSignal) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
 	}
 	return 0
 }
 
-// Reached tells a signal's origin that one shard has finished delivering it.
-type Reached struct {
+// FanoutResult tells a signal's origin that one shard has finished delivering it.
+type FanoutResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Signal    uint64                 `protobuf:"fixed64,1,opt,name=signal,proto3" json:"signal,omitempty"`
 	FirstSlot uint32                 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
@@ -2814,20 +2814,20 @@ type Reached struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Reached) Reset() {
-	*x = Reached{}
+func (x *FanoutResult) Reset() {
+	*x = FanoutResult{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Reached) String() string {
+func (x *FanoutResult) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reached) ProtoMessage() {}
+func (*FanoutResult) ProtoMessage() {}
 
-func (x *Reached) ProtoReflect() protoreflect.Message {
+func (x *FanoutResult) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2839,54 +2839,54 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Reached.ProtoReflect.Descriptor instead.
-func (*Reached) Descriptor() ([]byte, []int) {
+// Deprecated: Use FanoutResult.ProtoReflect.Descriptor instead.
+func (*FanoutResult) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
-func (x *Reached) GetSignal() uint64 {
+func (x *FanoutResult) GetSignal() uint64 {
 	if x != nil {
 		return x.Signal
 	}
 	return 0
 }
 
-func (x *Reached) GetFirstSlot() uint32 {
+func (x *FanoutResult) GetFirstSlot() uint32 {
 	if x != nil {
 		return x.FirstSlot
 	}
 	return 0
 }
 
-func (x *Reached) GetLastSlot() uint32 {
+func (x *FanoutResult) GetLastSlot() uint32 {
 	if x != nil {
 		return x.LastSlot
 	}
 	return 0
 }
 
-func (x *Reached) GetInstances() uint64 {
+func (x *FanoutResult) GetInstances() uint64 {
 	if x != nil {
 		return x.Instances
 	}
 	return 0
 }
 
-func (x *Reached) GetName() string {
+func (x *FanoutResult) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Reached) GetRequestId() string {
+func (x *FanoutResult) GetRequestId() string {
 	if x != nil {
 		return x.RequestId
 	}
 	return ""
 }
 
-func (x *Reached) GetDeclined() bool {
+func (x *FanoutResult) GetDeclined() bool {
 	if x != nil {
 		return x.Declined
 	}
@@ -2925,7 +2925,7 @@ type Meta struct {
 	Width uint32 `protobuf:"varint,70,opt,name=width,proto3" json:"width,omitempty"`
 	// The ways in which, by what is deployed, one instance's step may open another's wait
 	// for a signal: a set of ByCall and BySuccession. It only grows.
-	Relays uint32 `protobuf:"varint,30,opt,name=relays,proto3" json:"relays,omitempty"`
+	BarrierPaths uint32 `protobuf:"varint,30,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
 	// The last version of the catalog of which the shard has all start events, and the last of which it has any.
 	StartEventsVersion uint64 `protobuf:"varint,60,opt,name=start_events_version,json=startEventsVersion,proto3" json:"start_events_version,omitempty"`
 	StartEventsBegun   uint64 `protobuf:"varint,61,opt,name=start_events_begun,json=startEventsBegun,proto3" json:"start_events_begun,omitempty"`
@@ -3075,9 +3075,9 @@ func (x *Meta) GetWidth() uint32 {
 	return 0
 }
 
-func (x *Meta) GetRelays() uint32 {
+func (x *Meta) GetBarrierPaths() uint32 {
 	if x != nil {
-		return x.Relays
+		return x.BarrierPaths
 	}
 	return 0
 }
@@ -3174,18 +3174,18 @@ type Mailbox struct {
 	// Some lanes were not advanced, because a log entry had used up its budget.
 	StartsDue bool `protobuf:"varint,140,opt,name=starts_due,json=startsDue,proto3" json:"starts_due,omitempty"`
 	// The last position given to a message.
-	Last   uint64  `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
-	Newest *Letter `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`
+	Last   uint64           `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	Newest *BufferedMessage `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`
 	// How many older letters have rows of their own.
-	Filed uint64  `protobuf:"varint,3,opt,name=filed,proto3" json:"filed,omitempty"`
-	Lanes []*Lane `protobuf:"bytes,4,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	Filed     uint64      `protobuf:"varint,3,opt,name=filed,proto3" json:"filed,omitempty"`
+	Consumers []*Consumer `protobuf:"bytes,4,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	// The latest expiry of all its messages so far.
 	Reach int64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
 	// Some taker has been chained, and the relays of all its takers so far.
-	Chained       bool   `protobuf:"varint,6,opt,name=chained,proto3" json:"chained,omitempty"`
-	Relays        uint32 `protobuf:"varint,7,opt,name=relays,proto3" json:"relays,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeadsToSignalWait bool   `protobuf:"varint,6,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
+	BarrierPaths      uint32 `protobuf:"varint,7,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Mailbox) Reset() {
@@ -3232,7 +3232,7 @@ func (x *Mailbox) GetLast() uint64 {
 	return 0
 }
 
-func (x *Mailbox) GetNewest() *Letter {
+func (x *Mailbox) GetNewest() *BufferedMessage {
 	if x != nil {
 		return x.Newest
 	}
@@ -3246,9 +3246,9 @@ func (x *Mailbox) GetFiled() uint64 {
 	return 0
 }
 
-func (x *Mailbox) GetLanes() []*Lane {
+func (x *Mailbox) GetConsumers() []*Consumer {
 	if x != nil {
-		return x.Lanes
+		return x.Consumers
 	}
 	return nil
 }
@@ -3260,22 +3260,22 @@ func (x *Mailbox) GetReach() int64 {
 	return 0
 }
 
-func (x *Mailbox) GetChained() bool {
+func (x *Mailbox) GetLeadsToSignalWait() bool {
 	if x != nil {
-		return x.Chained
+		return x.LeadsToSignalWait
 	}
 	return false
 }
 
-func (x *Mailbox) GetRelays() uint32 {
+func (x *Mailbox) GetBarrierPaths() uint32 {
 	if x != nil {
-		return x.Relays
+		return x.BarrierPaths
 	}
 	return 0
 }
 
-// Letter is a message's place in its mailbox.
-type Letter struct {
+// BufferedMessage is a message's place in its mailbox.
+type BufferedMessage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Position    uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Message     uint64                 `protobuf:"fixed64,2,opt,name=message,proto3" json:"message,omitempty"`
@@ -3290,20 +3290,20 @@ type Letter struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Letter) Reset() {
-	*x = Letter{}
+func (x *BufferedMessage) Reset() {
+	*x = BufferedMessage{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Letter) String() string {
+func (x *BufferedMessage) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Letter) ProtoMessage() {}
+func (*BufferedMessage) ProtoMessage() {}
 
-func (x *Letter) ProtoReflect() protoreflect.Message {
+func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -3315,74 +3315,74 @@ func (x *Letter) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Letter.ProtoReflect.Descriptor instead.
-func (*Letter) Descriptor() ([]byte, []int) {
+// Deprecated: Use BufferedMessage.ProtoReflect.Descriptor instead.
+func (*BufferedMessage) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
-func (x *Letter) GetPosition() uint64 {
+func (x *BufferedMessage) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
 	}
 	return 0
 }
 
-func (x *Letter) GetMessage() uint64 {
+func (x *BufferedMessage) GetMessage() uint64 {
 	if x != nil {
 		return x.Message
 	}
 	return 0
 }
 
-func (x *Letter) GetFingerprint() uint64 {
+func (x *BufferedMessage) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
 	}
 	return 0
 }
 
-func (x *Letter) GetMessageId() string {
+func (x *BufferedMessage) GetMessageId() string {
 	if x != nil {
 		return x.MessageId
 	}
 	return ""
 }
 
-func (x *Letter) GetExpiresAt() int64 {
+func (x *BufferedMessage) GetExpiresAt() int64 {
 	if x != nil {
 		return x.ExpiresAt
 	}
 	return 0
 }
 
-func (x *Letter) GetReach() int64 {
+func (x *BufferedMessage) GetReach() int64 {
 	if x != nil {
 		return x.Reach
 	}
 	return 0
 }
 
-func (x *Letter) GetRenewal() bool {
+func (x *BufferedMessage) GetRenewal() bool {
 	if x != nil {
 		return x.Renewal
 	}
 	return false
 }
 
-// Lane is one process's progress through a mailbox.
-type Lane struct {
+// Consumer is one process's progress through a mailbox.
+type Consumer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ProcessId string                 `protobuf:"bytes,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The wait that opened first, and how many more have rows of their own.
-	First  *Taker `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
-	Queued uint64 `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	First  *Subscription `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
+	Queued uint64        `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
 	// Letters up to the cursor were taken, or skipped as expired.
 	Cursor uint64  `protobuf:"varint,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Skips  []*Skip `protobuf:"bytes,5,rep,name=skips,proto3" json:"skips,omitempty"`
 	// The one offer that awaits its answer.
-	OfferedTo       *Taker `protobuf:"bytes,6,opt,name=offered_to,json=offeredTo,proto3" json:"offered_to,omitempty"`
-	OfferedMessage  uint64 `protobuf:"fixed64,7,opt,name=offered_message,json=offeredMessage,proto3" json:"offered_message,omitempty"`
-	OfferedPosition uint64 `protobuf:"varint,8,opt,name=offered_position,json=offeredPosition,proto3" json:"offered_position,omitempty"`
+	OfferedTo       *Subscription `protobuf:"bytes,6,opt,name=offered_to,json=offeredTo,proto3" json:"offered_to,omitempty"`
+	OfferedMessage  uint64        `protobuf:"fixed64,7,opt,name=offered_message,json=offeredMessage,proto3" json:"offered_message,omitempty"`
+	OfferedPosition uint64        `protobuf:"varint,8,opt,name=offered_position,json=offeredPosition,proto3" json:"offered_position,omitempty"`
 	// The active instance that a message of this mailbox started, and when the
 	// last such instance ended.
 	Started     uint64 `protobuf:"fixed64,9,opt,name=started,proto3" json:"started,omitempty"`
@@ -3391,7 +3391,7 @@ type Lane struct {
 	// is known not to.
 	Startable   bool   `protobuf:"varint,11,opt,name=startable,proto3" json:"startable,omitempty"`
 	StartCursor uint64 `protobuf:"varint,12,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
-	// How many of its waits have Taker.has_deadline, and how many have Taker.returns.
+	// How many of its waits have Subscription.has_deadline, and how many have Subscription.returns.
 	WithDeadline uint64 `protobuf:"varint,13,opt,name=with_deadline,json=withDeadline,proto3" json:"with_deadline,omitempty"`
 	Returning    uint64 `protobuf:"varint,14,opt,name=returning,proto3" json:"returning,omitempty"`
 	// From this position on, a publication is not acknowledged until the process has taken it. Zero for none.
@@ -3402,20 +3402,20 @@ type Lane struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Lane) Reset() {
-	*x = Lane{}
+func (x *Consumer) Reset() {
+	*x = Consumer{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Lane) String() string {
+func (x *Consumer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Lane) ProtoMessage() {}
+func (*Consumer) ProtoMessage() {}
 
-func (x *Lane) ProtoReflect() protoreflect.Message {
+func (x *Consumer) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -3427,117 +3427,117 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Lane.ProtoReflect.Descriptor instead.
-func (*Lane) Descriptor() ([]byte, []int) {
+// Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
+func (*Consumer) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
-func (x *Lane) GetProcessId() string {
+func (x *Consumer) GetProcessId() string {
 	if x != nil {
 		return x.ProcessId
 	}
 	return ""
 }
 
-func (x *Lane) GetFirst() *Taker {
+func (x *Consumer) GetFirst() *Subscription {
 	if x != nil {
 		return x.First
 	}
 	return nil
 }
 
-func (x *Lane) GetQueued() uint64 {
+func (x *Consumer) GetQueued() uint64 {
 	if x != nil {
 		return x.Queued
 	}
 	return 0
 }
 
-func (x *Lane) GetCursor() uint64 {
+func (x *Consumer) GetCursor() uint64 {
 	if x != nil {
 		return x.Cursor
 	}
 	return 0
 }
 
-func (x *Lane) GetSkips() []*Skip {
+func (x *Consumer) GetSkips() []*Skip {
 	if x != nil {
 		return x.Skips
 	}
 	return nil
 }
 
-func (x *Lane) GetOfferedTo() *Taker {
+func (x *Consumer) GetOfferedTo() *Subscription {
 	if x != nil {
 		return x.OfferedTo
 	}
 	return nil
 }
 
-func (x *Lane) GetOfferedMessage() uint64 {
+func (x *Consumer) GetOfferedMessage() uint64 {
 	if x != nil {
 		return x.OfferedMessage
 	}
 	return 0
 }
 
-func (x *Lane) GetOfferedPosition() uint64 {
+func (x *Consumer) GetOfferedPosition() uint64 {
 	if x != nil {
 		return x.OfferedPosition
 	}
 	return 0
 }
 
-func (x *Lane) GetStarted() uint64 {
+func (x *Consumer) GetStarted() uint64 {
 	if x != nil {
 		return x.Started
 	}
 	return 0
 }
 
-func (x *Lane) GetVacantSince() int64 {
+func (x *Consumer) GetVacantSince() int64 {
 	if x != nil {
 		return x.VacantSince
 	}
 	return 0
 }
 
-func (x *Lane) GetStartable() bool {
+func (x *Consumer) GetStartable() bool {
 	if x != nil {
 		return x.Startable
 	}
 	return false
 }
 
-func (x *Lane) GetStartCursor() uint64 {
+func (x *Consumer) GetStartCursor() uint64 {
 	if x != nil {
 		return x.StartCursor
 	}
 	return 0
 }
 
-func (x *Lane) GetWithDeadline() uint64 {
+func (x *Consumer) GetWithDeadline() uint64 {
 	if x != nil {
 		return x.WithDeadline
 	}
 	return 0
 }
 
-func (x *Lane) GetReturning() uint64 {
+func (x *Consumer) GetReturning() uint64 {
 	if x != nil {
 		return x.Returning
 	}
 	return 0
 }
 
-func (x *Lane) GetHoldFrom() uint64 {
+func (x *Consumer) GetHoldFrom() uint64 {
 	if x != nil {
 		return x.HoldFrom
 	}
 	return 0
 }
 
-func (x *Lane) GetLastFollowing() uint32 {
+func (x *Consumer) GetLastFollowing() uint32 {
 	if x != nil {
 		return x.LastFollowing
 	}
@@ -3609,7 +3609,7 @@ type Message struct {
 	Starts         []uint64               `protobuf:"varint,8,rep,packed,name=starts,proto3" json:"starts,omitempty"`
 	Deliveries     []*api.Delivery        `protobuf:"bytes,9,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// The chained takers that have not confirmed an offer of it.
-	Unconfirmed []*Taker `protobuf:"bytes,10,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed []*Subscription `protobuf:"bytes,10,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// It has no correlation key, and yet shares its mailbox with the waits for the empty one.
 	Referred bool `protobuf:"varint,11,opt,name=referred,proto3" json:"referred,omitempty"`
 	// Set once the message has been renewed: the position of its first letter.
@@ -3711,7 +3711,7 @@ func (x *Message) GetDeliveries() []*api.Delivery {
 	return nil
 }
 
-func (x *Message) GetUnconfirmed() []*Taker {
+func (x *Message) GetUnconfirmed() []*Subscription {
 	if x != nil {
 		return x.Unconfirmed
 	}
@@ -3743,9 +3743,9 @@ type Interest struct {
 	// How often the time until a review has doubled.
 	Doublings uint32 `protobuf:"varint,4,opt,name=doublings,proto3" json:"doublings,omitempty"`
 	// Some subscriber may go straight on to another wait for a signal.
-	Chained bool `protobuf:"varint,5,opt,name=chained,proto3" json:"chained,omitempty"`
-	// Those of Meta.relays that would make it so.
-	Relays        uint32 `protobuf:"varint,6,opt,name=relays,proto3" json:"relays,omitempty"`
+	LeadsToSignalWait bool `protobuf:"varint,5,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
+	// Those of Meta.barrier_paths that would make it so.
+	BarrierPaths  uint32 `protobuf:"varint,6,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3808,16 +3808,16 @@ func (x *Interest) GetDoublings() uint32 {
 	return 0
 }
 
-func (x *Interest) GetChained() bool {
+func (x *Interest) GetLeadsToSignalWait() bool {
 	if x != nil {
-		return x.Chained
+		return x.LeadsToSignalWait
 	}
 	return false
 }
 
-func (x *Interest) GetRelays() uint32 {
+func (x *Interest) GetBarrierPaths() uint32 {
 	if x != nil {
-		return x.Relays
+		return x.BarrierPaths
 	}
 	return 0
 }
@@ -4030,9 +4030,9 @@ func (x *Span) GetLast() uint32 {
 	return 0
 }
 
-// Pass is a walk over the subscribers of one name, to deliver a signal or,
+// Fanout is a walk over the subscribers of one name, to deliver a signal or,
 // without one, to open the waits that were held for the directory's confirmation.
-type Pass struct {
+type Fanout struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Serial    uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
@@ -4046,26 +4046,26 @@ type Pass struct {
 	Slot uint32 `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
 	// A chained pass lasts until the waits that its deliveries led to are open, which
 	// may be after it has walked to the end.
-	Chained       bool `protobuf:"varint,8,opt,name=chained,proto3" json:"chained,omitempty"`
-	Walked        bool `protobuf:"varint,9,opt,name=walked,proto3" json:"walked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeadsToSignalWait bool `protobuf:"varint,8,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
+	Walked            bool `protobuf:"varint,9,opt,name=walked,proto3" json:"walked,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
-func (x *Pass) Reset() {
-	*x = Pass{}
+func (x *Fanout) Reset() {
+	*x = Fanout{}
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pass) String() string {
+func (x *Fanout) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pass) ProtoMessage() {}
+func (*Fanout) ProtoMessage() {}
 
-func (x *Pass) ProtoReflect() protoreflect.Message {
+func (x *Fanout) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -4077,68 +4077,68 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pass.ProtoReflect.Descriptor instead.
-func (*Pass) Descriptor() ([]byte, []int) {
+// Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
+func (*Fanout) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
-func (x *Pass) GetSerial() uint64 {
+func (x *Fanout) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
 	}
 	return 0
 }
 
-func (x *Pass) GetName() string {
+func (x *Fanout) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Pass) GetSignal() *Signal {
+func (x *Fanout) GetSignal() *Signal {
 	if x != nil {
 		return x.Signal
 	}
 	return nil
 }
 
-func (x *Pass) GetVariables() []byte {
+func (x *Fanout) GetVariables() []byte {
 	if x != nil {
 		return x.Variables
 	}
 	return nil
 }
 
-func (x *Pass) GetCursor() []byte {
+func (x *Fanout) GetCursor() []byte {
 	if x != nil {
 		return x.Cursor
 	}
 	return nil
 }
 
-func (x *Pass) GetReached() uint64 {
+func (x *Fanout) GetReached() uint64 {
 	if x != nil {
 		return x.Reached
 	}
 	return 0
 }
 
-func (x *Pass) GetSlot() uint32 {
+func (x *Fanout) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
 	}
 	return 0
 }
 
-func (x *Pass) GetChained() bool {
+func (x *Fanout) GetLeadsToSignalWait() bool {
 	if x != nil {
-		return x.Chained
+		return x.LeadsToSignalWait
 	}
 	return false
 }
 
-func (x *Pass) GetWalked() bool {
+func (x *Fanout) GetWalked() bool {
 	if x != nil {
 		return x.Walked
 	}
@@ -4149,30 +4149,30 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xf1\x05\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\x98\x06\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12 \n" +
 	"\vdefinitions\x18\x04 \x03(\x04R\vdefinitions\x12\x18\n" +
-	"\adeleted\x18\x1e \x01(\bR\adeleted\x12\x16\n" +
-	"\x06relays\x18  \x01(\rR\x06relays\x12'\n" +
+	"\adeleted\x18\x1e \x01(\bR\adeleted\x12#\n" +
+	"\rbarrier_paths\x18  \x01(\rR\fbarrierPaths\x12'\n" +
 	"\x0fpostpone_starts\x18! \x01(\bR\x0epostponeStarts\x12\x1a\n" +
-	"\breferred\x18\" \x01(\bR\breferred\x12\x1c\n" +
-	"\timpatient\x18# \x01(\bR\timpatient\x12,\n" +
-	"\x04mail\x18\x05 \x01(\v2\x18.millrace.record.v1.MailR\x04mail\x12F\n" +
+	"\breferred\x18\" \x01(\bR\breferred\x12*\n" +
+	"\x11skip_barrier_wait\x18# \x01(\bR\x0fskipBarrierWait\x128\n" +
+	"\benvelope\x18\x05 \x01(\v2\x1c.millrace.record.v1.EnvelopeR\benvelope\x12F\n" +
 	"\rconfirmations\x18\x06 \x03(\v2 .millrace.record.v1.ConfirmationR\rconfirmations\x12,\n" +
 	"\x04work\x18\a \x01(\v2\x18.millrace.record.v1.WorkR\x04work\x12/\n" +
 	"\x05model\x18\b \x01(\v2\x19.millrace.record.v1.ModelR\x05model\x128\n" +
 	"\bsettings\x18\t \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\x12:\n" +
 	"\tschedules\x18\x1f \x03(\v2\x1c.millrace.record.v1.ScheduleR\tschedules\x12B\n" +
 	"\fstart_events\x18< \x01(\v2\x1f.millrace.record.v1.StartEventsR\vstartEvents\x12:\n" +
-	"\tset_aside\x18\x8c\x01 \x01(\v2\x1c.millrace.record.v1.SetAsideR\bsetAside\"\xa0\x01\n" +
+	"\tset_aside\x18\x8c\x01 \x01(\v2\x1c.millrace.record.v1.SetAsideR\bsetAside\"\xad\x01\n" +
 	"\vStartEvents\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x126\n" +
 	"\x06events\x18\x02 \x03(\v2\x1e.millrace.record.v1.StartEventR\x06events\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\x12\x16\n" +
-	"\x06relays\x18\x04 \x01(\rR\x06relays\"r\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\x12#\n" +
+	"\rbarrier_paths\x18\x04 \x01(\rR\fbarrierPaths\"r\n" +
 	"\n" +
 	"StartEvent\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\bR\x06signal\x12\x12\n" +
@@ -4181,16 +4181,16 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x06caught\x18\x04 \x01(\bR\x06caught\"[\n" +
 	"\x13StartEventsProgress\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1b\n" +
-	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\"c\n" +
-	"\x05Fence\x12'\n" +
+	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\"e\n" +
+	"\aRollout\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1b\n" +
 	"\tall_slots\x18\x02 \x01(\bR\ballSlots\x12\x14\n" +
 	"\x05slots\x18\x03 \x03(\rR\x05slots\"@\n" +
 	"\bSetAside\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\x06R\acommand\x12\x1a\n" +
-	"\binstance\x18\x02 \x01(\x06R\binstance\"l\n" +
-	"\x04Note\x12\x1c\n" +
-	"\tbehaviour\x18\x01 \x01(\rR\tbehaviour\x12\x16\n" +
+	"\binstance\x18\x02 \x01(\x06R\binstance\"\x7f\n" +
+	"\fControlEntry\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\"\x7f\n" +
@@ -4211,29 +4211,29 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\x8a\a\n" +
-	"\x04Mail\x12\x12\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\x83\b\n" +
+	"\bEnvelope\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tlast_slot\x18F \x01(\rR\blastSlot\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1c\n" +
-	"\tvariables\x18\x03 \x01(\fR\tvariables\x120\n" +
-	"\x04wait\x18\x04 \x01(\v2\x1c.millrace.record.v1.WaitNewsR\x04wait\x12/\n" +
-	"\x05offer\x18\x05 \x01(\v2\x19.millrace.record.v1.OfferR\x05offer\x12<\n" +
-	"\binterest\x18\x06 \x01(\v2 .millrace.record.v1.InterestNewsR\binterest\x122\n" +
-	"\x06signal\x18\a \x01(\v2\x1a.millrace.record.v1.SignalR\x06signal\x125\n" +
-	"\areached\x18\b \x01(\v2\x1b.millrace.record.v1.ReachedR\areached\x125\n" +
-	"\avacancy\x18\t \x01(\v2\x1b.millrace.record.v1.VacancyR\avacancy\x12D\n" +
-	"\fannouncement\x18\n" +
-	" \x01(\v2 .millrace.record.v1.AnnouncementR\fannouncement\x124\n" +
-	"\x06before\x18\v \x03(\v2\x1c.millrace.record.v1.WaitNewsR\x06before\x12/\n" +
+	"\tvariables\x18\x03 \x01(\fR\tvariables\x12:\n" +
+	"\x04wait\x18\x04 \x01(\v2&.millrace.record.v1.SubscriptionUpdateR\x04wait\x12/\n" +
+	"\x05offer\x18\x05 \x01(\v2\x19.millrace.record.v1.OfferR\x05offer\x12>\n" +
+	"\binterest\x18\x06 \x01(\v2\".millrace.record.v1.InterestUpdateR\binterest\x122\n" +
+	"\x06signal\x18\a \x01(\v2\x1a.millrace.record.v1.SignalR\x06signal\x12:\n" +
+	"\areached\x18\b \x01(\v2 .millrace.record.v1.FanoutResultR\areached\x12^\n" +
+	"\x16started_instance_ended\x18\t \x01(\v2(.millrace.record.v1.StartedInstanceEndedR\x14startedInstanceEnded\x12Q\n" +
+	"\x11broadcast_request\x18\n" +
+	" \x01(\v2$.millrace.record.v1.BroadcastRequestR\x10broadcastRequest\x12>\n" +
+	"\x06before\x18\v \x03(\v2&.millrace.record.v1.SubscriptionUpdateR\x06before\x12/\n" +
 	"\x13following_variables\x18\f \x03(\fR\x12followingVariables\x125\n" +
 	"\abinding\x18\x1e \x01(\v2\x1b.millrace.record.v1.BindingR\abinding\x12,\n" +
-	"\x04call\x18\x1f \x01(\v2\x18.millrace.record.v1.CallR\x04call\x123\n" +
-	"\x05child\x18  \x01(\v2\x1d.millrace.record.v1.ChildNewsR\x05child\x12/\n" +
+	"\x04call\x18\x1f \x01(\v2\x18.millrace.record.v1.CallR\x04call\x125\n" +
+	"\x05child\x18  \x01(\v2\x1f.millrace.record.v1.ChildUpdateR\x05child\x12/\n" +
 	"\x05throw\x18! \x01(\v2\x19.millrace.record.v1.ThrowR\x05throw\x122\n" +
-	"\x06decide\x18\x14 \x01(\v2\x1a.millrace.record.v1.DecideR\x06decide\x12\x14\n" +
-	"\x05holds\x18\" \x01(\x06R\x05holds\x12\x16\n" +
-	"\x06relays\x18# \x01(\rR\x06relays\"\xb2\x02\n" +
+	"\x06decide\x18\x14 \x01(\v2\x1a.millrace.record.v1.DecideR\x06decide\x12)\n" +
+	"\x10barrier_instance\x18\" \x01(\x06R\x0fbarrierInstance\x12#\n" +
+	"\rbarrier_paths\x18# \x01(\rR\fbarrierPaths\"\xb2\x02\n" +
 	"\aBinding\x124\n" +
 	"\x04kind\x18\n" +
 	" \x01(\x0e2 .millrace.record.v1.Binding.KindR\x04kind\x12\x0e\n" +
@@ -4268,8 +4268,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vbusiness_id\x18\x03 \x01(\tR\n" +
 	"businessId\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x1b\n" +
-	"\ttimed_out\x18\x06 \x01(\bR\btimedOutJ\x04\b\x05\x10\x06\"\xab\x01\n" +
-	"\tChildNews\x122\n" +
+	"\ttimed_out\x18\x06 \x01(\bR\btimedOutJ\x04\b\x05\x10\x06\"\xad\x01\n" +
+	"\vChildUpdate\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1c\n" +
 	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x12\x1c\n" +
@@ -4310,51 +4310,51 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
 	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x14\n" +
-	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xda\x02\n" +
-	"\aReceipt\x12,\n" +
-	"\x04past\x18\x01 \x01(\v2\x18.millrace.record.v1.PastR\x04past\x12\x16\n" +
+	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xf0\x02\n" +
+	"\aReceipt\x123\n" +
+	"\x04past\x18\x01 \x01(\v2\x1f.millrace.record.v1.PastSignalsR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
 	"\x04rest\x18F \x01(\rR\x04rest\x12\x16\n" +
 	"\x06unsent\x18G \x01(\bR\x06unsent\x12\x1a\n" +
-	"\breferred\x18\x03 \x01(\bR\breferred\x12\x12\n" +
-	"\x04held\x18\x04 \x01(\bR\x04held\x12\x14\n" +
+	"\breferred\x18\x03 \x01(\bR\breferred\x12\x1b\n" +
+	"\task_again\x18\x04 \x01(\bR\baskAgain\x12\x14\n" +
 	"\x05early\x18\x05 \x01(\bR\x05early\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12J\n" +
-	"\fstart_events\x18< \x01(\v2'.millrace.record.v1.StartEventsProgressR\vstartEvents\x12/\n" +
-	"\x05fence\x18= \x01(\v2\x19.millrace.record.v1.FenceR\x05fence\"?\n" +
-	"\x04Past\x12\x10\n" +
+	"\fstart_events\x18< \x01(\v2'.millrace.record.v1.StartEventsProgressR\vstartEvents\x125\n" +
+	"\arollout\x18= \x01(\v2\x1b.millrace.record.v1.RolloutR\arollout\"F\n" +
+	"\vPastSignals\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
-	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xfa\x01\n" +
-	"\x05Taker\x12\x1a\n" +
+	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xa5\x02\n" +
+	"\fSubscription\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
 	"\topened_at\x18\x03 \x01(\x03R\bopenedAt\x12\x16\n" +
-	"\x06leeway\x18\x04 \x01(\x03R\x06leeway\x12\x18\n" +
-	"\achained\x18\x05 \x01(\bR\achained\x12\x16\n" +
-	"\x06relays\x18\x06 \x01(\rR\x06relays\x12!\n" +
+	"\x06leeway\x18\x04 \x01(\x03R\x06leeway\x12/\n" +
+	"\x14leads_to_signal_wait\x18\x05 \x01(\bR\x11leadsToSignalWait\x12#\n" +
+	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\x12!\n" +
 	"\fhas_deadline\x18\a \x01(\bR\vhasDeadline\x12\x18\n" +
 	"\areturns\x18\b \x01(\bR\areturns\x12\x1d\n" +
 	"\n" +
-	"stays_open\x18\t \x01(\bR\tstaysOpen\"\xe9\x02\n" +
-	"\bWaitNews\x12\x12\n" +
+	"stays_open\x18\t \x01(\bR\tstaysOpen\"\x8f\x03\n" +
+	"\x12SubscriptionUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x03 \x01(\tR\tprocessId\x12/\n" +
-	"\x05taker\x18\x04 \x01(\v2\x19.millrace.record.v1.TakerR\x05taker\x12\x16\n" +
+	"process_id\x18\x03 \x01(\tR\tprocessId\x12D\n" +
+	"\fsubscription\x18\x04 \x01(\v2 .millrace.record.v1.SubscriptionR\fsubscription\x12\x16\n" +
 	"\x06closed\x18\x05 \x01(\bR\x06closed\x12\x12\n" +
 	"\x04took\x18\x06 \x01(\x06R\x04took\x12%\n" +
 	"\x0etook_following\x18\a \x03(\x06R\rtookFollowing\x12!\n" +
-	"\ftook_through\x18\b \x01(\x04R\vtookThrough\x127\n" +
-	"\tsuccessor\x18\t \x01(\v2\x19.millrace.record.v1.TakerR\tsuccessor\x12!\n" +
+	"\ftook_through\x18\b \x01(\x04R\vtookThrough\x12>\n" +
+	"\tsuccessor\x18\t \x01(\v2 .millrace.record.v1.SubscriptionR\tsuccessor\x12!\n" +
 	"\fnothing_owed\x18\n" +
-	" \x01(\bR\vnothingOwed\"\xd0\x02\n" +
+	" \x01(\bR\vnothingOwed\"\xe5\x02\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x03 \x01(\tR\tprocessId\x12/\n" +
-	"\x05taker\x18\x04 \x01(\v2\x19.millrace.record.v1.TakerR\x05taker\x12\x18\n" +
+	"process_id\x18\x03 \x01(\tR\tprocessId\x12D\n" +
+	"\fsubscription\x18\x04 \x01(\v2 .millrace.record.v1.SubscriptionR\fsubscription\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\x06R\amessage\x12\x1d\n" +
 	"\n" +
 	"message_id\x18\x06 \x01(\tR\tmessageId\x12\x1a\n" +
@@ -4367,15 +4367,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"message_id\x18\x02 \x01(\tR\tmessageId\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\x03R\texpiresAt\"\x97\x01\n" +
-	"\aVacancy\x12\x12\n" +
+	"expires_at\x18\x04 \x01(\x03R\texpiresAt\"\xa4\x01\n" +
+	"\x14StartedInstanceEnded\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x03 \x01(\tR\tprocessId\x12\x1a\n" +
 	"\binstance\x18\x04 \x01(\x06R\binstance\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x03R\x05since\"\x92\x01\n" +
-	"\fInterestNews\x12\x12\n" +
+	"\x05since\x18\x05 \x01(\x03R\x05since\"\x94\x01\n" +
+	"\x0eInterestUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
@@ -4387,21 +4387,22 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"\xb9\x01\n" +
-	"\fAnnouncement\x12\x12\n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"\xbd\x01\n" +
+	"\x10BroadcastRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
 	"\athrower\x18\x05 \x01(\x06R\athrower\x12\x1c\n" +
-	"\tconfirmed\x18\x06 \x01(\bR\tconfirmed\"i\n" +
-	"\x05Heard\x12\x10\n" +
+	"\tconfirmed\x18\x06 \x01(\bR\tconfirmed\"n\n" +
+	"\n" +
+	"SeenSignal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
 	"\areached\x18\x03 \x01(\x04R\areached\x12\x12\n" +
-	"\x04slot\x18F \x01(\rR\x04slot\"\xca\x01\n" +
-	"\aReached\x12\x16\n" +
+	"\x04slot\x18F \x01(\rR\x04slot\"\xcf\x01\n" +
+	"\fFanoutResult\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\x06R\x06signal\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
@@ -4410,7 +4411,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"\x8b\x05\n" +
+	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"\x98\x05\n" +
 	"\x04Meta\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
@@ -4433,8 +4434,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18P \x01(\rR\n" +
 	"generation\x12\x14\n" +
-	"\x05width\x18F \x01(\rR\x05width\x12\x16\n" +
-	"\x06relays\x18\x1e \x01(\rR\x06relays\x120\n" +
+	"\x05width\x18F \x01(\rR\x05width\x12#\n" +
+	"\rbarrier_paths\x18\x1e \x01(\rR\fbarrierPaths\x120\n" +
 	"\x14start_events_version\x18< \x01(\x04R\x12startEventsVersion\x12,\n" +
 	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegun\"{\n" +
 	"\x06Answer\x12\x10\n" +
@@ -4444,18 +4445,18 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
-	"definition\"\xff\x01\n" +
+	"definition\"\xb8\x02\n" +
 	"\aMailbox\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
-	"\x04last\x18\x01 \x01(\x04R\x04last\x122\n" +
-	"\x06newest\x18\x02 \x01(\v2\x1a.millrace.record.v1.LetterR\x06newest\x12\x14\n" +
-	"\x05filed\x18\x03 \x01(\x04R\x05filed\x12.\n" +
-	"\x05lanes\x18\x04 \x03(\v2\x18.millrace.record.v1.LaneR\x05lanes\x12\x14\n" +
-	"\x05reach\x18\x05 \x01(\x03R\x05reach\x12\x18\n" +
-	"\achained\x18\x06 \x01(\bR\achained\x12\x16\n" +
-	"\x06relays\x18\a \x01(\rR\x06relays\"\xce\x01\n" +
-	"\x06Letter\x12\x1a\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x12;\n" +
+	"\x06newest\x18\x02 \x01(\v2#.millrace.record.v1.BufferedMessageR\x06newest\x12\x14\n" +
+	"\x05filed\x18\x03 \x01(\x04R\x05filed\x12:\n" +
+	"\tconsumers\x18\x04 \x03(\v2\x1c.millrace.record.v1.ConsumerR\tconsumers\x12\x14\n" +
+	"\x05reach\x18\x05 \x01(\x03R\x05reach\x12/\n" +
+	"\x14leads_to_signal_wait\x18\x06 \x01(\bR\x11leadsToSignalWait\x12#\n" +
+	"\rbarrier_paths\x18\a \x01(\rR\fbarrierPaths\"\xd7\x01\n" +
+	"\x0fBufferedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\x06R\amessage\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12\x1d\n" +
@@ -4464,16 +4465,16 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x14\n" +
 	"\x05reach\x18\x06 \x01(\x03R\x05reach\x12\x18\n" +
-	"\arenewal\x18\a \x01(\bR\arenewal\"\xc9\x04\n" +
-	"\x04Lane\x12\x1d\n" +
+	"\arenewal\x18\a \x01(\bR\arenewal\"\xdb\x04\n" +
+	"\bConsumer\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x01 \x01(\tR\tprocessId\x12/\n" +
-	"\x05first\x18\x02 \x01(\v2\x19.millrace.record.v1.TakerR\x05first\x12\x16\n" +
+	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
+	"\x05first\x18\x02 \x01(\v2 .millrace.record.v1.SubscriptionR\x05first\x12\x16\n" +
 	"\x06queued\x18\x03 \x01(\x04R\x06queued\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12.\n" +
-	"\x05skips\x18\x05 \x03(\v2\x18.millrace.record.v1.SkipR\x05skips\x128\n" +
+	"\x05skips\x18\x05 \x03(\v2\x18.millrace.record.v1.SkipR\x05skips\x12?\n" +
 	"\n" +
-	"offered_to\x18\x06 \x01(\v2\x19.millrace.record.v1.TakerR\tofferedTo\x12'\n" +
+	"offered_to\x18\x06 \x01(\v2 .millrace.record.v1.SubscriptionR\tofferedTo\x12'\n" +
 	"\x0foffered_message\x18\a \x01(\x06R\x0eofferedMessage\x12)\n" +
 	"\x10offered_position\x18\b \x01(\x04R\x0fofferedPosition\x12\x18\n" +
 	"\astarted\x18\t \x01(\x06R\astarted\x12!\n" +
@@ -4487,7 +4488,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb0\x03\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb7\x03\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -4501,19 +4502,19 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x06starts\x18\b \x03(\x04R\x06starts\x125\n" +
 	"\n" +
 	"deliveries\x18\t \x03(\v2\x15.millrace.v1.DeliveryR\n" +
-	"deliveries\x12;\n" +
+	"deliveries\x12B\n" +
 	"\vunconfirmed\x18\n" +
-	" \x03(\v2\x19.millrace.record.v1.TakerR\vunconfirmed\x12\x1a\n" +
+	" \x03(\v2 .millrace.record.v1.SubscriptionR\vunconfirmed\x12\x1a\n" +
 	"\breferred\x18\v \x01(\bR\breferred\x12%\n" +
-	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\xad\x01\n" +
+	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\xd1\x01\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
 	"\n" +
 	"review_due\x18\x03 \x01(\bR\treviewDue\x12\x1c\n" +
-	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12\x18\n" +
-	"\achained\x18\x05 \x01(\bR\achained\x12\x16\n" +
-	"\x06relays\x18\x06 \x01(\rR\x06relays\"\xbe\x03\n" +
+	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12/\n" +
+	"\x14leads_to_signal_wait\x18\x05 \x01(\bR\x11leadsToSignalWait\x12#\n" +
+	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\"\xbe\x03\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -4537,16 +4538,16 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0fstart_variables\x18\x8d\x01 \x01(\fR\x0estartVariablesJ\x04\b\a\x10\b\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\rR\x04last\"\xfc\x01\n" +
-	"\x04Pass\x12\x16\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\"\x95\x02\n" +
+	"\x06Fanout\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\x06signal\x18\x03 \x01(\v2\x1a.millrace.record.v1.SignalR\x06signal\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x18\n" +
 	"\areached\x18\x06 \x01(\x04R\areached\x12\x12\n" +
-	"\x04slot\x18\a \x01(\rR\x04slot\x12\x18\n" +
-	"\achained\x18\b \x01(\bR\achained\x12\x16\n" +
+	"\x04slot\x18\a \x01(\rR\x04slot\x12/\n" +
+	"\x14leads_to_signal_wait\x18\b \x01(\bR\x11leadsToSignalWait\x12\x16\n" +
 	"\x06walked\x18\t \x01(\bR\x06walkedB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
@@ -4564,60 +4565,60 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
-	(Binding_Type)(0),           // 0: millrace.record.v1.Binding.Type
-	(Binding_Kind)(0),           // 1: millrace.record.v1.Binding.Kind
-	(*Command)(nil),             // 2: millrace.record.v1.Command
-	(*StartEvents)(nil),         // 3: millrace.record.v1.StartEvents
-	(*StartEvent)(nil),          // 4: millrace.record.v1.StartEvent
-	(*StartEventsProgress)(nil), // 5: millrace.record.v1.StartEventsProgress
-	(*Fence)(nil),               // 6: millrace.record.v1.Fence
-	(*SetAside)(nil),            // 7: millrace.record.v1.SetAside
-	(*Note)(nil),                // 8: millrace.record.v1.Note
-	(*Work)(nil),                // 9: millrace.record.v1.Work
-	(*Model)(nil),               // 10: millrace.record.v1.Model
-	(*Settings)(nil),            // 11: millrace.record.v1.Settings
-	(*Mail)(nil),                // 12: millrace.record.v1.Mail
-	(*Binding)(nil),             // 13: millrace.record.v1.Binding
-	(*Decide)(nil),              // 14: millrace.record.v1.Decide
-	(*Caller)(nil),              // 15: millrace.record.v1.Caller
-	(*Call)(nil),                // 16: millrace.record.v1.Call
-	(*ChildNews)(nil),           // 17: millrace.record.v1.ChildNews
-	(*Throw)(nil),               // 18: millrace.record.v1.Throw
-	(*Schedule)(nil),            // 19: millrace.record.v1.Schedule
-	(*StartTimer)(nil),          // 20: millrace.record.v1.StartTimer
-	(*Confirmation)(nil),        // 21: millrace.record.v1.Confirmation
-	(*Receipt)(nil),             // 22: millrace.record.v1.Receipt
-	(*Past)(nil),                // 23: millrace.record.v1.Past
-	(*Taker)(nil),               // 24: millrace.record.v1.Taker
-	(*WaitNews)(nil),            // 25: millrace.record.v1.WaitNews
-	(*Offer)(nil),               // 26: millrace.record.v1.Offer
-	(*FollowingMessage)(nil),    // 27: millrace.record.v1.FollowingMessage
-	(*Vacancy)(nil),             // 28: millrace.record.v1.Vacancy
-	(*InterestNews)(nil),        // 29: millrace.record.v1.InterestNews
-	(*Signal)(nil),              // 30: millrace.record.v1.Signal
-	(*Announcement)(nil),        // 31: millrace.record.v1.Announcement
-	(*Heard)(nil),               // 32: millrace.record.v1.Heard
-	(*Reached)(nil),             // 33: millrace.record.v1.Reached
-	(*Meta)(nil),                // 34: millrace.record.v1.Meta
-	(*Answer)(nil),              // 35: millrace.record.v1.Answer
-	(*Mailbox)(nil),             // 36: millrace.record.v1.Mailbox
-	(*Letter)(nil),              // 37: millrace.record.v1.Letter
-	(*Lane)(nil),                // 38: millrace.record.v1.Lane
-	(*Skip)(nil),                // 39: millrace.record.v1.Skip
-	(*Message)(nil),             // 40: millrace.record.v1.Message
-	(*Interest)(nil),            // 41: millrace.record.v1.Interest
-	(*Broadcast)(nil),           // 42: millrace.record.v1.Broadcast
-	(*Span)(nil),                // 43: millrace.record.v1.Span
-	(*Pass)(nil),                // 44: millrace.record.v1.Pass
-	(*api.Request)(nil),         // 45: millrace.v1.Request
-	(*api.Definition)(nil),      // 46: millrace.v1.Definition
-	(*api.Requirements)(nil),    // 47: millrace.v1.Requirements
-	(*api.Decision)(nil),        // 48: millrace.v1.Decision
-	(*api.Delivery)(nil),        // 49: millrace.v1.Delivery
+	(Binding_Type)(0),            // 0: millrace.record.v1.Binding.Type
+	(Binding_Kind)(0),            // 1: millrace.record.v1.Binding.Kind
+	(*Command)(nil),              // 2: millrace.record.v1.Command
+	(*StartEvents)(nil),          // 3: millrace.record.v1.StartEvents
+	(*StartEvent)(nil),           // 4: millrace.record.v1.StartEvent
+	(*StartEventsProgress)(nil),  // 5: millrace.record.v1.StartEventsProgress
+	(*Rollout)(nil),              // 6: millrace.record.v1.Rollout
+	(*SetAside)(nil),             // 7: millrace.record.v1.SetAside
+	(*ControlEntry)(nil),         // 8: millrace.record.v1.ControlEntry
+	(*Work)(nil),                 // 9: millrace.record.v1.Work
+	(*Model)(nil),                // 10: millrace.record.v1.Model
+	(*Settings)(nil),             // 11: millrace.record.v1.Settings
+	(*Envelope)(nil),             // 12: millrace.record.v1.Envelope
+	(*Binding)(nil),              // 13: millrace.record.v1.Binding
+	(*Decide)(nil),               // 14: millrace.record.v1.Decide
+	(*Caller)(nil),               // 15: millrace.record.v1.Caller
+	(*Call)(nil),                 // 16: millrace.record.v1.Call
+	(*ChildUpdate)(nil),          // 17: millrace.record.v1.ChildUpdate
+	(*Throw)(nil),                // 18: millrace.record.v1.Throw
+	(*Schedule)(nil),             // 19: millrace.record.v1.Schedule
+	(*StartTimer)(nil),           // 20: millrace.record.v1.StartTimer
+	(*Confirmation)(nil),         // 21: millrace.record.v1.Confirmation
+	(*Receipt)(nil),              // 22: millrace.record.v1.Receipt
+	(*PastSignals)(nil),          // 23: millrace.record.v1.PastSignals
+	(*Subscription)(nil),         // 24: millrace.record.v1.Subscription
+	(*SubscriptionUpdate)(nil),   // 25: millrace.record.v1.SubscriptionUpdate
+	(*Offer)(nil),                // 26: millrace.record.v1.Offer
+	(*FollowingMessage)(nil),     // 27: millrace.record.v1.FollowingMessage
+	(*StartedInstanceEnded)(nil), // 28: millrace.record.v1.StartedInstanceEnded
+	(*InterestUpdate)(nil),       // 29: millrace.record.v1.InterestUpdate
+	(*Signal)(nil),               // 30: millrace.record.v1.Signal
+	(*BroadcastRequest)(nil),     // 31: millrace.record.v1.BroadcastRequest
+	(*SeenSignal)(nil),           // 32: millrace.record.v1.SeenSignal
+	(*FanoutResult)(nil),         // 33: millrace.record.v1.FanoutResult
+	(*Meta)(nil),                 // 34: millrace.record.v1.Meta
+	(*Answer)(nil),               // 35: millrace.record.v1.Answer
+	(*Mailbox)(nil),              // 36: millrace.record.v1.Mailbox
+	(*BufferedMessage)(nil),      // 37: millrace.record.v1.BufferedMessage
+	(*Consumer)(nil),             // 38: millrace.record.v1.Consumer
+	(*Skip)(nil),                 // 39: millrace.record.v1.Skip
+	(*Message)(nil),              // 40: millrace.record.v1.Message
+	(*Interest)(nil),             // 41: millrace.record.v1.Interest
+	(*Broadcast)(nil),            // 42: millrace.record.v1.Broadcast
+	(*Span)(nil),                 // 43: millrace.record.v1.Span
+	(*Fanout)(nil),               // 44: millrace.record.v1.Fanout
+	(*api.Request)(nil),          // 45: millrace.v1.Request
+	(*api.Definition)(nil),       // 46: millrace.v1.Definition
+	(*api.Requirements)(nil),     // 47: millrace.v1.Requirements
+	(*api.Decision)(nil),         // 48: millrace.v1.Decision
+	(*api.Delivery)(nil),         // 49: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	45, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
-	12, // 1: millrace.record.v1.Command.mail:type_name -> millrace.record.v1.Mail
+	12, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	21, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	9,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
 	10, // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
@@ -4629,44 +4630,44 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	46, // 10: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
 	47, // 11: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
 	48, // 12: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	25, // 13: millrace.record.v1.Mail.wait:type_name -> millrace.record.v1.WaitNews
-	26, // 14: millrace.record.v1.Mail.offer:type_name -> millrace.record.v1.Offer
-	29, // 15: millrace.record.v1.Mail.interest:type_name -> millrace.record.v1.InterestNews
-	30, // 16: millrace.record.v1.Mail.signal:type_name -> millrace.record.v1.Signal
-	33, // 17: millrace.record.v1.Mail.reached:type_name -> millrace.record.v1.Reached
-	28, // 18: millrace.record.v1.Mail.vacancy:type_name -> millrace.record.v1.Vacancy
-	31, // 19: millrace.record.v1.Mail.announcement:type_name -> millrace.record.v1.Announcement
-	25, // 20: millrace.record.v1.Mail.before:type_name -> millrace.record.v1.WaitNews
-	13, // 21: millrace.record.v1.Mail.binding:type_name -> millrace.record.v1.Binding
-	16, // 22: millrace.record.v1.Mail.call:type_name -> millrace.record.v1.Call
-	17, // 23: millrace.record.v1.Mail.child:type_name -> millrace.record.v1.ChildNews
-	18, // 24: millrace.record.v1.Mail.throw:type_name -> millrace.record.v1.Throw
-	14, // 25: millrace.record.v1.Mail.decide:type_name -> millrace.record.v1.Decide
+	25, // 13: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
+	26, // 14: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
+	29, // 15: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
+	30, // 16: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
+	33, // 17: millrace.record.v1.Envelope.reached:type_name -> millrace.record.v1.FanoutResult
+	28, // 18: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
+	31, // 19: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
+	25, // 20: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
+	13, // 21: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
+	16, // 22: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
+	17, // 23: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
+	18, // 24: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
+	14, // 25: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
 	1,  // 26: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
 	0,  // 27: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
 	15, // 28: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
-	15, // 29: millrace.record.v1.ChildNews.caller:type_name -> millrace.record.v1.Caller
+	15, // 29: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
 	15, // 30: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
 	10, // 31: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
 	20, // 32: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
 	22, // 33: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	23, // 34: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.Past
+	23, // 34: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
 	5,  // 35: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
-	6,  // 36: millrace.record.v1.Receipt.fence:type_name -> millrace.record.v1.Fence
-	24, // 37: millrace.record.v1.WaitNews.taker:type_name -> millrace.record.v1.Taker
-	24, // 38: millrace.record.v1.WaitNews.successor:type_name -> millrace.record.v1.Taker
-	24, // 39: millrace.record.v1.Offer.taker:type_name -> millrace.record.v1.Taker
+	6,  // 36: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
+	24, // 37: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
+	24, // 38: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
+	24, // 39: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
 	27, // 40: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
 	11, // 41: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	37, // 42: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.Letter
-	38, // 43: millrace.record.v1.Mailbox.lanes:type_name -> millrace.record.v1.Lane
-	24, // 44: millrace.record.v1.Lane.first:type_name -> millrace.record.v1.Taker
-	39, // 45: millrace.record.v1.Lane.skips:type_name -> millrace.record.v1.Skip
-	24, // 46: millrace.record.v1.Lane.offered_to:type_name -> millrace.record.v1.Taker
+	37, // 42: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	38, // 43: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	24, // 44: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	39, // 45: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	24, // 46: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
 	49, // 47: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	24, // 48: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Taker
+	24, // 48: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
 	43, // 49: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	30, // 50: millrace.record.v1.Pass.signal:type_name -> millrace.record.v1.Signal
+	30, // 50: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
 	51, // [51:51] is the sub-list for method output_type
 	51, // [51:51] is the sub-list for method input_type
 	51, // [51:51] is the sub-list for extension type_name

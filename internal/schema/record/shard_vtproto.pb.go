@@ -74,9 +74,9 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
-	if m.Impatient {
+	if m.SkipBarrierWait {
 		i--
-		if m.Impatient {
+		if m.SkipBarrierWait {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -110,8 +110,8 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.Relays != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierPaths))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -185,8 +185,8 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if m.Mail != nil {
-		size, err := m.Mail.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Envelope != nil {
+		size, err := m.Envelope.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -269,8 +269,8 @@ func (m *StartEvents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Relays != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierPaths))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -427,7 +427,7 @@ func (m *StartEventsProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Fence) MarshalVT() (dAtA []byte, err error) {
+func (m *Rollout) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -440,12 +440,12 @@ func (m *Fence) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Fence) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Rollout) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Rollout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -540,7 +540,7 @@ func (m *SetAside) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Note) MarshalVT() (dAtA []byte, err error) {
+func (m *ControlEntry) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -553,12 +553,12 @@ func (m *Note) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Note) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ControlEntry) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Note) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ControlEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -592,8 +592,8 @@ func (m *Note) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Behaviour != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Behaviour))
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -773,7 +773,7 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Mail) MarshalVT() (dAtA []byte, err error) {
+func (m *Envelope) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -786,12 +786,12 @@ func (m *Mail) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Mail) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Envelope) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Mail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -810,16 +810,16 @@ func (m *Mail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.Relays != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierPaths))
 		i--
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.Holds != 0 {
+	if m.BarrierInstance != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Holds))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BarrierInstance))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -906,8 +906,8 @@ func (m *Mail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x5a
 		}
 	}
-	if m.Announcement != nil {
-		size, err := m.Announcement.MarshalToSizedBufferVT(dAtA[:i])
+	if m.BroadcastRequest != nil {
+		size, err := m.BroadcastRequest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -916,8 +916,8 @@ func (m *Mail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
-	if m.Vacancy != nil {
-		size, err := m.Vacancy.MarshalToSizedBufferVT(dAtA[:i])
+	if m.StartedInstanceEnded != nil {
+		size, err := m.StartedInstanceEnded.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1244,7 +1244,7 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ChildNews) MarshalVT() (dAtA []byte, err error) {
+func (m *ChildUpdate) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1257,12 +1257,12 @@ func (m *ChildNews) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ChildNews) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ChildUpdate) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ChildNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ChildUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1669,8 +1669,8 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.Fence != nil {
-		size, err := m.Fence.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Rollout != nil {
+		size, err := m.Rollout.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1713,9 +1713,9 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Held {
+	if m.AskAgain {
 		i--
-		if m.Held {
+		if m.AskAgain {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1752,7 +1752,7 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Past) MarshalVT() (dAtA []byte, err error) {
+func (m *PastSignals) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1765,12 +1765,12 @@ func (m *Past) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Past) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PastSignals) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Past) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PastSignals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1799,7 +1799,7 @@ func (m *Past) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Taker) MarshalVT() (dAtA []byte, err error) {
+func (m *Subscription) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1812,12 +1812,12 @@ func (m *Taker) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Taker) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Subscription) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Taker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1859,14 +1859,14 @@ func (m *Taker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Relays != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierPaths))
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Chained {
+	if m.LeadsToSignalWait {
 		i--
-		if m.Chained {
+		if m.LeadsToSignalWait {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1898,7 +1898,7 @@ func (m *Taker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *WaitNews) MarshalVT() (dAtA []byte, err error) {
+func (m *SubscriptionUpdate) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1911,12 +1911,12 @@ func (m *WaitNews) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *WaitNews) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SubscriptionUpdate) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *WaitNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SubscriptionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1978,8 +1978,8 @@ func (m *WaitNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Taker != nil {
-		size, err := m.Taker.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Subscription != nil {
+		size, err := m.Subscription.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2082,8 +2082,8 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x29
 	}
-	if m.Taker != nil {
-		size, err := m.Taker.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Subscription != nil {
+		size, err := m.Subscription.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2172,7 +2172,7 @@ func (m *FollowingMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Vacancy) MarshalVT() (dAtA []byte, err error) {
+func (m *StartedInstanceEnded) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2185,12 +2185,12 @@ func (m *Vacancy) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Vacancy) MarshalToVT(dAtA []byte) (int, error) {
+func (m *StartedInstanceEnded) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Vacancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *StartedInstanceEnded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2237,7 +2237,7 @@ func (m *Vacancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *InterestNews) MarshalVT() (dAtA []byte, err error) {
+func (m *InterestUpdate) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2250,12 +2250,12 @@ func (m *InterestNews) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *InterestNews) MarshalToVT(dAtA []byte) (int, error) {
+func (m *InterestUpdate) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *InterestNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *InterestUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2361,7 +2361,7 @@ func (m *Signal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Announcement) MarshalVT() (dAtA []byte, err error) {
+func (m *BroadcastRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2374,12 +2374,12 @@ func (m *Announcement) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Announcement) MarshalToVT(dAtA []byte) (int, error) {
+func (m *BroadcastRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *BroadcastRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2437,7 +2437,7 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Heard) MarshalVT() (dAtA []byte, err error) {
+func (m *SeenSignal) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2450,12 +2450,12 @@ func (m *Heard) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Heard) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SeenSignal) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Heard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SeenSignal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2494,7 +2494,7 @@ func (m *Heard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Reached) MarshalVT() (dAtA []byte, err error) {
+func (m *FanoutResult) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2507,12 +2507,12 @@ func (m *Reached) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Reached) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FanoutResult) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Reached) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FanoutResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2643,8 +2643,8 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.Relays != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierPaths))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2827,14 +2827,14 @@ func (m *Mailbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.Relays != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierPaths))
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Chained {
+	if m.LeadsToSignalWait {
 		i--
-		if m.Chained {
+		if m.LeadsToSignalWait {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2847,9 +2847,9 @@ func (m *Mailbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if len(m.Lanes) > 0 {
-		for iNdEx := len(m.Lanes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Lanes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Consumers) > 0 {
+		for iNdEx := len(m.Consumers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Consumers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -2882,7 +2882,7 @@ func (m *Mailbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Letter) MarshalVT() (dAtA []byte, err error) {
+func (m *BufferedMessage) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2895,12 +2895,12 @@ func (m *Letter) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Letter) MarshalToVT(dAtA []byte) (int, error) {
+func (m *BufferedMessage) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Letter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *BufferedMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2959,7 +2959,7 @@ func (m *Letter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Lane) MarshalVT() (dAtA []byte, err error) {
+func (m *Consumer) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2972,12 +2972,12 @@ func (m *Lane) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Lane) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Consumer) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Lane) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3308,14 +3308,14 @@ func (m *Interest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Relays != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierPaths))
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Chained {
+	if m.LeadsToSignalWait {
 		i--
-		if m.Chained {
+		if m.LeadsToSignalWait {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3565,7 +3565,7 @@ func (m *Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Pass) MarshalVT() (dAtA []byte, err error) {
+func (m *Fanout) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3578,12 +3578,12 @@ func (m *Pass) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Pass) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Fanout) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Pass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Fanout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3605,9 +3605,9 @@ func (m *Pass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.Chained {
+	if m.LeadsToSignalWait {
 		i--
-		if m.Chained {
+		if m.LeadsToSignalWait {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3687,8 +3687,8 @@ func (m *Command) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.Mail != nil {
-		l = m.Mail.SizeVT()
+	if m.Envelope != nil {
+		l = m.Envelope.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Confirmations) > 0 {
@@ -3718,8 +3718,8 @@ func (m *Command) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Relays != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BarrierPaths))
 	}
 	if m.PostponeStarts {
 		n += 3
@@ -3727,7 +3727,7 @@ func (m *Command) SizeVT() (n int) {
 	if m.Referred {
 		n += 3
 	}
-	if m.Impatient {
+	if m.SkipBarrierWait {
 		n += 3
 	}
 	if m.StartEvents != nil {
@@ -3760,8 +3760,8 @@ func (m *StartEvents) SizeVT() (n int) {
 	if m.Partial {
 		n += 2
 	}
-	if m.Relays != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierPaths))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3810,7 +3810,7 @@ func (m *StartEventsProgress) SizeVT() (n int) {
 	return n
 }
 
-func (m *Fence) SizeVT() (n int) {
+func (m *Rollout) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3849,14 +3849,14 @@ func (m *SetAside) SizeVT() (n int) {
 	return n
 }
 
-func (m *Note) SizeVT() (n int) {
+func (m *ControlEntry) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Behaviour != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Behaviour))
+	if m.ClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	if m.Backup != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Backup))
@@ -3938,7 +3938,7 @@ func (m *Settings) SizeVT() (n int) {
 	return n
 }
 
-func (m *Mail) SizeVT() (n int) {
+func (m *Envelope) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3974,12 +3974,12 @@ func (m *Mail) SizeVT() (n int) {
 		l = m.Reached.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Vacancy != nil {
-		l = m.Vacancy.SizeVT()
+	if m.StartedInstanceEnded != nil {
+		l = m.StartedInstanceEnded.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Announcement != nil {
-		l = m.Announcement.SizeVT()
+	if m.BroadcastRequest != nil {
+		l = m.BroadcastRequest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Before) > 0 {
@@ -4014,11 +4014,11 @@ func (m *Mail) SizeVT() (n int) {
 		l = m.Throw.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Holds != 0 {
+	if m.BarrierInstance != 0 {
 		n += 10
 	}
-	if m.Relays != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BarrierPaths))
 	}
 	if m.LastSlot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSlot))
@@ -4123,7 +4123,7 @@ func (m *Call) SizeVT() (n int) {
 	return n
 }
 
-func (m *ChildNews) SizeVT() (n int) {
+func (m *ChildUpdate) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4291,7 +4291,7 @@ func (m *Receipt) SizeVT() (n int) {
 	if m.Referred {
 		n += 2
 	}
-	if m.Held {
+	if m.AskAgain {
 		n += 2
 	}
 	if m.Early {
@@ -4304,8 +4304,8 @@ func (m *Receipt) SizeVT() (n int) {
 		l = m.StartEvents.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Fence != nil {
-		l = m.Fence.SizeVT()
+	if m.Rollout != nil {
+		l = m.Rollout.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Rest != 0 {
@@ -4318,7 +4318,7 @@ func (m *Receipt) SizeVT() (n int) {
 	return n
 }
 
-func (m *Past) SizeVT() (n int) {
+func (m *PastSignals) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4334,7 +4334,7 @@ func (m *Past) SizeVT() (n int) {
 	return n
 }
 
-func (m *Taker) SizeVT() (n int) {
+func (m *Subscription) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4352,11 +4352,11 @@ func (m *Taker) SizeVT() (n int) {
 	if m.Leeway != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leeway))
 	}
-	if m.Chained {
+	if m.LeadsToSignalWait {
 		n += 2
 	}
-	if m.Relays != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierPaths))
 	}
 	if m.HasDeadline {
 		n += 2
@@ -4371,7 +4371,7 @@ func (m *Taker) SizeVT() (n int) {
 	return n
 }
 
-func (m *WaitNews) SizeVT() (n int) {
+func (m *SubscriptionUpdate) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4389,8 +4389,8 @@ func (m *WaitNews) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Taker != nil {
-		l = m.Taker.SizeVT()
+	if m.Subscription != nil {
+		l = m.Subscription.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Closed {
@@ -4434,8 +4434,8 @@ func (m *Offer) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Taker != nil {
-		l = m.Taker.SizeVT()
+	if m.Subscription != nil {
+		l = m.Subscription.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Message != 0 {
@@ -4484,7 +4484,7 @@ func (m *FollowingMessage) SizeVT() (n int) {
 	return n
 }
 
-func (m *Vacancy) SizeVT() (n int) {
+func (m *StartedInstanceEnded) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4512,7 +4512,7 @@ func (m *Vacancy) SizeVT() (n int) {
 	return n
 }
 
-func (m *InterestNews) SizeVT() (n int) {
+func (m *InterestUpdate) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4562,7 +4562,7 @@ func (m *Signal) SizeVT() (n int) {
 	return n
 }
 
-func (m *Announcement) SizeVT() (n int) {
+func (m *BroadcastRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4593,7 +4593,7 @@ func (m *Announcement) SizeVT() (n int) {
 	return n
 }
 
-func (m *Heard) SizeVT() (n int) {
+func (m *SeenSignal) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4615,7 +4615,7 @@ func (m *Heard) SizeVT() (n int) {
 	return n
 }
 
-func (m *Reached) SizeVT() (n int) {
+func (m *FanoutResult) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4694,8 +4694,8 @@ func (m *Meta) SizeVT() (n int) {
 	if m.ClosedThrough != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClosedThrough))
 	}
-	if m.Relays != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BarrierPaths))
 	}
 	if m.StartEventsVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartEventsVersion))
@@ -4755,8 +4755,8 @@ func (m *Mailbox) SizeVT() (n int) {
 	if m.Filed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Filed))
 	}
-	if len(m.Lanes) > 0 {
-		for _, e := range m.Lanes {
+	if len(m.Consumers) > 0 {
+		for _, e := range m.Consumers {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4764,11 +4764,11 @@ func (m *Mailbox) SizeVT() (n int) {
 	if m.Reach != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reach))
 	}
-	if m.Chained {
+	if m.LeadsToSignalWait {
 		n += 2
 	}
-	if m.Relays != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierPaths))
 	}
 	if m.StartsDue {
 		n += 3
@@ -4777,7 +4777,7 @@ func (m *Mailbox) SizeVT() (n int) {
 	return n
 }
 
-func (m *Letter) SizeVT() (n int) {
+func (m *BufferedMessage) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4809,7 +4809,7 @@ func (m *Letter) SizeVT() (n int) {
 	return n
 }
 
-func (m *Lane) SizeVT() (n int) {
+func (m *Consumer) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4967,11 +4967,11 @@ func (m *Interest) SizeVT() (n int) {
 	if m.Doublings != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doublings))
 	}
-	if m.Chained {
+	if m.LeadsToSignalWait {
 		n += 2
 	}
-	if m.Relays != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Relays))
+	if m.BarrierPaths != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierPaths))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5056,7 +5056,7 @@ func (m *Span) SizeVT() (n int) {
 	return n
 }
 
-func (m *Pass) SizeVT() (n int) {
+func (m *Fanout) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -5087,7 +5087,7 @@ func (m *Pass) SizeVT() (n int) {
 	if m.Slot != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slot))
 	}
-	if m.Chained {
+	if m.LeadsToSignalWait {
 		n += 2
 	}
 	if m.Walked {
@@ -5269,7 +5269,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mail", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Envelope", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5296,10 +5296,10 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Mail == nil {
-				m.Mail = &Mail{}
+			if m.Envelope == nil {
+				m.Envelope = &Envelope{}
 			}
-			if err := m.Mail.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Envelope.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5501,9 +5501,9 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 32:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierPaths", wireType)
 			}
-			m.Relays = 0
+			m.BarrierPaths = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5513,7 +5513,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Relays |= uint32(b&0x7F) << shift
+				m.BarrierPaths |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5560,7 +5560,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			m.Referred = bool(v != 0)
 		case 35:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Impatient", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipBarrierWait", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5577,7 +5577,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Impatient = bool(v != 0)
+			m.SkipBarrierWait = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartEvents", wireType)
@@ -5776,9 +5776,9 @@ func (m *StartEvents) UnmarshalVT(dAtA []byte) error {
 			m.Partial = bool(v != 0)
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierPaths", wireType)
 			}
-			m.Relays = 0
+			m.BarrierPaths = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5788,7 +5788,7 @@ func (m *StartEvents) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Relays |= uint32(b&0x7F) << shift
+				m.BarrierPaths |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6103,7 +6103,7 @@ func (m *StartEventsProgress) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Fence) UnmarshalVT(dAtA []byte) error {
+func (m *Rollout) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6126,10 +6126,10 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Fence: wiretype end group for non-group")
+			return fmt.Errorf("proto: Rollout: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Fence: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Rollout: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6340,7 +6340,7 @@ func (m *SetAside) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Note) UnmarshalVT(dAtA []byte) error {
+func (m *ControlEntry) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6363,17 +6363,17 @@ func (m *Note) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Note: wiretype end group for non-group")
+			return fmt.Errorf("proto: ControlEntry: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Note: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ControlEntry: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Behaviour", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
 			}
-			m.Behaviour = 0
+			m.ClusterVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6383,7 +6383,7 @@ func (m *Note) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Behaviour |= uint32(b&0x7F) << shift
+				m.ClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6889,7 +6889,7 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Mail) UnmarshalVT(dAtA []byte) error {
+func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6912,10 +6912,10 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Mail: wiretype end group for non-group")
+			return fmt.Errorf("proto: Envelope: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Mail: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Envelope: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7020,7 +7020,7 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Wait == nil {
-				m.Wait = &WaitNews{}
+				m.Wait = &SubscriptionUpdate{}
 			}
 			if err := m.Wait.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -7092,7 +7092,7 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Interest == nil {
-				m.Interest = &InterestNews{}
+				m.Interest = &InterestUpdate{}
 			}
 			if err := m.Interest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -7164,7 +7164,7 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Reached == nil {
-				m.Reached = &Reached{}
+				m.Reached = &FanoutResult{}
 			}
 			if err := m.Reached.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -7172,7 +7172,7 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Vacancy", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedInstanceEnded", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7199,16 +7199,16 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Vacancy == nil {
-				m.Vacancy = &Vacancy{}
+			if m.StartedInstanceEnded == nil {
+				m.StartedInstanceEnded = &StartedInstanceEnded{}
 			}
-			if err := m.Vacancy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.StartedInstanceEnded.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Announcement", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BroadcastRequest", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7235,10 +7235,10 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Announcement == nil {
-				m.Announcement = &Announcement{}
+			if m.BroadcastRequest == nil {
+				m.BroadcastRequest = &BroadcastRequest{}
 			}
-			if err := m.Announcement.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.BroadcastRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7271,7 +7271,7 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Before = append(m.Before, &WaitNews{})
+			m.Before = append(m.Before, &SubscriptionUpdate{})
 			if err := m.Before[len(m.Before)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -7446,7 +7446,7 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Child == nil {
-				m.Child = &ChildNews{}
+				m.Child = &ChildUpdate{}
 			}
 			if err := m.Child.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -7490,19 +7490,19 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 34:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierInstance", wireType)
 			}
-			m.Holds = 0
+			m.BarrierInstance = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Holds = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.BarrierInstance = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 35:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierPaths", wireType)
 			}
-			m.Relays = 0
+			m.BarrierPaths = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7512,7 +7512,7 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Relays |= uint32(b&0x7F) << shift
+				m.BarrierPaths |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8132,7 +8132,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ChildNews) UnmarshalVT(dAtA []byte) error {
+func (m *ChildUpdate) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8155,10 +8155,10 @@ func (m *ChildNews) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ChildNews: wiretype end group for non-group")
+			return fmt.Errorf("proto: ChildUpdate: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ChildNews: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ChildUpdate: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9167,7 +9167,7 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Past == nil {
-				m.Past = &Past{}
+				m.Past = &PastSignals{}
 			}
 			if err := m.Past.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -9205,7 +9205,7 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 			m.Referred = bool(v != 0)
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AskAgain", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9222,7 +9222,7 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Held = bool(v != 0)
+			m.AskAgain = bool(v != 0)
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Early", wireType)
@@ -9301,7 +9301,7 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 61:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Rollout", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9328,10 +9328,10 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Fence == nil {
-				m.Fence = &Fence{}
+			if m.Rollout == nil {
+				m.Rollout = &Rollout{}
 			}
-			if err := m.Fence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Rollout.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9396,7 +9396,7 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Past) UnmarshalVT(dAtA []byte) error {
+func (m *PastSignals) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9419,10 +9419,10 @@ func (m *Past) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Past: wiretype end group for non-group")
+			return fmt.Errorf("proto: PastSignals: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Past: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PastSignals: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9518,7 +9518,7 @@ func (m *Past) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Taker) UnmarshalVT(dAtA []byte) error {
+func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9541,10 +9541,10 @@ func (m *Taker) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Taker: wiretype end group for non-group")
+			return fmt.Errorf("proto: Subscription: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Taker: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Subscription: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9616,7 +9616,7 @@ func (m *Taker) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Chained", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadsToSignalWait", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9633,12 +9633,12 @@ func (m *Taker) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Chained = bool(v != 0)
+			m.LeadsToSignalWait = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierPaths", wireType)
 			}
-			m.Relays = 0
+			m.BarrierPaths = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9648,7 +9648,7 @@ func (m *Taker) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Relays |= uint32(b&0x7F) << shift
+				m.BarrierPaths |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9735,7 +9735,7 @@ func (m *Taker) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *WaitNews) UnmarshalVT(dAtA []byte) error {
+func (m *SubscriptionUpdate) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9758,10 +9758,10 @@ func (m *WaitNews) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: WaitNews: wiretype end group for non-group")
+			return fmt.Errorf("proto: SubscriptionUpdate: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: WaitNews: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SubscriptionUpdate: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9862,7 +9862,7 @@ func (m *WaitNews) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Taker", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Subscription", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9889,10 +9889,10 @@ func (m *WaitNews) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Taker == nil {
-				m.Taker = &Taker{}
+			if m.Subscription == nil {
+				m.Subscription = &Subscription{}
 			}
-			if err := m.Taker.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Subscription.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10027,7 +10027,7 @@ func (m *WaitNews) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Successor == nil {
-				m.Successor = &Taker{}
+				m.Successor = &Subscription{}
 			}
 			if err := m.Successor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -10202,7 +10202,7 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Taker", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Subscription", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -10229,10 +10229,10 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Taker == nil {
-				m.Taker = &Taker{}
+			if m.Subscription == nil {
+				m.Subscription = &Subscription{}
 			}
-			if err := m.Taker.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Subscription.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10504,7 +10504,7 @@ func (m *FollowingMessage) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Vacancy) UnmarshalVT(dAtA []byte) error {
+func (m *StartedInstanceEnded) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10527,10 +10527,10 @@ func (m *Vacancy) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Vacancy: wiretype end group for non-group")
+			return fmt.Errorf("proto: StartedInstanceEnded: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Vacancy: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: StartedInstanceEnded: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -10680,7 +10680,7 @@ func (m *Vacancy) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *InterestNews) UnmarshalVT(dAtA []byte) error {
+func (m *InterestUpdate) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10703,10 +10703,10 @@ func (m *InterestNews) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: InterestNews: wiretype end group for non-group")
+			return fmt.Errorf("proto: InterestUpdate: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: InterestNews: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: InterestUpdate: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -10975,7 +10975,7 @@ func (m *Signal) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Announcement) UnmarshalVT(dAtA []byte) error {
+func (m *BroadcastRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10998,10 +10998,10 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Announcement: wiretype end group for non-group")
+			return fmt.Errorf("proto: BroadcastRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Announcement: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: BroadcastRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -11164,7 +11164,7 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Heard) UnmarshalVT(dAtA []byte) error {
+func (m *SeenSignal) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11187,10 +11187,10 @@ func (m *Heard) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Heard: wiretype end group for non-group")
+			return fmt.Errorf("proto: SeenSignal: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Heard: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SeenSignal: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -11273,7 +11273,7 @@ func (m *Heard) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Reached) UnmarshalVT(dAtA []byte) error {
+func (m *FanoutResult) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11296,10 +11296,10 @@ func (m *Reached) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Reached: wiretype end group for non-group")
+			return fmt.Errorf("proto: FanoutResult: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Reached: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FanoutResult: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -11771,9 +11771,9 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 			}
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierPaths", wireType)
 			}
-			m.Relays = 0
+			m.BarrierPaths = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11783,7 +11783,7 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Relays |= uint32(b&0x7F) << shift
+				m.BarrierPaths |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12138,7 +12138,7 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Newest == nil {
-				m.Newest = &Letter{}
+				m.Newest = &BufferedMessage{}
 			}
 			if err := m.Newest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -12165,7 +12165,7 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lanes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Consumers", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12192,8 +12192,8 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Lanes = append(m.Lanes, &Lane{})
-			if err := m.Lanes[len(m.Lanes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Consumers = append(m.Consumers, &Consumer{})
+			if err := m.Consumers[len(m.Consumers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12218,7 +12218,7 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Chained", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadsToSignalWait", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -12235,12 +12235,12 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Chained = bool(v != 0)
+			m.LeadsToSignalWait = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierPaths", wireType)
 			}
-			m.Relays = 0
+			m.BarrierPaths = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12250,7 +12250,7 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Relays |= uint32(b&0x7F) << shift
+				m.BarrierPaths |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12297,7 +12297,7 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Letter) UnmarshalVT(dAtA []byte) error {
+func (m *BufferedMessage) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -12320,10 +12320,10 @@ func (m *Letter) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Letter: wiretype end group for non-group")
+			return fmt.Errorf("proto: BufferedMessage: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Letter: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: BufferedMessage: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -12477,7 +12477,7 @@ func (m *Letter) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Lane) UnmarshalVT(dAtA []byte) error {
+func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -12500,10 +12500,10 @@ func (m *Lane) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Lane: wiretype end group for non-group")
+			return fmt.Errorf("proto: Consumer: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Lane: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Consumer: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -12568,7 +12568,7 @@ func (m *Lane) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.First == nil {
-				m.First = &Taker{}
+				m.First = &Subscription{}
 			}
 			if err := m.First.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -12676,7 +12676,7 @@ func (m *Lane) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.OfferedTo == nil {
-				m.OfferedTo = &Taker{}
+				m.OfferedTo = &Subscription{}
 			}
 			if err := m.OfferedTo.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -13321,7 +13321,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Unconfirmed = append(m.Unconfirmed, &Taker{})
+			m.Unconfirmed = append(m.Unconfirmed, &Subscription{})
 			if err := m.Unconfirmed[len(m.Unconfirmed)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -13496,7 +13496,7 @@ func (m *Interest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Chained", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadsToSignalWait", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -13513,12 +13513,12 @@ func (m *Interest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Chained = bool(v != 0)
+			m.LeadsToSignalWait = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relays", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierPaths", wireType)
 			}
-			m.Relays = 0
+			m.BarrierPaths = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13528,7 +13528,7 @@ func (m *Interest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Relays |= uint32(b&0x7F) << shift
+				m.BarrierPaths |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14125,7 +14125,7 @@ func (m *Span) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Pass) UnmarshalVT(dAtA []byte) error {
+func (m *Fanout) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -14148,10 +14148,10 @@ func (m *Pass) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pass: wiretype end group for non-group")
+			return fmt.Errorf("proto: Fanout: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pass: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Fanout: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -14349,7 +14349,7 @@ func (m *Pass) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Chained", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadsToSignalWait", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -14366,7 +14366,7 @@ func (m *Pass) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Chained = bool(v != 0)
+			m.LeadsToSignalWait = bool(v != 0)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Walked", wireType)

@@ -39,7 +39,7 @@ const (
 	// Asks only who leads.
 	Call_PING Call_Kind = 4
 	// Asks for the sum of the notes that the leader has applied.
-	Call_NOTE Call_Kind = 80
+	Call_CONTROL_STATE Call_Kind = 80
 	// The body is a start's command. Asks, like a READ, for the answer that its request id first got.
 	Call_FIRST_ANSWER Call_Kind = 90
 	// The body is an operator's command, which even a halted leader logs.
@@ -54,19 +54,19 @@ var (
 		2:   "READ",
 		3:   "LEASE",
 		4:   "PING",
-		80:  "NOTE",
+		80:  "CONTROL_STATE",
 		90:  "FIRST_ANSWER",
 		140: "OVERRIDE",
 	}
 	Call_Kind_value = map[string]int32{
-		"WRITE":        0,
-		"START":        1,
-		"READ":         2,
-		"LEASE":        3,
-		"PING":         4,
-		"NOTE":         80,
-		"FIRST_ANSWER": 90,
-		"OVERRIDE":     140,
+		"WRITE":         0,
+		"START":         1,
+		"READ":          2,
+		"LEASE":         3,
+		"PING":          4,
+		"CONTROL_STATE": 80,
+		"FIRST_ANSWER":  90,
+		"OVERRIDE":      140,
 	}
 )
 
@@ -215,26 +215,26 @@ func (Probe_Purpose) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{3, 0}
 }
 
-type Standing_Stage int32
+type MoveProgress_Stage int32
 
 const (
-	Standing_STALLED Standing_Stage = 0
-	Standing_COPYING Standing_Stage = 1
+	MoveProgress_STALLED MoveProgress_Stage = 0
+	MoveProgress_COPYING MoveProgress_Stage = 1
 	// It keeps up with the log, and its heirs are founded.
-	Standing_CURRENT Standing_Stage = 2
+	MoveProgress_CURRENT MoveProgress_Stage = 2
 	// It has also written a checkpoint lately.
-	Standing_READY Standing_Stage = 3
+	MoveProgress_READY MoveProgress_Stage = 3
 )
 
-// Enum value maps for Standing_Stage.
+// Enum value maps for MoveProgress_Stage.
 var (
-	Standing_Stage_name = map[int32]string{
+	MoveProgress_Stage_name = map[int32]string{
 		0: "STALLED",
 		1: "COPYING",
 		2: "CURRENT",
 		3: "READY",
 	}
-	Standing_Stage_value = map[string]int32{
+	MoveProgress_Stage_value = map[string]int32{
 		"STALLED": 0,
 		"COPYING": 1,
 		"CURRENT": 2,
@@ -242,30 +242,30 @@ var (
 	}
 )
 
-func (x Standing_Stage) Enum() *Standing_Stage {
-	p := new(Standing_Stage)
+func (x MoveProgress_Stage) Enum() *MoveProgress_Stage {
+	p := new(MoveProgress_Stage)
 	*p = x
 	return p
 }
 
-func (x Standing_Stage) String() string {
+func (x MoveProgress_Stage) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Standing_Stage) Descriptor() protoreflect.EnumDescriptor {
+func (MoveProgress_Stage) Descriptor() protoreflect.EnumDescriptor {
 	return file_millrace_wire_v1_wire_proto_enumTypes[3].Descriptor()
 }
 
-func (Standing_Stage) Type() protoreflect.EnumType {
+func (MoveProgress_Stage) Type() protoreflect.EnumType {
 	return &file_millrace_wire_v1_wire_proto_enumTypes[3]
 }
 
-func (x Standing_Stage) Number() protoreflect.EnumNumber {
+func (x MoveProgress_Stage) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Standing_Stage.Descriptor instead.
-func (Standing_Stage) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use MoveProgress_Stage.Descriptor instead.
+func (MoveProgress_Stage) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7, 0}
 }
 
@@ -329,7 +329,7 @@ type Call struct {
 	Kind  Call_Kind              `protobuf:"varint,3,opt,name=kind,proto3,enum=millrace.wire.v1.Call_Kind" json:"kind,omitempty"`
 	Body  []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
 	// Asks the receiver to pass the call on, for a caller that cannot reach the leader.
-	Relay bool `protobuf:"varint,5,opt,name=relay,proto3" json:"relay,omitempty"`
+	Forward bool `protobuf:"varint,5,opt,name=forward,proto3" json:"forward,omitempty"`
 	// The caller, on a call that was passed on.
 	Origin uint64 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"`
 	// On a write: the one term in which it may be logged, and the run of the
@@ -398,9 +398,9 @@ func (x *Call) GetBody() []byte {
 	return nil
 }
 
-func (x *Call) GetRelay() bool {
+func (x *Call) GetForward() bool {
 	if x != nil {
-		return x.Relay
+		return x.Forward
 	}
 	return false
 }
@@ -441,9 +441,9 @@ type Reply struct {
 	// Answers a LEASE: the shard has more jobs of the type.
 	More bool `protobuf:"varint,8,opt,name=more,proto3" json:"more,omitempty"`
 	// The definition that the shard needs.
-	Model         uint64          `protobuf:"varint,10,opt,name=model,proto3" json:"model,omitempty"`
-	Note          *record.Note    `protobuf:"bytes,80,opt,name=note,proto3" json:"note,omitempty"`
-	Receipt       *record.Receipt `protobuf:"bytes,11,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Model         uint64               `protobuf:"varint,10,opt,name=model,proto3" json:"model,omitempty"`
+	ControlState  *record.ControlEntry `protobuf:"bytes,80,opt,name=control_state,json=controlState,proto3" json:"control_state,omitempty"`
+	Receipt       *record.Receipt      `protobuf:"bytes,11,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,9 +548,9 @@ func (x *Reply) GetModel() uint64 {
 	return 0
 }
 
-func (x *Reply) GetNote() *record.Note {
+func (x *Reply) GetControlState() *record.ControlEntry {
 	if x != nil {
-		return x.Note
+		return x.ControlState
 	}
 	return nil
 }
@@ -878,8 +878,8 @@ func (x *Chunk) GetTerm() uint64 {
 	return 0
 }
 
-// Tail asks a replica for committed entries, or brings them.
-type Tail struct {
+// LogStream asks a replica for committed entries, or brings them.
+type LogStream struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Group   uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	After   uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
@@ -893,20 +893,20 @@ type Tail struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Tail) Reset() {
-	*x = Tail{}
+func (x *LogStream) Reset() {
+	*x = LogStream{}
 	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Tail) String() string {
+func (x *LogStream) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Tail) ProtoMessage() {}
+func (*LogStream) ProtoMessage() {}
 
-func (x *Tail) ProtoReflect() protoreflect.Message {
+func (x *LogStream) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -918,54 +918,54 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Tail.ProtoReflect.Descriptor instead.
-func (*Tail) Descriptor() ([]byte, []int) {
+// Deprecated: Use LogStream.ProtoReflect.Descriptor instead.
+func (*LogStream) Descriptor() ([]byte, []int) {
 	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Tail) GetGroup() uint64 {
+func (x *LogStream) GetGroup() uint64 {
 	if x != nil {
 		return x.Group
 	}
 	return 0
 }
 
-func (x *Tail) GetAfter() uint64 {
+func (x *LogStream) GetAfter() uint64 {
 	if x != nil {
 		return x.After
 	}
 	return 0
 }
 
-func (x *Tail) GetAnswer() bool {
+func (x *LogStream) GetAnswer() bool {
 	if x != nil {
 		return x.Answer
 	}
 	return false
 }
 
-func (x *Tail) GetEntries() []*Entry {
+func (x *LogStream) GetEntries() []*Entry {
 	if x != nil {
 		return x.Entries
 	}
 	return nil
 }
 
-func (x *Tail) GetMore() bool {
+func (x *LogStream) GetMore() bool {
 	if x != nil {
 		return x.More
 	}
 	return false
 }
 
-func (x *Tail) GetReleased() bool {
+func (x *LogStream) GetReleased() bool {
 	if x != nil {
 		return x.Released
 	}
 	return false
 }
 
-func (x *Tail) GetLeader() uint64 {
+func (x *LogStream) GetLeader() uint64 {
 	if x != nil {
 		return x.Leader
 	}
@@ -1024,32 +1024,32 @@ func (x *Entry) GetData() []byte {
 	return nil
 }
 
-// Standing tells a group how near a node is to taking over from it.
-type Standing struct {
+// MoveProgress tells a group how near a node is to taking over from it.
+type MoveProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Move  uint64                 `protobuf:"varint,2,opt,name=move,proto3" json:"move,omitempty"`
-	Stage Standing_Stage         `protobuf:"varint,3,opt,name=stage,proto3,enum=millrace.wire.v1.Standing_Stage" json:"stage,omitempty"`
+	Stage MoveProgress_Stage     `protobuf:"varint,3,opt,name=stage,proto3,enum=millrace.wire.v1.MoveProgress_Stage" json:"stage,omitempty"`
 	// From the leader: all are current, so it is time for that checkpoint.
-	Tidy          bool `protobuf:"varint,4,opt,name=tidy,proto3" json:"tidy,omitempty"`
+	CheckpointNow bool `protobuf:"varint,4,opt,name=checkpoint_now,json=checkpointNow,proto3" json:"checkpoint_now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Standing) Reset() {
-	*x = Standing{}
+func (x *MoveProgress) Reset() {
+	*x = MoveProgress{}
 	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Standing) String() string {
+func (x *MoveProgress) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Standing) ProtoMessage() {}
+func (*MoveProgress) ProtoMessage() {}
 
-func (x *Standing) ProtoReflect() protoreflect.Message {
+func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1061,35 +1061,35 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
-func (*Standing) Descriptor() ([]byte, []int) {
+// Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
+func (*MoveProgress) Descriptor() ([]byte, []int) {
 	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Standing) GetGroup() uint64 {
+func (x *MoveProgress) GetGroup() uint64 {
 	if x != nil {
 		return x.Group
 	}
 	return 0
 }
 
-func (x *Standing) GetMove() uint64 {
+func (x *MoveProgress) GetMove() uint64 {
 	if x != nil {
 		return x.Move
 	}
 	return 0
 }
 
-func (x *Standing) GetStage() Standing_Stage {
+func (x *MoveProgress) GetStage() MoveProgress_Stage {
 	if x != nil {
 		return x.Stage
 	}
-	return Standing_STALLED
+	return MoveProgress_STALLED
 }
 
-func (x *Standing) GetTidy() bool {
+func (x *MoveProgress) GetCheckpointNow() bool {
 	if x != nil {
-		return x.Tidy
+		return x.CheckpointNow
 	}
 	return false
 }
@@ -1180,8 +1180,8 @@ func (x *Comparison) GetDigest() uint64 {
 	return 0
 }
 
-// News says how much of the catalog its sender has on disk, and may bring changes.
-type News struct {
+// Gossip says how much of the catalog its sender has on disk, and may bring changes.
+type Gossip struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	WantReply bool                   `protobuf:"varint,2,opt,name=want_reply,json=wantReply,proto3" json:"want_reply,omitempty"`
@@ -1203,20 +1203,20 @@ type News struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *News) Reset() {
-	*x = News{}
+func (x *Gossip) Reset() {
+	*x = Gossip{}
 	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *News) String() string {
+func (x *Gossip) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*News) ProtoMessage() {}
+func (*Gossip) ProtoMessage() {}
 
-func (x *News) ProtoReflect() protoreflect.Message {
+func (x *Gossip) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1228,75 +1228,75 @@ func (x *News) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use News.ProtoReflect.Descriptor instead.
-func (*News) Descriptor() ([]byte, []int) {
+// Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
+func (*Gossip) Descriptor() ([]byte, []int) {
 	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *News) GetVersion() uint64 {
+func (x *Gossip) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *News) GetWantReply() bool {
+func (x *Gossip) GetWantReply() bool {
 	if x != nil {
 		return x.WantReply
 	}
 	return false
 }
 
-func (x *News) GetAfter() uint64 {
+func (x *Gossip) GetAfter() uint64 {
 	if x != nil {
 		return x.After
 	}
 	return 0
 }
 
-func (x *News) GetChanges() []*record.Change {
+func (x *Gossip) GetChanges() []*record.Change {
 	if x != nil {
 		return x.Changes
 	}
 	return nil
 }
 
-func (x *News) GetCluster() uint64 {
+func (x *Gossip) GetCluster() uint64 {
 	if x != nil {
 		return x.Cluster
 	}
 	return 0
 }
 
-func (x *News) GetNonce() uint64 {
+func (x *Gossip) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
 	return 0
 }
 
-func (x *News) GetEcho() uint64 {
+func (x *Gossip) GetEcho() uint64 {
 	if x != nil {
 		return x.Echo
 	}
 	return 0
 }
 
-func (x *News) GetCatalog() uint64 {
+func (x *Gossip) GetCatalog() uint64 {
 	if x != nil {
 		return x.Catalog
 	}
 	return 0
 }
 
-func (x *News) GetLoneRun() uint64 {
+func (x *Gossip) GetLoneRun() uint64 {
 	if x != nil {
 		return x.LoneRun
 	}
 	return 0
 }
 
-func (x *News) GetLoneRunListed() bool {
+func (x *Gossip) GetLoneRunListed() bool {
 	if x != nil {
 		return x.LoneRunListed
 	}
@@ -1309,8 +1309,8 @@ type Greeting struct {
 	Kind  Greeting_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=millrace.wire.v1.Greeting_Kind" json:"kind,omitempty"`
 	From  *record.Member         `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// The address that the hello was sent to, which may not be the advertised one.
-	Dialed        string `protobuf:"bytes,3,opt,name=dialed,proto3" json:"dialed,omitempty"`
-	News          *News  `protobuf:"bytes,4,opt,name=news,proto3" json:"news,omitempty"`
+	Dialed        string  `protobuf:"bytes,3,opt,name=dialed,proto3" json:"dialed,omitempty"`
+	Gossip        *Gossip `protobuf:"bytes,4,opt,name=gossip,proto3" json:"gossip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1366,9 +1366,9 @@ func (x *Greeting) GetDialed() string {
 	return ""
 }
 
-func (x *Greeting) GetNews() *News {
+func (x *Greeting) GetGossip() *Gossip {
 	if x != nil {
-		return x.News
+		return x.Gossip
 	}
 	return nil
 }
@@ -1683,25 +1683,25 @@ var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xb3\x02\n" +
+	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xc0\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12/\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x1b.millrace.wire.v1.Call.KindR\x04kind\x12\x12\n" +
-	"\x04body\x18\x04 \x01(\fR\x04body\x12\x14\n" +
-	"\x05relay\x18\x05 \x01(\bR\x05relay\x12\x16\n" +
+	"\x04body\x18\x04 \x01(\fR\x04body\x12\x18\n" +
+	"\aforward\x18\x05 \x01(\bR\aforward\x12\x16\n" +
 	"\x06origin\x18\x06 \x01(\x04R\x06origin\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x16\n" +
-	"\x06caller\x18\b \x01(\x04R\x06caller\"f\n" +
+	"\x06caller\x18\b \x01(\x04R\x06caller\"o\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\b\n" +
 	"\x04READ\x10\x02\x12\t\n" +
 	"\x05LEASE\x10\x03\x12\b\n" +
-	"\x04PING\x10\x04\x12\b\n" +
-	"\x04NOTE\x10P\x12\x10\n" +
+	"\x04PING\x10\x04\x12\x11\n" +
+	"\rCONTROL_STATE\x10P\x12\x10\n" +
 	"\fFIRST_ANSWER\x10Z\x12\r\n" +
-	"\bOVERRIDE\x10\x8c\x01\"\xee\x03\n" +
+	"\bOVERRIDE\x10\x8c\x01\"\x87\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -1713,8 +1713,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x12\n" +
 	"\x04more\x18\b \x01(\bR\x04more\x12\x14\n" +
 	"\x05model\x18\n" +
-	" \x01(\x04R\x05model\x12,\n" +
-	"\x04note\x18P \x01(\v2\x18.millrace.record.v1.NoteR\x04note\x125\n" +
+	" \x01(\x04R\x05model\x12E\n" +
+	"\rcontrol_state\x18P \x01(\v2 .millrace.record.v1.ControlEntryR\fcontrolState\x125\n" +
 	"\areceipt\x18\v \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"i\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +
@@ -1761,8 +1761,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\b \x01(\x04R\x04term\"\xc5\x01\n" +
-	"\x04Tail\x12\x14\n" +
+	"\x04term\x18\b \x01(\x04R\x04term\"\xca\x01\n" +
+	"\tLogStream\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06answer\x18\x03 \x01(\bR\x06answer\x121\n" +
@@ -1772,12 +1772,12 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06leader\x18\a \x01(\x04R\x06leader\"/\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xbb\x01\n" +
-	"\bStanding\x12\x14\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xd6\x01\n" +
+	"\fMoveProgress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
-	"\x04move\x18\x02 \x01(\x04R\x04move\x126\n" +
-	"\x05stage\x18\x03 \x01(\x0e2 .millrace.wire.v1.Standing.StageR\x05stage\x12\x12\n" +
-	"\x04tidy\x18\x04 \x01(\bR\x04tidy\"9\n" +
+	"\x04move\x18\x02 \x01(\x04R\x04move\x12:\n" +
+	"\x05stage\x18\x03 \x01(\x0e2$.millrace.wire.v1.MoveProgress.StageR\x05stage\x12%\n" +
+	"\x0echeckpoint_now\x18\x04 \x01(\bR\rcheckpointNow\"9\n" +
 	"\x05Stage\x12\v\n" +
 	"\aSTALLED\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +
@@ -1790,8 +1790,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xac\x02\n" +
-	"\x04News\x12\x18\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xae\x02\n" +
+	"\x06Gossip\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"want_reply\x18\x02 \x01(\bR\twantReply\x12\x14\n" +
@@ -1802,12 +1802,12 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04echo\x18\a \x01(\x06R\x04echo\x12\x18\n" +
 	"\acatalog\x18\b \x01(\x04R\acatalog\x12\x19\n" +
 	"\blone_run\x18Z \x01(\x06R\aloneRun\x12&\n" +
-	"\x0flone_run_listed\x18[ \x01(\bR\rloneRunListed\"\xde\x01\n" +
+	"\x0flone_run_listed\x18[ \x01(\bR\rloneRunListed\"\xe4\x01\n" +
 	"\bGreeting\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.millrace.wire.v1.Greeting.KindR\x04kind\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.millrace.record.v1.MemberR\x04from\x12\x16\n" +
-	"\x06dialed\x18\x03 \x01(\tR\x06dialed\x12*\n" +
-	"\x04news\x18\x04 \x01(\v2\x16.millrace.wire.v1.NewsR\x04news\")\n" +
+	"\x06dialed\x18\x03 \x01(\tR\x06dialed\x120\n" +
+	"\x06gossip\x18\x04 \x01(\v2\x18.millrace.wire.v1.GossipR\x06gossip\")\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05HELLO\x10\x00\x12\t\n" +
 	"\x05BLANK\x10\x01\x12\v\n" +
@@ -1849,49 +1849,49 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
-	(Call_Kind)(0),           // 0: millrace.wire.v1.Call.Kind
-	(Reply_Status)(0),        // 1: millrace.wire.v1.Reply.Status
-	(Probe_Purpose)(0),       // 2: millrace.wire.v1.Probe.Purpose
-	(Standing_Stage)(0),      // 3: millrace.wire.v1.Standing.Stage
-	(Greeting_Kind)(0),       // 4: millrace.wire.v1.Greeting.Kind
-	(*Call)(nil),             // 5: millrace.wire.v1.Call
-	(*Reply)(nil),            // 6: millrace.wire.v1.Reply
-	(*Lease)(nil),            // 7: millrace.wire.v1.Lease
-	(*Probe)(nil),            // 8: millrace.wire.v1.Probe
-	(*Chunk)(nil),            // 9: millrace.wire.v1.Chunk
-	(*Tail)(nil),             // 10: millrace.wire.v1.Tail
-	(*Entry)(nil),            // 11: millrace.wire.v1.Entry
-	(*Standing)(nil),         // 12: millrace.wire.v1.Standing
-	(*Comparison)(nil),       // 13: millrace.wire.v1.Comparison
-	(*News)(nil),             // 14: millrace.wire.v1.News
-	(*Greeting)(nil),         // 15: millrace.wire.v1.Greeting
-	(*Demand)(nil),           // 16: millrace.wire.v1.Demand
-	(*Workers)(nil),          // 17: millrace.wire.v1.Workers
-	(*Supply)(nil),           // 18: millrace.wire.v1.Supply
-	(*Report)(nil),           // 19: millrace.wire.v1.Report
-	(*Leadership)(nil),       // 20: millrace.wire.v1.Leadership
-	(*api.Response)(nil),     // 21: millrace.v1.Response
-	(*record.Note)(nil),      // 22: millrace.record.v1.Note
-	(*record.Receipt)(nil),   // 23: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil), // 24: millrace.v1.ActivateJobs
-	(*record.Change)(nil),    // 25: millrace.record.v1.Change
-	(*record.Member)(nil),    // 26: millrace.record.v1.Member
-	(*api.Activity)(nil),     // 27: millrace.v1.Activity
+	(Call_Kind)(0),              // 0: millrace.wire.v1.Call.Kind
+	(Reply_Status)(0),           // 1: millrace.wire.v1.Reply.Status
+	(Probe_Purpose)(0),          // 2: millrace.wire.v1.Probe.Purpose
+	(MoveProgress_Stage)(0),     // 3: millrace.wire.v1.MoveProgress.Stage
+	(Greeting_Kind)(0),          // 4: millrace.wire.v1.Greeting.Kind
+	(*Call)(nil),                // 5: millrace.wire.v1.Call
+	(*Reply)(nil),               // 6: millrace.wire.v1.Reply
+	(*Lease)(nil),               // 7: millrace.wire.v1.Lease
+	(*Probe)(nil),               // 8: millrace.wire.v1.Probe
+	(*Chunk)(nil),               // 9: millrace.wire.v1.Chunk
+	(*LogStream)(nil),           // 10: millrace.wire.v1.LogStream
+	(*Entry)(nil),               // 11: millrace.wire.v1.Entry
+	(*MoveProgress)(nil),        // 12: millrace.wire.v1.MoveProgress
+	(*Comparison)(nil),          // 13: millrace.wire.v1.Comparison
+	(*Gossip)(nil),              // 14: millrace.wire.v1.Gossip
+	(*Greeting)(nil),            // 15: millrace.wire.v1.Greeting
+	(*Demand)(nil),              // 16: millrace.wire.v1.Demand
+	(*Workers)(nil),             // 17: millrace.wire.v1.Workers
+	(*Supply)(nil),              // 18: millrace.wire.v1.Supply
+	(*Report)(nil),              // 19: millrace.wire.v1.Report
+	(*Leadership)(nil),          // 20: millrace.wire.v1.Leadership
+	(*api.Response)(nil),        // 21: millrace.v1.Response
+	(*record.ControlEntry)(nil), // 22: millrace.record.v1.ControlEntry
+	(*record.Receipt)(nil),      // 23: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil),    // 24: millrace.v1.ActivateJobs
+	(*record.Change)(nil),       // 25: millrace.record.v1.Change
+	(*record.Member)(nil),       // 26: millrace.record.v1.Member
+	(*api.Activity)(nil),        // 27: millrace.v1.Activity
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
 	21, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	22, // 3: millrace.wire.v1.Reply.note:type_name -> millrace.record.v1.Note
+	22, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
 	23, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
 	24, // 5: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
 	2,  // 6: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
-	11, // 7: millrace.wire.v1.Tail.entries:type_name -> millrace.wire.v1.Entry
-	3,  // 8: millrace.wire.v1.Standing.stage:type_name -> millrace.wire.v1.Standing.Stage
-	25, // 9: millrace.wire.v1.News.changes:type_name -> millrace.record.v1.Change
+	11, // 7: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
+	3,  // 8: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
+	25, // 9: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
 	4,  // 10: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
 	26, // 11: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	14, // 12: millrace.wire.v1.Greeting.news:type_name -> millrace.wire.v1.News
+	14, // 12: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
 	17, // 13: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
 	20, // 14: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
 	27, // 15: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity

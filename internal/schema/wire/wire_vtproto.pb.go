@@ -66,9 +66,9 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Relay {
+	if m.Forward {
 		i--
-		if m.Relay {
+		if m.Forward {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -131,8 +131,8 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Note != nil {
-		size, err := m.Note.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ControlState != nil {
+		size, err := m.ControlState.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -501,7 +501,7 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Tail) MarshalVT() (dAtA []byte, err error) {
+func (m *LogStream) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -514,12 +514,12 @@ func (m *Tail) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Tail) MarshalToVT(dAtA []byte) (int, error) {
+func (m *LogStream) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Tail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *LogStream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -636,7 +636,7 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Standing) MarshalVT() (dAtA []byte, err error) {
+func (m *MoveProgress) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -649,12 +649,12 @@ func (m *Standing) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Standing) MarshalToVT(dAtA []byte) (int, error) {
+func (m *MoveProgress) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *MoveProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -666,9 +666,9 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Tidy {
+	if m.CheckpointNow {
 		i--
-		if m.Tidy {
+		if m.CheckpointNow {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -762,7 +762,7 @@ func (m *Comparison) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *News) MarshalVT() (dAtA []byte, err error) {
+func (m *Gossip) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -775,12 +775,12 @@ func (m *News) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *News) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Gossip) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *News) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -900,8 +900,8 @@ func (m *Greeting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.News != nil {
-		size, err := m.News.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Gossip != nil {
+		size, err := m.Gossip.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1228,7 +1228,7 @@ func (m *Call) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Relay {
+	if m.Forward {
 		n += 2
 	}
 	if m.Origin != 0 {
@@ -1286,8 +1286,8 @@ func (m *Reply) SizeVT() (n int) {
 		l = m.Receipt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Note != nil {
-		l = m.Note.SizeVT()
+	if m.ControlState != nil {
+		l = m.ControlState.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1405,7 +1405,7 @@ func (m *Chunk) SizeVT() (n int) {
 	return n
 }
 
-func (m *Tail) SizeVT() (n int) {
+func (m *LogStream) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1456,7 +1456,7 @@ func (m *Entry) SizeVT() (n int) {
 	return n
 }
 
-func (m *Standing) SizeVT() (n int) {
+func (m *MoveProgress) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1471,7 +1471,7 @@ func (m *Standing) SizeVT() (n int) {
 	if m.Stage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stage))
 	}
-	if m.Tidy {
+	if m.CheckpointNow {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1508,7 +1508,7 @@ func (m *Comparison) SizeVT() (n int) {
 	return n
 }
 
-func (m *News) SizeVT() (n int) {
+func (m *Gossip) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1568,8 +1568,8 @@ func (m *Greeting) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.News != nil {
-		l = m.News.SizeVT()
+	if m.Gossip != nil {
+		l = m.Gossip.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1803,7 +1803,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relay", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1820,7 +1820,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Relay = bool(v != 0)
+			m.Forward = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
@@ -2188,7 +2188,7 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 80:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Note", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlState", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2215,10 +2215,10 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Note == nil {
-				m.Note = &record.Note{}
+			if m.ControlState == nil {
+				m.ControlState = &record.ControlEntry{}
 			}
-			if err := m.Note.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ControlState.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2950,7 +2950,7 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Tail) UnmarshalVT(dAtA []byte) error {
+func (m *LogStream) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2973,10 +2973,10 @@ func (m *Tail) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Tail: wiretype end group for non-group")
+			return fmt.Errorf("proto: LogStream: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Tail: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LogStream: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3256,7 +3256,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Standing) UnmarshalVT(dAtA []byte) error {
+func (m *MoveProgress) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3279,10 +3279,10 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Standing: wiretype end group for non-group")
+			return fmt.Errorf("proto: MoveProgress: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Standing: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MoveProgress: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3337,14 +3337,14 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stage |= Standing_Stage(b&0x7F) << shift
+				m.Stage |= MoveProgress_Stage(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tidy", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointNow", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3361,7 +3361,7 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Tidy = bool(v != 0)
+			m.CheckpointNow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3570,7 +3570,7 @@ func (m *Comparison) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *News) UnmarshalVT(dAtA []byte) error {
+func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3593,10 +3593,10 @@ func (m *News) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: News: wiretype end group for non-group")
+			return fmt.Errorf("proto: Gossip: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: News: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Gossip: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3910,7 +3910,7 @@ func (m *Greeting) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field News", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Gossip", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3937,10 +3937,10 @@ func (m *Greeting) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.News == nil {
-				m.News = &News{}
+			if m.Gossip == nil {
+				m.Gossip = &Gossip{}
 			}
-			if err := m.News.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Gossip.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -96,9 +96,9 @@ func (i *Import) addRow(key, value []byte) {
 	i.lastKey = key
 }
 
-// Seal makes the received rows durable, as the state at the given position.
+// Finish makes the received rows durable, as the state at the given position.
 // After an error, Abort.
-func (i *Import) Seal(at Position) error {
+func (i *Import) Finish(at Position) error {
 	return i.step("seal", received, func() error {
 		d, err := openDisk(i.staging, i.opts)
 		if err != nil {

@@ -65,7 +65,7 @@ func TestImportBesideAnOpenStoreOnARealDisk(t *testing.T) {
 		require.LessOrEqual(t, len(chunk), 1<<16)
 		require.NoError(t, i.Add(chunk))
 	}
-	require.NoError(t, i.Seal(Position{9, 2}))
+	require.NoError(t, i.Finish(Position{9, 2}))
 	old.Put([]byte{plain}, nil)
 	checkpoint(t, old)
 	require.NoError(t, old.Close())
@@ -111,12 +111,12 @@ func TestImportRefusesBadChunksAndCarriesOn(t *testing.T) {
 	} {
 		require.ErrorContains(t, i.Add(chunk), complaint)
 	}
-	require.ErrorContains(t, i.Seal(Position{1, 1}), "still receiving")
+	require.ErrorContains(t, i.Finish(Position{1, 1}), "still receiving")
 	for _, chunk := range chunks[1:] {
 		require.NoError(t, i.Add(chunk))
 	}
 	require.ErrorContains(t, i.Install(), "fully received")
-	require.NoError(t, i.Seal(Position{1, 1}))
+	require.NoError(t, i.Finish(Position{1, 1}))
 	require.NoError(t, i.Install())
 	require.Equal(t, want, contents(open(t, fs)))
 }

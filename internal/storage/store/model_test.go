@@ -309,7 +309,7 @@ func install(fs vfs.FS, chunks [][]byte, at Position) error {
 			return err
 		}
 	}
-	if err := i.Seal(at); err != nil {
+	if err := i.Finish(at); err != nil {
 		return err
 	}
 	return i.Install()

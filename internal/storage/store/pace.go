@@ -12,8 +12,8 @@ type Pacer interface {
 	Begin() (pace func())
 	// Press says how far a store is behind, from 0 to 1.
 	Press(pressure float64)
-	// Yield may wait for more urgent work. It is for those who have no need of rests.
-	Yield()
+	// YieldToLoops may wait for more urgent work. It is for those who have no need of rests.
+	YieldToLoops()
 }
 
 // unpaced is the Pacer that never waits.
@@ -21,7 +21,7 @@ type unpaced struct{}
 
 func (unpaced) Begin() func() { return func() {} }
 func (unpaced) Press(float64) {}
-func (unpaced) Yield()        {}
+func (unpaced) YieldToLoops() {}
 
 const (
 	stepsPerPace = 1 << 11

@@ -66,7 +66,7 @@ func (row patchRow) produces(value []byte) bool {
 	}
 }
 
-// Record begins or ends the recording of writes for TakePatch.
+// Record begins or ends the recording of writes for TakeWriteSet.
 func (s *Store) Record(on bool) {
 	if s.recorder = nil; on {
 		s.recorder = new(recorder)
@@ -141,8 +141,8 @@ func (row patchRow) after(before patchRow) patchRow {
 	return row
 }
 
-// TakePatch returns the writes since it or Record was last called, unless they are too large to be worth sending.
-func (s *Store) TakePatch() (patch []byte, ok bool) {
+// TakeWriteSet returns the writes since it or Record was last called, unless they are too large to be worth sending.
+func (s *Store) TakeWriteSet() (patch []byte, ok bool) {
 	r := s.recorder
 	if ok = len(r.data) <= maxRecorded && r.size <= r.calls*maxBytesPerWrite; ok {
 		patch = make([]byte, 0, r.size)
@@ -159,10 +159,10 @@ func (s *Store) TakePatch() (patch []byte, ok bool) {
 	return patch, ok
 }
 
-// Patch makes the writes of another store's patch. If a row does not come out as it did there,
+// ApplyWriteSet makes the writes of another store's patch. If a row does not come out as it did there,
 // the two stores differed before. Patch then stops and returns the row's key. The writes made until
 // then are not the state at any position, so the store must be closed without a checkpoint.
-func (s *Store) Patch(patch []byte) (differs []byte) {
+func (s *Store) ApplyWriteSet(patch []byte) (differs []byte) {
 	var value []byte
 	for rows := make([]patchRow, 0, fetchedTogether); len(patch) > 0; rows = rows[:0] {
 		for len(patch) > 0 && len(rows) < fetchedTogether {
@@ -179,9 +179,9 @@ func (s *Store) Patch(patch []byte) (differs []byte) {
 	return nil
 }
 
-// CheckPatch is for a store that has worked out by itself the writes which a patch describes. It
+// CheckWriteSet is for a store that has worked out by itself the writes which a patch describes. It
 // returns the first key whose row is not as the patch would have left it, or nil.
-func (s *Store) CheckPatch(patch []byte) (differs []byte) {
+func (s *Store) CheckWriteSet(patch []byte) (differs []byte) {
 	var rows []patchRow
 	for len(patch) > 0 {
 		row, size := readRow(patch)

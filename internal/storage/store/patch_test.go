@@ -17,7 +17,7 @@ func recording(t *testing.T) *Store {
 
 func patchOf(t *testing.T, s *Store) []byte {
 	t.Helper()
-	patch, ok := s.TakePatch()
+	patch, ok := s.TakeWriteSet()
 	require.True(t, ok)
 	return patch
 }
@@ -47,7 +47,7 @@ func TestPatchesGiveAnotherStoreTheSameRows(t *testing.T) {
 			for range rng.IntN(4 * keys) {
 				writeAtRandom(leader, rng, keys)
 			}
-			require.Nil(t, follower.Patch(patchOf(t, leader)))
+			require.Nil(t, follower.ApplyWriteSet(patchOf(t, leader)))
 			require.Equal(t, contents(leader), contents(follower))
 			if rng.IntN(2) == 0 {
 				checkpoint(t, []*Store{leader, follower}[rng.IntN(2)])
@@ -76,14 +76,14 @@ func TestAPatchHasOnlyWhatChanged(t *testing.T) {
 func TestLargeRowsMakeNoPatch(t *testing.T) {
 	s := recording(t)
 	s.Put(numbered(plain, 1), make([]byte, 10<<10))
-	_, ok := s.TakePatch()
+	_, ok := s.TakeWriteSet()
 	require.False(t, ok)
 
 	for i := range maxRecorded / 50 {
 		s.Put(numbered(plain, i), make([]byte, 100))
 	}
 	require.Less(t, s.RecordedBytes(), maxRecorded+200)
-	_, ok = s.TakePatch()
+	_, ok = s.TakeWriteSet()
 	require.False(t, ok)
 
 	s.Delete(numbered(plain, 1))
@@ -103,7 +103,7 @@ func TestAPatchIsRefusedByAStoreWhoseRowDiffers(t *testing.T) {
 		if base != nil {
 			follower.Put(key, base)
 		}
-		require.Equal(t, key, follower.Patch(patch))
+		require.Equal(t, key, follower.ApplyWriteSet(patch))
 		require.Equal(t, base, follower.Get(key))
 	}
 }
@@ -117,13 +117,13 @@ func TestCheckPatchNamesARowThatCameOutDifferently(t *testing.T) {
 			writeAtRandom(leader, rng, 500)
 		}
 		patch := patchOf(t, leader)
-		require.Nil(t, leader.CheckPatch(patch))
+		require.Nil(t, leader.CheckWriteSet(patch))
 
 		row, _ := readRow(patch)
 		wrong := append(bytes.Clone(leader.Get(row.key)), 0)
 		wrong[0] ^= 1
 		leader.Put(row.key, wrong[:max(1, len(wrong)-1)])
-		require.Equal(t, row.key, leader.CheckPatch(patch))
-		leader.TakePatch()
+		require.Equal(t, row.key, leader.CheckWriteSet(patch))
+		leader.TakeWriteSet()
 	}
 }

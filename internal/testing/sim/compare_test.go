@@ -100,7 +100,7 @@ func TestAFollowerDoesNotExtendARowThatDiffersFromItsLeaders(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "journal", func(t *testing.T, seed uint64) {
 		p := plantingPlan(seed)
-		p.sizes.PatchEvery, p.sizes.CompareEvery, p.sizes.AuditOneIn = 100*time.Millisecond, 0, 0
+		p.sizes.WriteSetEvery, p.sizes.CompareEvery, p.sizes.AuditOneIn = 100*time.Millisecond, 0, 0
 		mustHold(t, p, func(w *world) {
 			start := w.insist(w.waiter())
 			w.sleep(2 * w.sizes.CheckpointEvery)
@@ -124,7 +124,7 @@ func TestFollowersThatAuditAPatchOutvoteALeaderWithAWrongRow(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "journal", func(t *testing.T, seed uint64) {
 		p := plantingPlan(seed)
-		p.sizes.PatchEvery, p.sizes.CompareEvery, p.sizes.AuditOneIn = 100*time.Millisecond, 0, 1
+		p.sizes.WriteSetEvery, p.sizes.CompareEvery, p.sizes.AuditOneIn = 100*time.Millisecond, 0, 1
 		mustHold(t, p, func(w *world) {
 			start := w.insist(w.waiter())
 			w.sleep(2 * w.sizes.CheckpointEvery)

@@ -79,7 +79,7 @@ func (h electionWatch) elected(m *catalog.Map) {
 }
 
 func (h electionWatch) sealed(m *catalog.Map) {
-	w, heirs := h.world, m.Heirs(h.group)
+	w, heirs := h.world, m.Successors(h.group)
 	if w.sealed[h.group] || heirs == nil {
 		return
 	}

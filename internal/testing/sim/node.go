@@ -84,7 +84,7 @@ func (n *node) boot() {
 		Runtime: p, Network: p, Logger: w.logger.With("at", n.address),
 		Fatal: func(err error) { w.failf("%s stopped: %v", n, err) },
 		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, TrustDisks: w.trustDisks,
-		Self:     &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores, Behaviour: record.Behaviour},
+		Self:     &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores, ClusterVersion: record.ClusterVersion},
 		BackupFS: w.archive, BackupDir: backupDir, Restore: w.restore,
 		Join: n.joinList(), Expect: n.expect,
 		DedupWindow: dedupWindow, Retention: retention, ReplaceAfter: w.replaceAfter, FenceAfter: w.fenceAfter, Sizes: w.sizes, Strict: true,

@@ -14,7 +14,7 @@ func (n *node) patchedShare(f func()) float64 {
 		health, _ := n.health()
 		for _, r := range health.Replicas[1:] {
 			if !r.Leading {
-				patched, applied = patched+float64(r.Patched), applied+float64(r.Applied)
+				patched, applied = patched+float64(r.WriteSetEntries), applied+float64(r.Applied)
 			}
 		}
 		return patched, applied
@@ -29,7 +29,7 @@ func TestFollowersTakeRowsAgainAfterBeingCutOff(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "cut-off", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
-		p.sizes.PatchEvery, p.storyGap, p.length = 100*time.Millisecond, 50*time.Millisecond, 30*time.Second
+		p.sizes.WriteSetEvery, p.storyGap, p.length = 100*time.Millisecond, 50*time.Millisecond, 30*time.Second
 		mustHold(t, p, func(w *world) {
 			w.sleep(5 * time.Second)
 			w.meanwhile(0, w.tellStories)

@@ -200,11 +200,11 @@ func (l *serial) runNext() {
 	f()
 }
 
-// Beat wanders over the range that a real node's load gives it.
-func (p *process) Beat() time.Duration {
+// BatchInterval wanders over the range that a real node's load gives it.
+func (p *process) BatchInterval() time.Duration {
 	return time.Duration(2+p.Now()/time.Second%19) * time.Millisecond
 }
 
-func (p *process) Breathe()                         {}
-func (p *process) Unhurried(f func(giveWay func())) { f(func() {}) }
-func (p *process) Rush(f func())                    { f() }
+func (p *process) Yield()                        {}
+func (p *process) RunLow(f func(giveWay func())) { f(func() {}) }
+func (p *process) RunHigh(f func())              { f() }

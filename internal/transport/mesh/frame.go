@@ -20,14 +20,14 @@ const (
 	Chunk
 	Call
 	Reply
-	News
+	Gossip
 	Demand
 	Supply
 	Report
-	Tail
-	Standing
+	LogStream
+	MoveProgress
 	relayed
-	Patch
+	WriteSet
 	Comparison
 	kinds
 )

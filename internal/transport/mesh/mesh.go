@@ -18,17 +18,17 @@ type Network interface {
 	Send(address string, frame []byte)
 }
 
-// Haste says how long a message may wait for company. A packet costs far more
+// Priority says how long a message may wait for company. A packet costs far more
 // than the bytes in it.
-type Haste int
+type Priority int
 
 const (
-	// Now leaves once the loop has run what is already queued.
-	Now Haste = iota
-	// Soon leaves now on a quiet link, and otherwise with the next frame.
-	Soon
-	// Later leaves with the next frame, or the next tick.
-	Later
+	// Immediate leaves once the loop has run what is already queued.
+	Immediate Priority = iota
+	// Batched leaves now on a quiet link, and otherwise with the next frame.
+	Batched
+	// Piggyback leaves with the next frame, or the next tick.
+	Piggyback
 )
 
 const (
@@ -111,7 +111,7 @@ func Handle[T any, P interface {
 }
 
 // Send queues a message for another node.
-func (m *Mesh) Send(to uint64, kind Kind, haste Haste, msg Message) {
+func (m *Mesh) Send(to uint64, kind Kind, haste Priority, msg Message) {
 	m.SendBytes(to, kind, haste, func(frame []byte) []byte {
 		at, size := len(frame), msg.SizeVT()
 		frame = slices.Grow(frame, size)[:at+size]
@@ -121,7 +121,7 @@ func (m *Mesh) Send(to uint64, kind Kind, haste Haste, msg Message) {
 }
 
 // SendBytes queues the message that write appends.
-func (m *Mesh) SendBytes(to uint64, kind Kind, haste Haste, write func(frame []byte) []byte) {
+func (m *Mesh) SendBytes(to uint64, kind Kind, haste Priority, write func(frame []byte) []byte) {
 	p := m.peer(to)
 	if p == nil {
 		return
@@ -137,9 +137,9 @@ func (m *Mesh) SendBytes(to uint64, kind Kind, haste Haste, write func(frame []b
 	case len(p.frame) >= fullFrame:
 		p.directUntil = m.Runtime.Now() + directFor
 		m.flush(p)
-	case haste == Now:
+	case haste == Immediate:
 		m.hasten(p)
-	case haste == Soon && !p.isUrgent && !p.lingers:
+	case haste == Batched && !p.isUrgent && !p.lingers:
 		m.joinRound(p)
 	}
 }
@@ -254,7 +254,7 @@ func (m *Mesh) tick() {
 		// A lost frame is never echoed, so a peer is asked again before it is blamed.
 		unanswered := p.asked > p.echoed && (now-p.waitingSince < pingFor || now-p.wantedAt < pingFor)
 		if unanswered && quiet >= pingEvery {
-			m.SendBytes(p.id, ping, Later, func(frame []byte) []byte { return frame })
+			m.SendBytes(p.id, ping, Piggyback, func(frame []byte) []byte { return frame })
 		}
 		// A frame that is about to leave anyway might go by a relay, and should not pass those that did.
 		if p.frame != nil && !p.lingers || p.frame == nil && p.owedEcho && quiet >= tick {

@@ -11,33 +11,33 @@ import (
 func TestMessagesShareFramesAndKeepTheirOrder(t *testing.T) {
 	r := newRig(0)
 	a, b := r.nodes[1], r.nodes[2]
-	a.say(2, Later, "one")
+	a.say(2, Piggyback, "one")
 	r.Advance(tick / 2)
 	require.Empty(t, a.sent)
-	a.say(2, Now, "two")
-	a.say(2, Now, "")
+	a.say(2, Immediate, "two")
+	a.say(2, Immediate, "")
 	r.Advance(0)
 	require.Equal(t, []string{"one", "two", ""}, b.got)
 
-	a.say(2, Soon, "quiet")
+	a.say(2, Batched, "quiet")
 	r.Advance(0)
 	require.Len(t, a.sent, 2, "the first round waits for nothing")
 	a.sent = a.sent[1:]
-	a.say(2, Soon, "three")
-	r.Advance(a.Beat() - 1)
-	a.say(2, Soon, "four")
+	a.say(2, Batched, "three")
+	r.Advance(a.BatchInterval() - 1)
+	a.say(2, Batched, "four")
 	require.Len(t, a.sent, 1)
 	r.Advance(1)
 	require.Len(t, a.sent, 2)
 	require.Len(t, b.got, 6)
 
-	a.say(2, Later, strings.Repeat("x", fullFrame))
+	a.say(2, Piggyback, strings.Repeat("x", fullFrame))
 	require.Len(t, a.sent, 3, "a full frame waits for nothing")
 }
 
 func TestAnIdleMeshIsSilent(t *testing.T) {
 	r := newRig(time.Millisecond)
-	r.nodes[1].say(2, Now, "hello")
+	r.nodes[1].say(2, Immediate, "hello")
 	r.Advance(time.Minute)
 	require.Len(t, r.nodes[1].sent, 1)
 	require.Len(t, r.nodes[2].sent, 1, "an echo needs no echo")
@@ -54,7 +54,7 @@ func TestAPeerIsSuspectWhileEitherDirectionIsCut(t *testing.T) {
 		*cut(r.nodes[2]) = true
 		r.chat(suspectAfter / 2)
 		require.False(t, r.nodes[1].Suspect(2), name)
-		r.nodes[2].say(1, Now, "its own talk does not clear it")
+		r.nodes[2].say(1, Immediate, "its own talk does not clear it")
 		r.chat(suspectAfter)
 		require.True(t, r.nodes[1].Suspect(2), name)
 		require.False(t, r.nodes[1].Suspect(3), name)
@@ -68,7 +68,7 @@ func TestAPeerIsSuspectWhileEitherDirectionIsCut(t *testing.T) {
 func TestOneLostFrameBlamesNobody(t *testing.T) {
 	r := newRig(time.Millisecond)
 	r.nodes[2].deaf = true
-	r.nodes[1].say(2, Now, "lost")
+	r.nodes[1].say(2, Immediate, "lost")
 	r.Advance(0)
 	r.nodes[2].deaf = false
 	for range 200 {
@@ -81,7 +81,7 @@ func TestADeadPeerIsPingedOnlyWhileItIsWanted(t *testing.T) {
 	r := newRig(time.Millisecond)
 	a := r.nodes[1]
 	r.nodes[2].deaf = true
-	a.say(2, Now, "hello")
+	a.say(2, Immediate, "hello")
 	r.Advance(pingFor + tick)
 	a.sent = nil
 	r.boot(2)
@@ -98,7 +98,7 @@ func TestEchoesOfAnEarlierRunClearNobody(t *testing.T) {
 	r.chat(time.Minute)
 	r.boot(1)
 	r.nodes[2].deaf = true
-	r.nodes[2].say(1, Now, "echoes a time that the new run has not reached")
+	r.nodes[2].say(1, Immediate, "echoes a time that the new run has not reached")
 	r.chat(2 * suspectAfter)
 	require.True(t, r.nodes[1].Suspect(2))
 }
@@ -139,7 +139,7 @@ func FuzzFrames(f *testing.F) {
 		// Handlers pass messages on to whichever node those name.
 		n.HandleBytes(Raft, func(_ uint64, payload []byte) {
 			for _, to := range payload[:min(len(payload), 8)] {
-				n.say(uint64(to), Soon, "")
+				n.say(uint64(to), Batched, "")
 			}
 		})
 		n.Receive(first)
@@ -158,7 +158,7 @@ func TestFramesOfAnEarlierRunAreDropped(t *testing.T) {
 	r := newRig(time.Millisecond)
 	r.chat(time.Second)
 	r.nodes[2].mute = true
-	r.nodes[2].say(1, Now, "from before the restart")
+	r.nodes[2].say(1, Immediate, "from before the restart")
 	r.Advance(0)
 	late := r.nodes[2].sent[len(r.nodes[2].sent)-1]
 
@@ -167,7 +167,7 @@ func TestFramesOfAnEarlierRunAreDropped(t *testing.T) {
 	a := r.nodes[1]
 	a.got = nil
 	a.Receive(late)
-	r.nodes[2].say(1, Now, "from after")
+	r.nodes[2].say(1, Immediate, "from after")
 	r.Advance(time.Millisecond)
 	require.Equal(t, []string{"from after"}, a.got)
 }

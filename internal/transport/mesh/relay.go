@@ -68,5 +68,5 @@ func (m *Mesh) receiveRelayed(from uint64, frame []byte) {
 // enclose puts a whole frame inside the next one to p.
 func (m *Mesh) enclose(p *peer, frame []byte) {
 	p.carries = true
-	m.SendBytes(p.id, relayed, Soon, func(outer []byte) []byte { return append(outer, frame...) })
+	m.SendBytes(p.id, relayed, Batched, func(outer []byte) []byte { return append(outer, frame...) })
 }

@@ -19,8 +19,8 @@ func relayingRig() (r *rig, from, relay, to *node) {
 func (r *rig) count(a, b *node, d time.Duration) (said []string) {
 	for end := r.Now() + d; r.Now() < end; r.Advance(3 * time.Millisecond) {
 		said = append(said, strconv.Itoa(len(said)))
-		a.say(b.Self, Soon, said[len(said)-1])
-		b.say(a.Self, Soon, said[len(said)-1])
+		a.say(b.Self, Batched, said[len(said)-1])
+		b.say(a.Self, Batched, said[len(said)-1])
 	}
 	r.Advance(tick / 2)
 	return said
@@ -60,9 +60,9 @@ func TestADeadRelayIsGoneAroundBeforeThePeerIsBlamed(t *testing.T) {
 
 func TestWhatIsUrgentGoesStraight(t *testing.T) {
 	r, from, relay, to := relayingRig()
-	from.say(to.Self, Now, "vote")
+	from.say(to.Self, Immediate, "vote")
 	r.Advance(tick)
-	from.say(to.Self, Soon, "call")
+	from.say(to.Self, Batched, "call")
 	r.Advance(tick)
 	require.Equal(t, []string{"vote", "call"}, to.got)
 	require.Zero(t, relay.Relayed())
@@ -72,16 +72,16 @@ func TestAPromptBringsARoundForwardButNotTwiceInHalfABeat(t *testing.T) {
 	r := newRig(0)
 	a := r.nodes[1]
 	r.Advance(tick / 2)
-	a.say(2, Soon, "one")
+	a.say(2, Batched, "one")
 	r.Advance(time.Millisecond)
-	a.say(2, Soon, "two")
-	a.Prompt()
+	a.say(2, Batched, "two")
+	a.FlushHint()
 	require.Len(t, a.sent, 2)
-	a.say(2, Soon, "three")
-	a.Prompt()
-	r.Advance(a.Beat())
+	a.say(2, Batched, "three")
+	a.FlushHint()
+	r.Advance(a.BatchInterval())
 	require.Len(t, a.sent, 2, "the next prompt may be a little late")
-	r.Advance(a.Beat() / 2)
+	r.Advance(a.BatchInterval() / 2)
 	require.Len(t, a.sent, 3)
 }
 
@@ -91,9 +91,9 @@ func TestARelayThatOnlyLosesFramesIsGoneAroundToo(t *testing.T) {
 	r.count(from, to, time.Second)
 	relay.Address = func(node uint64) string { return map[uint64]string{1: "1", 3: "1"}[node] }
 	to.got = nil
-	from.say(to.Self, Soon, "lost")
+	from.say(to.Self, Batched, "lost")
 	r.Advance(6 * tick)
-	from.say(to.Self, Soon, "again")
+	from.say(to.Self, Batched, "again")
 	r.Advance(tick)
 	require.Equal(t, []string{"again"}, to.got)
 }

@@ -58,12 +58,12 @@ func (r *rig) boot(id uint64) {
 	r.nodes[id] = n
 }
 
-func (n *node) Now() time.Duration               { return n.rig.Now() - n.bootedAt }
-func (n *node) Wall() time.Time                  { return n.rig.Wall().Add(n.skew) }
-func (n *node) Beat() time.Duration              { return 4 * time.Millisecond }
-func (n *node) Breathe()                         {}
-func (n *node) Unhurried(f func(giveWay func())) { f(func() {}) }
-func (n *node) Rush(f func())                    { f() }
+func (n *node) Now() time.Duration            { return n.rig.Now() - n.bootedAt }
+func (n *node) Wall() time.Time               { return n.rig.Wall().Add(n.skew) }
+func (n *node) BatchInterval() time.Duration  { return 4 * time.Millisecond }
+func (n *node) Yield()                        {}
+func (n *node) RunLow(f func(giveWay func())) { f(func() {}) }
+func (n *node) RunHigh(f func())              { f() }
 
 func (n *node) Send(address string, frame []byte) {
 	id, _ := strconv.Atoi(address)
@@ -72,14 +72,14 @@ func (n *node) Send(address string, frame []byte) {
 	}
 }
 
-func (n *node) say(to uint64, haste Haste, text string) {
+func (n *node) say(to uint64, haste Priority, text string) {
 	n.SendBytes(to, Raft, haste, func(frame []byte) []byte { return append(frame, text...) })
 }
 
 // chat has node 1 send heartbeats for a while, as a leader does.
 func (r *rig) chat(d time.Duration) {
 	for end := r.Now() + d; r.Now() < end; r.Advance(tick) {
-		r.nodes[1].say(2, Now, "beat")
-		r.nodes[1].say(3, Now, "beat")
+		r.nodes[1].say(2, Immediate, "beat")
+		r.nodes[1].say(3, Immediate, "beat")
 	}
 }

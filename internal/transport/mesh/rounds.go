@@ -18,16 +18,16 @@ type rounds struct {
 	roundPosted           bool
 }
 
-// Beat is how long work should gather before packets are spent on it.
-func (m *Mesh) Beat() time.Duration {
-	beat := m.Runtime.Beat()
+// BatchInterval is how long work should gather before packets are spent on it.
+func (m *Mesh) BatchInterval() time.Duration {
+	beat := m.Runtime.BatchInterval()
 	return max(beat, min(time.Duration(float64(beat)*m.breadth/peersPerBeat), maxBeat))
 }
 
-// Prompt says that now is a good time for a round. A leader's replies come all at once,
+// FlushHint says that now is a good time for a round. A leader's replies come all at once,
 // once a beat, and a round that kept its own time would hold them for half a beat more.
-func (m *Mesh) Prompt() {
-	if now := m.Runtime.Now(); now-m.lastPrompt >= m.Beat()/2 {
+func (m *Mesh) FlushHint() {
+	if now := m.Runtime.Now(); now-m.lastPrompt >= m.BatchInterval()/2 {
 		m.lastPrompt = now
 		m.round()
 	}
@@ -54,7 +54,7 @@ func (m *Mesh) awaitRound() {
 // untilRound allows a prompt that is expected to be a little late. What is relayed waits
 // for two rounds, so there is then one more between the prompts.
 func (m *Mesh) untilRound() time.Duration {
-	now, beat := m.Runtime.Now(), m.Beat()
+	now, beat := m.Runtime.Now(), m.BatchInterval()
 	if m.usesRelays {
 		beat = beat * 3 / 5
 	} else if m.lastRound == m.lastPrompt {
@@ -72,7 +72,7 @@ func (m *Mesh) round() {
 	m.sendByRelays()
 	m.lingering = slices.DeleteFunc(m.lingering, func(p *peer) bool {
 		// Raft's next packet to it will come soon enough.
-		if p.lingers = m.usesRelays && !p.carries && p.frame != nil && m.lastRound-p.urgentAt < m.Beat(); !p.lingers {
+		if p.lingers = m.usesRelays && !p.carries && p.frame != nil && m.lastRound-p.urgentAt < m.BatchInterval(); !p.lingers {
 			m.flushIfAny(p)
 		}
 		return !p.lingers

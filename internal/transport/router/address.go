@@ -25,20 +25,20 @@ func Slot(slot uint32) Address { return Address{slot: slot} }
 // Shard returns the address of one shard. If that has ended, the reply is MOVED.
 func Shard(id uint64) Address { return Address{shard: id} }
 
-// An Atlas is one version of the catalog, as far as a router needs it.
-type Atlas interface {
+// An ShardMap is one version of the catalog, as far as a router needs it.
+type ShardMap interface {
 	Owner(slot uint32) *record.Placement
 	CatalogGroup() uint64
 	// Placement is nil for a group that has ended or is not known yet, and Ended says which.
 	Placement(group uint64) *record.Placement
 	Ended(group uint64) bool
-	// Heirs returns the groups that a move under way is to put in a group's place.
-	Heirs(group uint64) []*record.Placement
+	// Successors returns the groups that a move under way is to put in a group's place.
+	Successors(group uint64) []*record.Placement
 }
 
 // resolve returns the route that a call takes now. If that has moved, there is nowhere to go yet.
 func (r *Router) resolve(to Address) *route {
-	atlas := r.Atlas()
+	atlas := r.ShardMap()
 	var rt *route
 	switch {
 	case to.shard != 0:
@@ -51,7 +51,7 @@ func (r *Router) resolve(to Address) *route {
 		rt = r.route(atlas.Owner(to.slot).Id)
 	}
 	if rt.moved {
-		for _, heir := range atlas.Heirs(rt.group) {
+		for _, heir := range atlas.Successors(rt.group) {
 			if to.slot <= heir.LastSlot {
 				return r.route(heir.Id)
 			}
@@ -62,8 +62,8 @@ func (r *Router) resolve(to Address) *route {
 
 // noteMoved takes in a node's word that a group has ended. It may know a later catalog.
 func (r *Router) noteMoved(from uint64, rt *route) {
-	if !rt.moved || len(r.Atlas().Heirs(rt.group)) == 0 {
-		r.AskNews(from)
+	if !rt.moved || len(r.ShardMap().Successors(rt.group)) == 0 {
+		r.AskForCatalog(from)
 	}
 	rt.moved = true
 	rt.lose()
@@ -88,7 +88,7 @@ func (r *Router) redirect(rt *route) {
 // askHeirs finds out from a group's heirs that it has ended, should its own replicas be
 // silent and the catalog down. An heir has no leader before that.
 func (r *Router) askHeirs(rt *route) {
-	for _, heir := range r.Atlas().Heirs(rt.group) {
+	for _, heir := range r.ShardMap().Successors(rt.group) {
 		next := r.route(heir.Id)
 		if rt.moved = rt.moved || next.leader != 0; !rt.moved {
 			r.pingAll(next, heir.Replicas)
@@ -101,13 +101,13 @@ func (r *Router) explain(group uint64, reply *wire.Reply) {
 	if reply.Status != wire.Reply_NOT_LEADER {
 		return
 	}
-	if rt := r.routes[group]; rt != nil && rt.moved || r.Atlas().Ended(group) {
+	if rt := r.routes[group]; rt != nil && rt.moved || r.ShardMap().Ended(group) {
 		reply.Status = wire.Reply_MOVED
 	}
 }
 
 // ForgetEnded drops what the router knows of groups that have ended. Call it for each new Atlas.
 func (r *Router) ForgetEnded() {
-	atlas := r.Atlas()
+	atlas := r.ShardMap()
 	maps.DeleteFunc(r.routes, func(group uint64, _ *route) bool { return atlas.Ended(group) })
 }

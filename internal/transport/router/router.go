@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// Patience is how long a call is tried. It covers an election or two, and ends
+	// Timeout is how long a call is tried. It covers an election or two, and ends
 	// before the stock clients' own timeouts do.
-	Patience = 7 * time.Second
+	Timeout = 7 * time.Second
 	// resendAfter covers a frame that was lost between two healthy nodes.
 	resendAfter = 2500 * time.Millisecond
 	tick        = 50 * time.Millisecond
@@ -59,9 +59,9 @@ type Config struct {
 	Mesh    *mesh.Mesh
 	Host    *replica.Host
 	Rand    *rand.Rand
-	// Atlas returns the latest catalog that this node has, and AskNews asks another node for a later one.
-	Atlas   func() Atlas
-	AskNews func(node uint64)
+	// ShardMap returns the latest catalog that this node has, and AskForCatalog asks another node for a later one.
+	ShardMap      func() ShardMap
+	AskForCatalog func(node uint64)
 	// Neighbours returns a few other nodes that may relay.
 	Neighbours func() []uint64
 }
@@ -111,7 +111,7 @@ func New(config Config) *Router {
 func (r *Router) Send(req *Request) {
 	now, route := r.Runtime.Now(), r.resolve(req.To)
 	if req.route = route; req.Deadline == 0 {
-		req.Deadline = now + Patience
+		req.Deadline = now + Timeout
 	} else if now >= req.Deadline {
 		req.Done(nil)
 		return
@@ -135,7 +135,7 @@ func (r *Router) Send(req *Request) {
 	if kind == wire.Call_START && req.InDoubt {
 		kind = wire.Call_WRITE // It may be stored already, so shedding it would refuse nothing.
 	}
-	r.call(route.via, &wire.Call{Id: req.id, Group: route.group, Kind: kind, Body: req.Body, Relay: req.relayed, Term: req.term, Caller: r.pingID})
+	r.call(route.via, &wire.Call{Id: req.id, Group: route.group, Kind: kind, Body: req.Body, Forward: req.relayed, Term: req.term, Caller: r.pingID})
 }
 
 func (r *Router) route(group uint64) *route {
@@ -149,7 +149,7 @@ func (r *Router) route(group uint64) *route {
 
 func (r *Router) call(to uint64, call *wire.Call) {
 	if to != r.Self {
-		r.Mesh.Send(to, mesh.Call, mesh.Soon, call)
+		r.Mesh.Send(to, mesh.Call, mesh.Batched, call)
 		return
 	}
 	id, group := call.Id, call.Group
@@ -160,7 +160,7 @@ func (r *Router) call(to uint64, call *wire.Call) {
 }
 
 func (r *Router) receiveCall(from uint64, call *wire.Call) {
-	if call.Relay && r.relay(from, call) {
+	if call.Forward && r.relay(from, call) {
 		return
 	}
 	r.Host.Serve(call, func(reply *wire.Reply) {
@@ -170,7 +170,7 @@ func (r *Router) receiveCall(from uint64, call *wire.Call) {
 		}
 		r.Loop.Post(func() {
 			r.explain(call.Group, reply)
-			r.Mesh.Send(from, mesh.Reply, mesh.Soon, reply)
+			r.Mesh.Send(from, mesh.Reply, mesh.Batched, reply)
 		})
 	})
 }
@@ -178,7 +178,7 @@ func (r *Router) receiveCall(from uint64, call *wire.Call) {
 // relay passes a call on to its group's leader, if that is a third node.
 func (r *Router) relay(from uint64, call *wire.Call) bool {
 	leader := r.Host.Leader(call.Group)
-	if replicas := r.Atlas().Placement(call.Group).GetReplicas(); len(replicas) > 0 && !slices.Contains(replicas, r.Self) {
+	if replicas := r.ShardMap().Placement(call.Group).GetReplicas(); len(replicas) > 0 && !slices.Contains(replicas, r.Self) {
 		route := r.route(call.Group)
 		if leader = route.leader; call.Kind == wire.Call_PING {
 			r.pingAll(route, replicas) // So as to know by the caller's next ping.
@@ -187,15 +187,15 @@ func (r *Router) relay(from uint64, call *wire.Call) bool {
 	if leader == 0 || leader == r.Self || leader == from {
 		return false
 	}
-	call.Relay, call.Origin = false, from
-	r.Mesh.Send(leader, mesh.Call, mesh.Soon, call)
+	call.Forward, call.Origin = false, from
+	r.Mesh.Send(leader, mesh.Call, mesh.Batched, call)
 	return true
 }
 
 func (r *Router) receiveReply(from uint64, reply *wire.Reply) {
 	if origin := reply.Origin; origin != 0 {
 		reply.Origin = 0
-		r.Mesh.Send(origin, mesh.Reply, mesh.Soon, reply)
+		r.Mesh.Send(origin, mesh.Reply, mesh.Batched, reply)
 		return
 	}
 	if reply.Id == r.pingID {
@@ -248,7 +248,7 @@ func (r *Router) park(route *route, req *Request) {
 // ping asks a group's replicas who leads. A node can be cut off from all of those and
 // still reach others, so a search that goes on also asks its neighbours, in turn.
 func (r *Router) ping(route *route) {
-	r.pingAll(route, r.Atlas().Placement(route.group).GetReplicas())
+	r.pingAll(route, r.ShardMap().Placement(route.group).GetReplicas())
 	if route.pings++; route.pings > directPings {
 		r.askHeirs(route)
 		if others := r.Neighbours(); len(others) > 0 {
@@ -260,7 +260,7 @@ func (r *Router) ping(route *route) {
 func (r *Router) pingAll(route *route, nodes []uint64) {
 	for _, node := range nodes {
 		if !r.Mesh.Suspect(node) {
-			r.call(node, &wire.Call{Id: r.pingID, Group: route.group, Kind: wire.Call_PING, Relay: true})
+			r.call(node, &wire.Call{Id: r.pingID, Group: route.group, Kind: wire.Call_PING, Forward: true})
 		}
 	}
 }

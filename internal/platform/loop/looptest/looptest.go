@@ -30,8 +30,8 @@ func (m *Manual) Now() time.Duration { return m.now }
 // Wall implements loop.Runtime.
 func (m *Manual) Wall() time.Time { return Epoch.Add(m.now) }
 
-// Beat implements loop.Runtime.
-func (*Manual) Beat() time.Duration { return 4 * time.Millisecond }
+// BatchInterval implements loop.Runtime.
+func (*Manual) BatchInterval() time.Duration { return 4 * time.Millisecond }
 
 // NewLoop implements loop.Runtime.
 func (m *Manual) NewLoop(loop.Kind) loop.Loop { return m }
@@ -56,11 +56,11 @@ func (m *Manual) Advance(d time.Duration) {
 	m.now = until
 }
 
-// Breathe implements loop.Runtime.
-func (*Manual) Breathe() {}
+// Yield implements loop.Runtime.
+func (*Manual) Yield() {}
 
-// Rush implements loop.Runtime.
-func (*Manual) Rush(f func()) { f() }
+// RunHigh implements loop.Runtime.
+func (*Manual) RunHigh(f func()) { f() }
 
-// Unhurried implements loop.Runtime.
-func (*Manual) Unhurried(f func(giveWay func())) { f(func() {}) }
+// RunLow implements loop.Runtime.
+func (*Manual) RunLow(f func(giveWay func())) { f(func() {}) }
