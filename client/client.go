@@ -174,7 +174,8 @@ func (c *Client) pick(previous int) int {
 	up := 0
 	for i, n := range c.nodes {
 		if !n.down.Load() {
-			if up++; mathrand.N(up) == 0 {
+			up++
+			if mathrand.N(up) == 0 {
 				next = i
 			}
 		}

@@ -34,11 +34,14 @@ func newCluster(t *testing.T, backends []api.Backend, opts ...client.Option) *te
 	listeners := map[string]*bufconn.Listener{}
 	var addresses []string
 	for i, backend := range backends {
-		address, listener := string(rune('a'+i)), bufconn.Listen(1<<20)
+		address := string(rune('a' + i))
+		listener := bufconn.Listen(1 << 20)
 		server := grpc.NewServer(append(stream.ServerOptions(), grpc.StreamInterceptor(c.countBatches))...)
 		stream.Register(server, backend, gatewaytest.Beat)
 		go server.Serve(listener)
-		listeners[address], addresses, c.servers = listener, append(addresses, address), append(c.servers, server)
+		listeners[address] = listener
+		addresses = append(addresses, address)
+		c.servers = append(c.servers, server)
 	}
 	dialer := grpc.WithContextDialer(func(_ context.Context, address string) (net.Conn, error) { return listeners[address].Dial() })
 	var err error
@@ -223,7 +226,8 @@ func TestCallsMoveOnFromSilentAndDeadNodes(t *testing.T) {
 
 func TestAFrozenNodeIsAvoidedUntilItThaws(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		thaw, engine := make(chan struct{}), new(gatewaytest.Script)
+		thaw := make(chan struct{})
+		engine := new(gatewaytest.Script)
 		frozen := gatewaytest.Func(func(ctx context.Context, req *api.Request, done func(*api.Response)) {
 			<-thaw // Holds up the stream's reader, and so the probes too.
 			engine.Submit(ctx, req, done)

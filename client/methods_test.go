@@ -38,7 +38,9 @@ func must[T any](value T, err error) T {
 func TestWritesCarryEveryField(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := new(gatewaytest.Script)
-		c, ctx, v := oneNode(t, engine), t.Context(), map[string]int{"a": 1}
+		c := oneNode(t, engine)
+		ctx := t.Context()
+		v := map[string]int{"a": 1}
 		must(c.Start(ctx, client.StartRequest{ProcessID: "p", Version: 2, BusinessID: "b", Variables: v, RequestID: "r"}))
 		must(c.Publish(ctx, client.PublishRequest{Name: "m", CorrelationKey: "k", TimeToLive: time.Second, Variables: v, RequestID: "r"}))
 		must(c.Broadcast(ctx, client.BroadcastRequest{Name: "s", Variables: v, RequestID: "r"}))
@@ -62,8 +64,11 @@ func TestWritesCarryEveryField(t *testing.T) {
 func TestRepairsAndUserTasksCarryEveryField(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := new(gatewaytest.Script)
-		c, ctx, v := oneNode(t, engine), t.Context(), map[string]int{"a": 1}
-		noDate, priority := "", int32(0)
+		c := oneNode(t, engine)
+		ctx := t.Context()
+		v := map[string]int{"a": 1}
+		noDate := ""
+		priority := int32(0)
 		must(c.Start(ctx, client.StartRequest{ProcessID: "p", StartBefore: []string{"pack"}, RequestID: "r"}))
 		must(c.DeleteResource(ctx, client.DeleteResourceRequest{ResourceKey: 5, RequestID: "r"}))
 		require.NoError(t, c.UpdateJob(ctx, client.UpdateJobRequest{JobKey: 5, Timeout: time.Second, RequestID: "r"}))
@@ -93,7 +98,8 @@ func TestRepairsAndUserTasksCarryEveryField(t *testing.T) {
 func TestReadsComeBackInGoTerms(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const key = gatewaytest.Key
-		c, ctx := oneNode(t, new(gatewaytest.Script)), t.Context()
+		c := oneNode(t, new(gatewaytest.Script))
+		ctx := t.Context()
 		now := time.UnixMilli(gatewaytest.Time)
 		due := now.Add(time.Second)
 		view := client.View{
@@ -122,7 +128,8 @@ func TestReadsComeBackInGoTerms(t *testing.T) {
 func TestDecisionsComeBackInGoTerms(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := new(gatewaytest.Script)
-		c, ctx := oneNode(t, engine), t.Context()
+		c := oneNode(t, engine)
+		ctx := t.Context()
 		duty := client.Decision{Key: 11, ID: "duty", Version: 3, RequirementsKey: 10}
 		require.Equal(t, client.Evaluation{Decision: duty, Output: json.RawMessage("7")},
 			must(c.Evaluate(ctx, client.EvaluateRequest{DecisionID: "duty", Variables: map[string]int{"a": 1}})))

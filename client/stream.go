@@ -137,7 +137,8 @@ func (s *stream) releaseAll() {
 	for _, a := range s.pending {
 		a.reply <- nil
 	}
-	s.pending, s.broken = nil, true
+	s.pending = nil
+	s.broken = true
 }
 
 // send writes the attempts whose callers still wait.

@@ -34,10 +34,12 @@ func (q *jobQueue) Submit(ctx context.Context, req *api.Request, done func(*api.
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	jobs, wait := new(api.Jobs), time.Duration(poll.RequestTimeout)*time.Millisecond
+	jobs := new(api.Jobs)
+	wait := time.Duration(poll.RequestTimeout) * time.Millisecond
 	for q.given < q.total && len(jobs.Jobs) < int(poll.MaxJobs) {
 		q.given++
-		jobs.Jobs, wait = append(jobs.Jobs, &api.Job{Key: q.given, Retries: 3}), q.delay
+		jobs.Jobs = append(jobs.Jobs, &api.Job{Key: q.given, Retries: 3})
+		wait = q.delay
 	}
 	time.AfterFunc(wait, func() { done(&api.Response{Result: &api.Response_Jobs{Jobs: jobs}}) })
 }

@@ -188,7 +188,8 @@ func (c *Client) SetVariables(ctx context.Context, r SetVariablesRequest) error 
 // writeWith encodes variables into field, a part of req, and writes req.
 func (c *Client) writeWith(ctx context.Context, id string, req *api.Request, field *[]byte, variables any) (*api.Response, error) {
 	var err error
-	if *field, err = encode(variables); err != nil {
+	*field, err = encode(variables)
+	if err != nil {
 		return nil, invalid(err)
 	}
 	return c.write(ctx, id, req)

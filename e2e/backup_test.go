@@ -74,7 +74,8 @@ func (d door) resume(key rest.Key, certain []string) {
 		d.pack(key)
 	}
 	d.awaitState(key, "COMPLETED")
-	events, steps := requireFolds(d, key), map[string]int{}
+	events := requireFolds(d, key)
+	steps := map[string]int{}
 	for _, e := range events {
 		steps[e.Type]++
 	}

@@ -15,7 +15,8 @@ import (
 func TestCallsAtTheirLimits(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
-	d, ctx := c.door(0), patiently(t)
+	d := c.door(0)
+	ctx := patiently(t)
 	engine, err := client.Dial(c.GRPCAddresses())
 	require.NoError(t, err)
 	defer engine.Close()

@@ -27,7 +27,8 @@ type desk struct {
 
 func openDesk(t *testing.T, client stockClient) *desk {
 	c := launch(t, localcluster.Config{Nodes: 3})
-	web, rpc := balance(t, c.HTTPAddresses(), false), balance(t, c.GRPCAddresses(), true)
+	web := balance(t, c.HTTPAddresses(), false)
+	rpc := balance(t, c.GRPCAddresses(), true)
 	d := &desk{session: client.open(t, client.addressing("http", web.address, rpc.address)), cluster: c, witness: c.door(2), front: rpc}
 	if client.rest {
 		d.front = web
@@ -108,7 +109,8 @@ func (d *desk) killLeaderDuringStart() {
 	await(d.t, "the first node leads a shard", func() bool {
 		return slices.ContainsFunc(d.witness.cluster().Shards, func(s rest.Shard) bool { return s.Leader != nil && *s.Leader == doomed })
 	})
-	start, all := d.nextStart(), []rest.Key(nil)
+	start := d.nextStart()
+	all := []rest.Key(nil)
 	first := d.loseReply("start", start, func() bool {
 		all = d.witness.census()
 		return len(all) > len(d.keys)

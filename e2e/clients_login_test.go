@@ -45,7 +45,8 @@ func TestStockClientsLogInByOAuthOverTLS(t *testing.T) {
 		as := func(role string) session {
 			return client.open(t, append(client.addressing("https", c.Nodes[0].HTTP, c.Nodes[0].GRPC), credentials(t, provider, c.Admin.CA, role)...))
 		}
-		admin, writer := as("admin"), as("write")
+		admin := as("admin")
+		writer := as("write")
 		require.Equal(t, 1, writer.must("topology", nil).Brokers)
 		writer.refused("deploy", object{"files": []string{"../examples/models/shipment.bpmn"}}, "needs the role admin")
 		admin.deploy(map[string]string{"quote.bpmn": quoteModel})

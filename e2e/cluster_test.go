@@ -146,7 +146,8 @@ func groups(picture rest.Cluster) map[uint64][]uint64 {
 // that they are then alike.
 func (c *cluster) digests() map[uint64]rest.Digest {
 	c.t.Helper()
-	picture, all := c.door(0).cluster(), map[uint64]rest.Digest{}
+	picture := c.door(0).cluster()
+	all := map[uint64]rest.Digest{}
 	for group, replicas := range groups(picture) {
 		var seen []rest.Digest
 		await(c.t, fmt.Sprintf("the replicas of shard %d have applied the same index", group), func() bool {

@@ -105,7 +105,8 @@ func TestTheTutorialOfTheReadmeWorks(t *testing.T) {
 		script = strings.ReplaceAll(script, fmt.Sprint("localhost:", 8080+i), n.HTTP)
 	}
 	shell := exec.CommandContext(patiently(t), "bash", "-euc", strings.ReplaceAll(script, "bin/millrace", binary))
-	shell.Dir, shell.Env = "..", append(os.Environ(), "no_proxy=*", "MILLRACE_ADDRESS="+c.Nodes[0].HTTP)
+	shell.Dir = ".."
+	shell.Env = append(os.Environ(), "no_proxy=*", "MILLRACE_ADDRESS="+c.Nodes[0].HTTP)
 	output, err := shell.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Regexp(t, "(?s)"+strings.Join(shown, ".*"), string(output))

@@ -32,7 +32,8 @@ func TestTheConsoleInABrowser(t *testing.T) {
 			t.Parallel()
 			c := launch(t, configs[name])
 			browser := exec.CommandContext(patiently(t), "npx", "playwright", "test", name, "--output", "test-results/"+name)
-			browser.Dir, browser.Env = "../console", append(os.Environ(), "no_proxy=*", "CLUSTER="+c.forBrowser())
+			browser.Dir = "../console"
+			browser.Env = append(os.Environ(), "no_proxy=*", "CLUSTER="+c.forBrowser())
 			output, err := browser.CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			t.Logf("%s", output)

@@ -59,7 +59,8 @@ func TestASingleNodeIsACluster(t *testing.T) {
 func TestAWipedNodeReturnsByTheSameCommandLine(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
-	before, l := c.door(0).cluster(), c.load()
+	before := c.door(0).cluster()
+	l := c.load()
 	// The first is the founder, which must not found another cluster.
 	for _, n := range c.Nodes {
 		l.advance(200)
@@ -109,7 +110,9 @@ func TestAReplicaThatFellBehindTheLogGetsASnapshot(t *testing.T) {
 	t.Parallel()
 	const spare = 1 << 20
 	c := found(t, 3, "--test-log-spare", fmt.Sprint(spare))
-	d, o, behind := c.door(0), order{ref: "o-1"}, c.Nodes[2]
+	d := c.door(0)
+	o := order{ref: "o-1"}
+	behind := c.Nodes[2]
 	key := d.start(o)
 	behind.Kill()
 	// This is more than a leader sends ahead, which a link might still hold when the node returns.
@@ -133,8 +136,12 @@ func TestAReplicaThatFellBehindTheLogGetsASnapshot(t *testing.T) {
 func TestRecoverExplainsTheLossBeforeItAcceptsIt(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
-	o, gone, left := order{ref: "o-1"}, c.Nodes[2], c.Nodes[:2]
-	key, goneID, all := c.door(0).start(o), c.door(2).cluster().Self, groups(c.door(0).cluster())
+	o := order{ref: "o-1"}
+	gone := c.Nodes[2]
+	left := c.Nodes[:2]
+	key := c.door(0).start(o)
+	goneID := c.door(2).cluster().Self
+	all := groups(c.door(0).cluster())
 	c.digests()
 	require.Contains(t, c.door(0).refuses("recover", "--shard", "1"), "nothing to recover")
 	require.Contains(t, c.door(0).refuses("recover", "--shard", "1", "--accept-data-loss"), "INVALID_STATE")

@@ -38,7 +38,8 @@ func TestAFullDiskRefusesStartsAndRecovers(t *testing.T) {
 	var ballast []string
 	c := launch(t, localcluster.Config{Nodes: 3, Flags: []string{"--test-log-spare", "4000000"}, Prepare: func(n *localcluster.Node) error {
 		disk := smallDisk(t)
-		n.DataDir, ballast = filepath.Join(disk, "data"), append(ballast, filepath.Join(disk, "ballast"))
+		n.DataDir = filepath.Join(disk, "data")
+		ballast = append(ballast, filepath.Join(disk, "ballast"))
 		return nil
 	}})
 	fillAll := func() {
@@ -46,9 +47,11 @@ func TestAFullDiskRefusesStartsAndRecovers(t *testing.T) {
 			fill(t, path)
 		}
 	}
-	d, live := c.door(0), order{ref: "live"}
+	d := c.door(0)
+	live := order{ref: "live"}
 	d.must(deployment(orderModel))
-	liveKey, hoarder := d.start(live), d.start(order{ref: "hoarder"})
+	liveKey := d.start(live)
+	hoarder := d.start(order{ref: "hoarder"})
 	started := []rest.Key{liveKey, hoarder}
 
 	fillAll()

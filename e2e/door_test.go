@@ -142,7 +142,8 @@ func (d door) instance(key rest.Key) rest.Instance {
 func (d door) journal(key rest.Key) (events []rest.Event) {
 	for {
 		page := read[rest.Journal](d, "/api/v1/instances/%d/journal?from=%d", key, len(events)+1)
-		if events = append(events, page.Events...); len(events) >= int(page.JournalVersion) {
+		events = append(events, page.Events...)
+		if len(events) >= int(page.JournalVersion) {
 			return events
 		}
 		require.NotEmpty(d.t, page.Events)

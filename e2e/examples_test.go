@@ -16,8 +16,11 @@ import (
 
 // program prepares a command that ends with the test, and whose output is shown if that fails.
 func program(t *testing.T, env []string, args ...string) *exec.Cmd {
-	command, output := exec.CommandContext(t.Context(), args[0], args[1:]...), new(bytes.Buffer)
-	command.Env, command.Stdout, command.Stderr = append(os.Environ(), env...), output, output
+	command := exec.CommandContext(t.Context(), args[0], args[1:]...)
+	output := new(bytes.Buffer)
+	command.Env = append(os.Environ(), env...)
+	command.Stdout = output
+	command.Stderr = output
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("the output of %v ends:\n%s", args, output.Bytes()[max(0, output.Len()-3000):])
@@ -39,7 +42,8 @@ func shipment(trackingNumber string) object {
 func TestTheGoExampleWorksAShipment(t *testing.T) {
 	t.Parallel()
 	c := launch(t, localcluster.Config{Nodes: 1})
-	d, worker := c.door(0), filepath.Join(t.TempDir(), "worker")
+	d := c.door(0)
+	worker := filepath.Join(t.TempDir(), "worker")
 	require.NoError(t, program(t, nil, "go", "build", "-o", worker, "../examples/workers/go").Run())
 	keepRunning(t, program(t, []string{"MILLRACE_GRPC_ADDRESS=" + c.Nodes[0].GRPC}, worker))
 

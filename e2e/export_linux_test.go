@@ -55,7 +55,8 @@ func startDatabase(t *testing.T) *database {
 
 func (db *database) program(name string, args ...string) *exec.Cmd {
 	cmd := exec.Command(filepath.Join(db.bin, name), append(args, "-D", filepath.Join(db.dir, "data"))...)
-	cmd.Dir, cmd.SysProcAttr = db.dir, &syscall.SysProcAttr{Credential: db.owner}
+	cmd.Dir = db.dir
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: db.owner}
 	return cmd
 }
 
@@ -137,7 +138,8 @@ func (c *cluster) requireExported(db *database) {
 
 func TestPostgresGetsEachEventOnceWhateverFails(t *testing.T) {
 	t.Parallel()
-	c, db := found(t, 3), startDatabase(t)
+	c := found(t, 3)
+	db := startDatabase(t)
 	l := c.load()
 	progress := func() {
 		l.advance(150)
@@ -174,9 +176,12 @@ func TestPostgresGetsEachEventOnceWhateverFails(t *testing.T) {
 
 func TestPostgresIsToldWhenRetentionHasPassedIt(t *testing.T) {
 	t.Parallel()
-	c, db := found(t, 1, "--retention", "1s"), startDatabase(t)
-	d, o := c.door(0), order{ref: "o-1"}
-	e, key := c.export(db), d.start(o)
+	c := found(t, 1, "--retention", "1s")
+	db := startDatabase(t)
+	d := c.door(0)
+	o := order{ref: "o-1"}
+	e := c.export(db)
+	key := d.start(o)
 	await(t, "the start is exported", func() bool { return db.events() > 0 })
 	e.stop(syscall.SIGKILL)
 	d.pack(key)
@@ -187,7 +192,8 @@ func TestPostgresIsToldWhenRetentionHasPassedIt(t *testing.T) {
 	require.Error(t, e.Wait())
 	require.Contains(t, e.log.String(), "--accept-loss")
 
-	e, key = c.export(db, "--accept-loss"), d.start(order{ref: "o-2"})
+	e = c.export(db, "--accept-loss")
+	key = d.start(order{ref: "o-2"})
 	await(t, "the export goes on", func() bool {
 		return db.number(fmt.Sprint("SELECT count(*) FROM millrace_events WHERE process_instance_key = ", key)) > 0
 	})

@@ -70,7 +70,9 @@ func (f *folding) apply(t *testing.T, e rest.Event) {
 
 // requireFolds compares an instance that is at rest with its journal, and returns that.
 func requireFolds(d door, key rest.Key) []rest.Event {
-	t, stored, journal := d.t, d.instance(key), d.journal(key)
+	t := d.t
+	stored := d.instance(key)
+	journal := d.journal(key)
 	t.Helper()
 	f := folding{state: "ACTIVE", variables: map[string]json.RawMessage{}}
 	for i, e := range journal {
@@ -129,7 +131,8 @@ func TestFoldingAJournalGivesTheStoredState(t *testing.T) {
 	c := found(t, 3)
 	journals := map[rest.Key][]rest.Event{}
 	for name, fate := range fates {
-		d, o := c.door(len(journals)), order{ref: name}
+		d := c.door(len(journals))
+		o := order{ref: name}
 		key := d.start(o)
 		fate(d, key, o)
 		journals[key] = requireFolds(d, key)

@@ -76,7 +76,8 @@ func TestADrainedNodeCanBeStoppedAndADeadOneIsReplaced(t *testing.T) {
 	c := found(t, 5, "--replace-after", "3s")
 	l := c.load()
 	l.advance(300)
-	drained, dead := c.door(4).cluster().Self, c.door(3).cluster().Self
+	drained := c.door(4).cluster().Self
+	dead := c.door(3).cluster().Self
 	output, err := exec.CommandContext(patiently(t), binary, "drain", fmt.Sprint(drained), "--address", c.Nodes[0].HTTP).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.False(t, holds(c.door(0).cluster(), drained))

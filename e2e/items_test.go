@@ -31,7 +31,8 @@ func TestTenThousandItemsOutliveACrashAndAMigration(t *testing.T) {
 
 	var boxes, weights []int
 	for n := range items {
-		boxes, weights = append(boxes, n), append(weights, 2*n)
+		boxes = append(boxes, n)
+		weights = append(weights, 2*n)
 	}
 	started, err := engine.Start(patiently(t), client.StartRequest{DefinitionKey: first, Variables: object{"boxes": boxes}})
 	require.NoError(t, err)

@@ -17,7 +17,8 @@ func TestOneWorkerOnOneNodeGetsEveryJob(t *testing.T) {
 	c := found(t, 7)
 	const perRound = 100
 	for worker, wait := range []int{10_000, -1} {
-		queue, d := fmt.Sprint("queue", wait), c.door(6*worker)
+		queue := fmt.Sprint("queue", wait)
+		d := c.door(6 * worker)
 		// In the first round the jobs are there before the worker; in the second it is known already.
 		for round := range 2 {
 			unpacked := map[rest.Key]bool{}
@@ -58,7 +59,9 @@ func TestANodeThatJoinsLaterServesRequests(t *testing.T) {
 func TestANodeMayReturnOnOtherPorts(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
-	o, n, id := order{ref: "o-1"}, c.Nodes[1], c.door(1).cluster().Self
+	o := order{ref: "o-1"}
+	n := c.Nodes[1]
+	id := c.door(1).cluster().Self
 	key := c.door(1).start(o)
 	require.NoError(t, n.Stop())
 	n.HTTP, n.GRPC = n.GRPC, n.HTTP

@@ -39,7 +39,8 @@ func (r *repeater) everywhere(req request) string {
 func TestTheSameWriteThroughEveryNodeHasOneEffect(t *testing.T) {
 	t.Parallel()
 	r := &repeater{found(t, 3), map[request]string{}}
-	d, o := r.door(1), order{ref: "o-1", hold: "PT1H"}
+	d := r.door(1)
+	o := order{ref: "o-1", hold: "PT1H"}
 	var writes []request
 	once := func(req request) string {
 		writes = append(writes, req)

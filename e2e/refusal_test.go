@@ -15,7 +15,9 @@ func TestBadInputIsExplainedAndStoresNothing(t *testing.T) {
 	c := found(t, 3)
 	d := c.door(0)
 	key := d.start(order{ref: "o-1"})
-	job, journal, before := d.waitOf(key, "JOB").Key, d.journal(key), c.digests()
+	job := d.waitOf(key, "JOB").Key
+	journal := d.journal(key)
+	before := c.digests()
 
 	other := strings.Replace(orderModel, `process id="order"`, `process id="other"`, 1)
 	spoilt := func(old, new string) request { return deployment(strings.ReplaceAll(other, old, new)) }
@@ -70,7 +72,8 @@ func TestBadInputIsExplainedAndStoresNothing(t *testing.T) {
 func TestIncidentsAreRaisedAndResolved(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
-	d, o := c.door(0), order{ref: "o-1", hold: "soon"}
+	d := c.door(0)
+	o := order{ref: "o-1", hold: "soon"}
 	key := d.start(o)
 	resolution := func(kind, element string) request {
 		incident := c.door(1).waitOf(key, "INCIDENT")

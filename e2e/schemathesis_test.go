@@ -69,7 +69,8 @@ func (d door) furnish() (all []rest.Key) {
 
 func TestSchemathesisFindsNo500(t *testing.T) {
 	t.Parallel()
-	c, dir := found(t, 3, "--backup-dir", t.TempDir()), t.TempDir()
+	c := found(t, 3, "--backup-dir", t.TempDir())
+	dir := t.TempDir()
 	keys, err := json.Marshal(c.door(0).furnish())
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "schemathesis.toml"), fmt.Appendf(nil, schemathesisConfig, keys), 0o600))
@@ -82,7 +83,8 @@ func TestSchemathesisFindsNo500(t *testing.T) {
 		args = append(args, "--max-examples", "10", "--generation-deterministic", "--phases", "coverage,fuzzing")
 	}
 	cmd := exec.CommandContext(t.Context(), program, args...)
-	cmd.Dir, cmd.Env = dir, append(os.Environ(), "no_proxy=*")
+	cmd.Dir = dir
+	cmd.Env = append(os.Environ(), "no_proxy=*")
 	output, err := cmd.CombinedOutput()
 	t.Logf("%s", output)
 	require.NoError(t, err)

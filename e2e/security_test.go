@@ -40,7 +40,8 @@ func (c *cluster) dialAs(flags login.Flags) *client.Client {
 
 func TestTheCommandsAndTheClientLogIn(t *testing.T) {
 	c := foundSecure(t)
-	d, ctx := c.door(1), patiently(t)
+	d := c.door(1)
+	ctx := patiently(t)
 	reader := strings.TrimSpace(d.run("token", "dashboard", "--role", "read", "--tokens", c.TokensFile()))
 	for i := range c.Nodes {
 		await(t, "the new token is good", func() bool {
@@ -67,7 +68,8 @@ func TestAClientOutlivesItsOAuthTokens(t *testing.T) {
 	provider := authtest.Start(t, 3*time.Second)
 	c := foundSecure(t, "--oidc-issuer", provider.URL, "--oidc-audience", authtest.Audience)
 	flow := login.Flags{TokenURL: provider.URL + authtest.TokenPath, ClientID: "write", ClientSecret: authtest.Secret, Audience: authtest.Audience}
-	dialed, ctx := c.dialAs(flow), patiently(t)
+	dialed := c.dialAs(flow)
+	ctx := patiently(t)
 	start := client.StartRequest{ProcessID: "order", Variables: order{ref: "o-1"}.variables()}
 	await(t, "each node's stream has been opened with a third token", func() bool {
 		_, err := dialed.Start(ctx, start)
@@ -84,7 +86,8 @@ func TestAClientOutlivesItsOAuthTokens(t *testing.T) {
 
 func TestANodeWithAForeignCertificateCannotJoin(t *testing.T) {
 	c := foundSecure(t)
-	d, foreign := c.door(0), t.TempDir()
+	d := c.door(0)
+	foreign := t.TempDir()
 	members := func() int { return len(decode[rest.Cluster](t, d.run("status", "--json")).Nodes) }
 	var host string
 	started, err := localcluster.Start(localcluster.Config{Nodes: 1, Binary: binary, Prepare: func(n *localcluster.Node) error {
@@ -124,7 +127,8 @@ func trustAlso(file, authority string) error {
 func TestNeitherVariablesNorTokensAreLogged(t *testing.T) {
 	const secret = "4111-1111-1111-1111"
 	c := foundSecure(t)
-	dialed, ctx := c.dialAs(c.Admin), patiently(t)
+	dialed := c.dialAs(c.Admin)
+	ctx := patiently(t)
 	useEveryWay(ctx, t, dialed, secret)
 	c.door(0).refuses("start", "order", "--token", secret)
 	c.killAll()

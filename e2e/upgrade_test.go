@@ -24,10 +24,11 @@ const leap = 1 << 20
 // buildNextRelease builds these sources with one more behaviour. That changes keys, so
 // replicas that did not switch at the same entry would differ in nearly every row.
 func buildNextRelease(t *testing.T) string {
-	dir, replaced := t.TempDir(), map[string]string{}
+	dir := t.TempDir()
+	replaced := map[string]string{}
 	for file, edit := range map[string][2]string{
 		"../internal/schema/record/cluster_version.go": {fmt.Sprint("const ClusterVersion = ", record.ClusterVersion), fmt.Sprint("const ClusterVersion = ", record.ClusterVersion+1)},
-		"../internal/shard/shard.go":             {"s.meta.Block++", fmt.Sprintf("if s.meta.Block++; s.ClusterVersion > %d { s.meta.Block += %d }", record.ClusterVersion, leap)},
+		"../internal/shard/shard.go":                   {"s.meta.Block++", fmt.Sprintf("if s.meta.Block++; s.ClusterVersion > %d { s.meta.Block += %d }", record.ClusterVersion, leap)},
 	} {
 		source, err := os.ReadFile(file)
 		require.NoError(t, err)
@@ -56,9 +57,13 @@ func TestARollingUpgradeSwitchesOnlyOnceEveryNodeKnowsHow(t *testing.T) {
 	t.Parallel()
 	next := buildNextRelease(t)
 	l := found(t, 3).load()
-	first, last := l.Nodes[0], l.Nodes[2]
+	first := l.Nodes[0]
+	last := l.Nodes[2]
 	replace := func(n *localcluster.Node, build string, flags ...string) {
-		l.roll([]*localcluster.Node{n}, func() { n.Binary, n.Flags = build, flags })
+		l.roll([]*localcluster.Node{n}, func() {
+			n.Binary = build
+			n.Flags = flags
+		})
 	}
 	requireOld := func() {
 		require.EqualValues(t, record.ClusterVersion, l.door(1).cluster().ClusterVersion)

@@ -82,8 +82,10 @@ func TestPagesGoOnAcrossAFailover(t *testing.T) {
 			return len(page.MissingShards) == 0
 		})
 		require.Equal(t, []any{uint64(60), false}, []any{page.Page.TotalItems, page.Page.HasMoreTotalItems})
-		seen, more = append(seen, keysOf(page.Items)...), page.Page.HasMore
-		ask["page"], ask["minPosition"] = object{"limit": 7, "after": page.Page.EndCursor}, page.Position
+		seen = append(seen, keysOf(page.Items)...)
+		more = page.Page.HasMore
+		ask["page"] = object{"limit": 7, "after": page.Page.EndCursor}
+		ask["minPosition"] = page.Position
 	}
 	require.ElementsMatch(t, started, seen)
 }
@@ -91,7 +93,8 @@ func TestPagesGoOnAcrossAFailover(t *testing.T) {
 func TestAStalledViewIsNamedAndHoldsNothingUp(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
-	d, key := c.door(0), c.door(0).startNamed("first")
+	d := c.door(0)
+	key := c.door(0).startNamed("first")
 	var stalled rest.Shard
 	for _, shard := range d.cluster().Shards {
 		if shard.FirstKey <= key && key <= shard.LastKey {
@@ -140,7 +143,8 @@ func TestTheBenchmarkOfBurstsSeesEveryTimerAndDelivery(t *testing.T) {
 
 func TestAPageIsFullEvenIfOneShardHasAllOfIt(t *testing.T) {
 	t.Parallel()
-	d, variables := found(t, 3).door(0), object{}
+	d := found(t, 3).door(0)
+	variables := object{}
 	for i := range 150 {
 		variables[fmt.Sprint("v", i)] = i
 	}

@@ -61,7 +61,8 @@ func judge(files []string) (*verdict, error) {
 	v := &verdict{Problems: []string{}, Processes: []string{}, Decisions: []string{}, Forms: []string{}}
 	deploy := &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: resources}}}
 	gateway.Checked(v).Submit(context.Background(), deploy, func(resp *api.Response) {
-		if v.Deployable = resp.Code == api.Code_OK; !v.Deployable {
+		v.Deployable = resp.Code == api.Code_OK
+		if !v.Deployable {
 			v.Problems = strings.Split(resp.Detail, "\n")
 		}
 	})

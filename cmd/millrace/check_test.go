@@ -17,8 +17,10 @@ func check(t *testing.T, files map[string]string, args ...string) (string, error
 	for name, content := range files {
 		require.NoError(t, os.WriteFile(name, []byte(content), 0o644))
 	}
-	cmd, out := checkCommand(), new(bytes.Buffer)
-	cmd.SilenceUsage, cmd.SilenceErrors = true, true
+	cmd := checkCommand()
+	out := new(bytes.Buffer)
+	cmd.SilenceUsage = true
+	cmd.SilenceErrors = true
 	cmd.SetOut(out)
 	cmd.SetArgs(args)
 	err := cmd.Execute()

@@ -32,7 +32,8 @@ func init() {
 }
 
 func runDemo(cmd *cobra.Command, keep, asJSON bool) (err error) {
-	ctx, narration := cmd.Context(), cmd.OutOrStdout()
+	ctx := cmd.Context()
+	narration := cmd.OutOrStdout()
 	if asJSON {
 		narration = cmd.ErrOrStderr()
 	}

@@ -44,7 +44,10 @@ func deployCommand() *cobra.Command {
 }
 
 func printDeployed(w io.Writer, d rest.Deployed) {
-	switch p, decision, form := d.ProcessDefinition, d.DecisionDefinition, d.Form; {
+	p := d.ProcessDefinition
+	decision := d.DecisionDefinition
+	form := d.Form
+	switch {
 	case p.ProcessDefinitionID != "":
 		fmt.Fprintf(w, "Deployed %s version %d from %s\n", p.ProcessDefinitionID, p.ProcessDefinitionVersion, p.ResourceName)
 	case decision.DecisionDefinitionID != "":

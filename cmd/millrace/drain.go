@@ -36,7 +36,8 @@ The drain goes on if this command is interrupted. --cancel has the node take its
 		if err := r.post(ctx, fmt.Sprintf("/api/v1/nodes/%d/drain", node), map[string]any{"cancel": *cancel}, nil); err != nil {
 			return err
 		}
-		outcome, wait := "is being drained: millrace status shows how far", !*cancel && !*noWait
+		outcome := "is being drained: millrace status shows how far"
+		wait := !*cancel && !*noWait
 		if *cancel {
 			outcome = "takes its share again"
 		} else if wait {

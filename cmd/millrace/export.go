@@ -44,7 +44,8 @@ Run as many copies as you like: they share the shards among them.`,
 		if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
 			return err
 		}
-		config.Cluster, config.Logger = cluster.ID, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+		config.Cluster = cluster.ID
+		config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 		config.Read = func(ctx context.Context, cursor string, acceptLoss bool) (page rest.Feed, err error) {
 			err = r.get(ctx, &page, "/api/v1/feed?cursor=%s&limit=%d&acceptLoss=%t", url.QueryEscape(cursor), eventsPerRead, acceptLoss)
 			return page, err

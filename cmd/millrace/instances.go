@@ -76,7 +76,8 @@ func (l *instanceList) search() map[string]any {
 
 func (l *instanceList) fill(ctx context.Context, r *remote) error {
 	const largestPage = 1000
-	search, limit := l.search(), cmp.Or(max(0, l.limit), math.MaxInt)
+	search := l.search()
+	limit := cmp.Or(max(0, l.limit), math.MaxInt)
 	var page rest.InstancePage
 	for l.More = true; l.More && len(l.Items) < limit; l.More = page.Page.HasMore {
 		search["page"] = map[string]any{"limit": min(largestPage, limit-len(l.Items)), "after": page.Page.EndCursor}
@@ -84,7 +85,8 @@ func (l *instanceList) fill(ctx context.Context, r *remote) error {
 		if err := r.post(ctx, "/v2/process-instances/search", search, &page); err != nil {
 			return err
 		}
-		l.Items, l.MissingShards = append(l.Items, page.Items...), append(l.MissingShards, page.MissingShards...)
+		l.Items = append(l.Items, page.Items...)
+		l.MissingShards = append(l.MissingShards, page.MissingShards...)
 	}
 	slices.Sort(l.MissingShards)
 	l.MissingShards = slices.Compact(l.MissingShards)

@@ -52,7 +52,8 @@ func (r *remote) journal(ctx context.Context, key rest.Key, from uint64) (rest.J
 		if len(page.Events) == 0 {
 			return all, nil
 		}
-		if from = page.Events[len(page.Events)-1].Version + 1; from > page.JournalVersion {
+		from = page.Events[len(page.Events)-1].Version + 1
+		if from > page.JournalVersion {
 			return all, nil
 		}
 	}

@@ -32,7 +32,8 @@ func messageCommand() *cobra.Command {
 		if cmd.Flags().Changed("instance") {
 			return r.sendToInstance(ctx, *instance, message)
 		}
-		message["correlationKey"], message["timeToLive"] = *correlationKey, timeToLive.Milliseconds()
+		message["correlationKey"] = *correlationKey
+		message["timeToLive"] = timeToLive.Milliseconds()
 		var reply rest.Published
 		if err := r.post(ctx, "/v2/messages/publication", message, &reply); err != nil {
 			return err

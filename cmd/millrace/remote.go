@@ -49,7 +49,8 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 		if len(r.addresses) == 0 {
 			return errors.New("--address is empty: give a node's HOST:PORT")
 		}
-		if r.login, err = credentials.Login(); err != nil {
+		r.login, err = credentials.Login()
+		if err != nil {
 			return err
 		}
 		r.web = &http.Client{Transport: r.login.Transport(&http.Transport{Proxy: http.ProxyFromEnvironment})}
@@ -108,7 +109,8 @@ func (r *remote) do(ctx context.Context, call remoteCall, reply any) error {
 			failure = err
 		}
 		again, unknown := judgeAttempt(err)
-		inDoubt, reached = inDoubt || unknown, reached || !neverConnected(err)
+		inDoubt = inDoubt || unknown
+		reached = reached || !neverConnected(err)
 		// With no node listening at all, a wrong address is likelier than an outage.
 		if !again || !reached && attempt+1 == len(r.addresses) {
 			break

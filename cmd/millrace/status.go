@@ -31,7 +31,8 @@ func statusCommand() *cobra.Command {
 }
 
 func describeCluster(w io.Writer, c rest.Cluster) {
-	leads, holds := map[uint64]int{}, map[uint64]int{}
+	leads := map[uint64]int{}
+	holds := map[uint64]int{}
 	slots := map[uint64]float64{}
 	var leaderless []rest.Shard
 	for _, shard := range c.Shards {
@@ -78,9 +79,11 @@ func describeMember(c rest.Cluster, n rest.Node) string {
 }
 
 func describeBalance(w io.Writer, c rest.Cluster, shares map[uint64]float64) {
-	sharing, most := 0, 0.0
+	sharing := 0
+	most := 0.0
 	for _, n := range c.Nodes {
-		if most = max(most, shares[n.ID]); !n.Draining && !n.Gone {
+		most = max(most, shares[n.ID])
+		if !n.Draining && !n.Gone {
 			sharing++
 		}
 	}

@@ -81,7 +81,8 @@ func (o *verifyOptions) run(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	if err = verify.Record(cmd.Context(), o.Config); err == nil && !o.recordOnly {
+	err = verify.Record(cmd.Context(), o.Config)
+	if err == nil && !o.recordOnly {
 		err = o.check(cmd, filepath.Join(o.Dir, verify.RecordFile))
 	}
 	if err != nil {

@@ -39,7 +39,9 @@ func (e *Engine) beginBackup(cmd *record.Command, deadline time.Duration, done f
 		return
 	}
 	e.changeResources(cmd, &record.CatalogCommand{Backup: true}, deadline, func(response *api.Response) {
-		switch id, m := response.Key, e.catalog.Map(); {
+		id := response.Key
+		m := e.catalog.Map()
+		switch {
 		case response.Code != api.Code_OK:
 			done(response)
 		case m.Version() < id:
@@ -106,7 +108,8 @@ func (q *inquiry) ask(slots keys.Range) {
 	req := &router.Request{To: router.Slot(slots.First), Kind: wire.Call_CONTROL_STATE, Deadline: q.deadline}
 	req.Done = func(reply *wire.Reply) {
 		defer q.answered()
-		note, shard := reply.GetControlState(), q.engine.catalog.Map().Placement(req.Group())
+		note := reply.GetControlState()
+		shard := q.engine.catalog.Map().Placement(req.Group())
 		if shard == nil || note.GetBackup() != q.backup.Id || !note.Ended {
 			return
 		}
@@ -123,7 +126,8 @@ func (q *inquiry) ask(slots keys.Range) {
 }
 
 func (q *inquiry) answered() {
-	if q.awaited--; q.awaited == 0 {
+	q.awaited--
+	if q.awaited == 0 {
 		q.done(&api.Response{Key: q.backup.Id, Result: &api.Response_Backup{Backup: q.backup}})
 	}
 }

@@ -27,7 +27,8 @@ func (e *Engine) deploy(cmd *record.Command, op *api.Deploy, deadline time.Durat
 // changeResources has the catalog make a change. Then it tells every node, and meanwhile waits for
 // the shards whose start events the change concerns.
 func (e *Engine) changeResources(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, done func(*api.Response)) {
-	change.RequestId, change.Fingerprint = cmd.Request.RequestId, cmd.Fingerprint
+	change.RequestId = cmd.Request.RequestId
+	change.Fingerprint = cmd.Fingerprint
 	e.ask(router.Catalog, wire.Call_WRITE, marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response, receipt *record.Receipt) {
 		deployed := response.GetDeployment()
 		if deployed == nil {

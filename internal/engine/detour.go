@@ -77,7 +77,8 @@ func (r *errand) conclude() {
 		}
 	}
 	done := r.done
-	r.done, r.mail = nil, nil
+	r.done = nil
+	r.mail = nil
 	done(r.answer)
 }
 
@@ -85,7 +86,8 @@ func (e *Engine) sendDetours() {
 	for len(e.waitingDetours) > 0 {
 		d := e.waitingDetours[0]
 		if d.unsent.First > d.unsent.Last || d.answer != nil {
-			e.waitingDetours[0], e.waitingDetours = nil, e.waitingDetours[1:]
+			e.waitingDetours[0] = nil
+			e.waitingDetours = e.waitingDetours[1:]
 			continue
 		} else if e.detourLoad >= maxDetourLoad {
 			return
@@ -99,17 +101,20 @@ func (e *Engine) sendDetours() {
 }
 
 func (e *Engine) sendDetour(r *errand, span keys.Range) {
-	r.mail.Slot, r.mail.LastSlot = span.First, span.Last
+	r.mail.Slot = span.First
+	r.mail.LastSlot = span.Last
 	body := marshal(&record.Command{Envelope: r.mail})
 	e.detourLoad += weigh(len(body))
-	r.detoured, r.underWay = true, r.underWay+1
+	r.detoured = true
+	r.underWay = r.underWay + 1
 	e.router.Send(&router.Request{To: router.Slot(span.First), Body: body, Deadline: r.deadline, Done: func(reply *wire.Reply) {
 		e.detourLoad -= weigh(len(body))
 		// The shard has split since this was sent.
 		if rest := reply.GetReceipt().GetRest(); rest != 0 {
 			e.waitingDetours = append(e.waitingDetours, &detour{r, keys.Range{First: rest, Last: span.Last}})
 		}
-		r.underWay, r.taken = r.underWay-1, r.taken || reply.GetResponse().GetCode() != api.Code_NOT_FOUND
+		r.underWay = r.underWay - 1
+		r.taken = r.taken || reply.GetResponse().GetCode() != api.Code_NOT_FOUND
 		r.conclude()
 		e.loop.Post(e.sendDetours)
 	}})

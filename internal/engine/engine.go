@@ -147,10 +147,12 @@ func Start(config Config) (*Engine, error) {
 	}
 	e.requests.init(e.rand)
 	var err error
-	if e.origin, err = e.openOrigin(); err != nil {
+	e.origin, err = e.openOrigin()
+	if err != nil {
 		return nil, err
 	}
-	if e.catalog, err = catalog.OpenLocalCache(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger, e.catalogMarks()...); err != nil {
+	e.catalog, err = catalog.OpenLocalCache(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger, e.catalogMarks()...)
+	if err != nil {
 		return nil, err
 	}
 	if err := e.recallLoneRun(); err != nil {
@@ -188,7 +190,8 @@ func (e *Engine) Receive(frame []byte, done func()) {
 		if len(frame) > 0 && frame[0] == catalog.GreetingFrame {
 			e.bootstrap.Receive(frame)
 		} else if e.mesh != nil {
-			if e.mesh.Receive(frame); len(e.catalog.Map().Members) == 1 {
+			e.mesh.Receive(frame)
+			if len(e.catalog.Map().Members) == 1 {
 				e.bootstrap.Overhear()
 			}
 		} else {
@@ -248,10 +251,11 @@ func (e *Engine) join(m *catalog.Map) error {
 	if err != nil {
 		return err
 	}
-	if e.log, err = wal.Open(wal.Options{
+	e.log, err = wal.Open(wal.Options{
 		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.MarkFS.PathJoin(e.MarkDir, name),
 		Nonce: e.rand.Uint64(), SegmentBytes: e.Sizes.LogSegment, SpareBytes: e.Sizes.LogSpare, Logger: e.Logger,
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 

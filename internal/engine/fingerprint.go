@@ -33,13 +33,15 @@ func fingerprint(req *api.Request) uint64 {
 	case *api.Request_ThrowError:
 		f = f.number(8).text(op.ThrowError.ErrorCode).text(op.ThrowError.ErrorMessage).variables(op.ThrowError.Variables)
 	case *api.Request_UpdateJob:
-		if f = f.number(9).number(uint64(op.UpdateJob.Retries)); op.UpdateJob.Timeout != nil {
+		f = f.number(9).number(uint64(op.UpdateJob.Retries))
+		if op.UpdateJob.Timeout != nil {
 			f = f.number(uint64(*op.UpdateJob.Timeout))
 		}
 	case *api.Request_ResolveIncident:
 		f = f.number(10)
 	case *api.Request_SetVariables:
-		if f = f.number(11).variables(op.SetVariables.Variables); op.SetVariables.Local {
+		f = f.number(11).variables(op.SetVariables.Variables)
+		if op.SetVariables.Local {
 			f = f.number(1)
 		}
 	case *api.Request_Modify:

@@ -33,7 +33,9 @@ type gathering struct {
 }
 
 func (e *Engine) gather(req *api.Request, slots keys.Range, g *gathering) {
-	g.engine, g.body, g.deadline = e, marshal(req), e.Runtime.Now()+gatherPatience
+	g.engine = e
+	g.body = marshal(req)
+	g.deadline = e.Runtime.Now() + gatherPatience
 	e.loop.Post(func() { g.ask(slots) })
 }
 
@@ -42,7 +44,8 @@ func (g *gathering) ask(slots keys.Range) {
 	for first := slots.First; first <= slots.Last; {
 		owner := g.engine.catalog.Map().Owner(first)
 		part := keys.Range{First: first, Last: min(slots.Last, owner.LastSlot)}
-		g.open, first = g.open+1, part.Last+1
+		g.open = g.open + 1
+		first = part.Last + 1
 		g.engine.send(router.Slot(part.First), wire.Call_READ, g.body, g.deadline, func(response *api.Response) { g.answered(part, response) })
 	}
 	g.close()
@@ -53,7 +56,8 @@ func (g *gathering) answered(part keys.Range, response *api.Response) {
 	if response.Code != api.Code_OK {
 		for first := part.First; first <= part.Last; {
 			owner := g.engine.catalog.Map().Owner(first)
-			g.coverage.MissingShards, first = append(g.coverage.MissingShards, owner.Id), owner.LastSlot+1
+			g.coverage.MissingShards = append(g.coverage.MissingShards, owner.Id)
+			first = owner.LastSlot + 1
 		}
 		return
 	}
@@ -63,7 +67,8 @@ func (g *gathering) answered(part keys.Range, response *api.Response) {
 }
 
 func (g *gathering) close() {
-	if g.open--; g.open == 0 {
+	g.open--
+	if g.open == 0 {
 		slices.SortFunc(g.coverage.Position, func(a, b *api.Progress) int { return cmp.Compare(a.FirstSlot, b.FirstSlot) })
 		g.coverage.MissingShards = slices.Compact(slices.Sorted(slices.Values(g.coverage.MissingShards)))
 		g.done()
@@ -80,7 +85,8 @@ func (e *Engine) search(op *api.Search, done func(*api.Response)) {
 		done(refuseEnded(op.Kind))
 		return
 	}
-	slots, share := slotsOf(search.NewFilter(op.Conditions), m.Salt), op.Limit
+	slots := slotsOf(search.NewFilter(op.Conditions), m.Salt)
+	share := op.Limit
 	if slots == allSlots {
 		// Instances are spread evenly, so a shard seldom has more of a page than this.
 		share = min(share, 2*op.Limit/uint32(len(m.Shards))+8)
@@ -95,12 +101,15 @@ func (e *Engine) search(op *api.Search, done func(*api.Response)) {
 func (e *Engine) searchShards(op *api.Search, slots keys.Range, share uint32, done func(*api.Response)) {
 	asked := proto.CloneOf(op)
 	asked.Limit = share
-	all, shortOfShare := &api.Found{Exact: true, Coverage: new(api.Coverage)}, false
+	all := &api.Found{Exact: true, Coverage: new(api.Coverage)}
+	shortOfShare := false
 	e.gather(&api.Request{Op: &api.Request_Search{Search: asked}}, slots, &gathering{
 		coverage: all.Coverage,
 		absorb: func(response *api.Response) *api.Coverage {
-			part, end := response.GetFound(), all.Next
-			if search.MergeFound(op, all, part); all.Next != end {
+			part := response.GetFound()
+			end := all.Next
+			search.MergeFound(op, all, part)
+			if all.Next != end {
 				shortOfShare = all.Next == part.Next && len(part.Items) == int(share)
 			}
 			return part.Coverage

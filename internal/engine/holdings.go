@@ -26,9 +26,11 @@ func (e *Engine) arrange() {
 	e.held = slices.DeleteFunc(m.Groups(), func(p *record.Placement) bool {
 		return !slices.Contains(p.Replicas, e.self) && !slices.ContainsFunc(m.Successors(p.Id), e.holds)
 	})
-	shards, estates := 0, map[uint64]*shardhost.LeaseHandoff{}
+	shards := 0
+	estates := map[uint64]*shardhost.LeaseHandoff{}
 	for _, p := range e.held {
-		if estates[p.Id] = e.estates[p.Id]; estates[p.Id] == nil {
+		estates[p.Id] = e.estates[p.Id]
+		if estates[p.Id] == nil {
 			estates[p.Id] = new(shardhost.LeaseHandoff)
 		}
 		if p == m.Owner(p.FirstSlot) {
@@ -36,7 +38,8 @@ func (e *Engine) arrange() {
 		}
 	}
 	// A node that has just joined will soon have as many as any other.
-	e.estates, shards = estates, max(shards, len(m.Catalog.Replicas))
+	e.estates = estates
+	shards = max(shards, len(m.Catalog.Replicas))
 	wanted := replica.Arrangement{LastGroup: m.LastGroup, ClusterVersion: m.ClusterVersion, CheckpointBytes: e.Sizes.CheckpointBytes / shards}
 	for _, p := range e.held {
 		wanted.Groups = append(wanted.Groups, e.describeGroup(m, p, e.Sizes.InstanceCache/shards))
@@ -49,7 +52,8 @@ func (e *Engine) arrange() {
 func (e *Engine) holds(p *record.Placement) bool { return slices.Contains(p.Replicas, e.self) }
 
 func (e *Engine) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes int) replica.GroupConfig {
-	g, origin := replica.GroupConfig{ID: p.Id, Replicas: p.Replicas, Origin: e.originOf(m, p)}, m.Origin(p.Id)
+	g := replica.GroupConfig{ID: p.Id, Replicas: p.Replicas, Origin: e.originOf(m, p)}
+	origin := m.Origin(p.Id)
 	if move := m.MoveOf(p.Id); move != nil {
 		g.Move = replica.Move{ID: catalog.MoveID(move), Nodes: catalog.NodesOf(move.To...)}
 	}
@@ -60,7 +64,8 @@ func (e *Engine) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes i
 	if origin != nil {
 		g.Origin = replica.Origin{Move: catalog.MoveID(origin), Pending: m.Move(catalog.MoveID(origin)) != nil}
 		g.Origin.Fresh = e.settled.Load() && p.Id > e.lastOldGroup
-		config.Successor, config.Inherits = true, e.estates[origin.From]
+		config.Successor = true
+		config.Inherits = e.estates[origin.From]
 	}
 	if m.HoldsCatalog(p.Id) {
 		g.Open = e.openCatalog

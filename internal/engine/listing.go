@@ -47,7 +47,8 @@ func (e *Engine) searchDefinitions(op *api.Search, done func(*api.Response)) {
 }
 
 func matchingDefinitions(m *catalog.Map, op *api.Search) *api.Found {
-	filter, matches := search.NewFilter(op.Conditions), &api.Found{Exact: true}
+	filter := search.NewFilter(op.Conditions)
+	matches := &api.Found{Exact: true}
 	for key := uint64(1); m.Definition(key) != nil; key++ {
 		d := m.Definition(key).Definition
 		if m.Deleted(key) || filter.Judge(search.OfDefinition(d), ofListing(d, m.Process(d.ProcessId, 0).Definition == d)) == search.Fails {

@@ -63,7 +63,8 @@ func (e *Engine) correctListing() {
 // leader may, since that is in touch with a majority and so is not the one that is cut off.
 func (e *Engine) watch() {
 	e.correctListing()
-	before, m := e.silences, e.catalog.Map()
+	before := e.silences
+	m := e.catalog.Map()
 	e.silences = map[uint64]int{}
 	if e.ReplaceAfter == 0 || !e.leads() {
 		return
@@ -72,7 +73,8 @@ func (e *Engine) watch() {
 		if m.Member(node).Gone || !e.mesh.Suspect(node) {
 			continue
 		}
-		if e.silences[node] = before[node] + 1; time.Duration(e.silences[node])*watchEvery > e.ReplaceAfter {
+		e.silences[node] = before[node] + 1
+		if time.Duration(e.silences[node])*watchEvery > e.ReplaceAfter {
 			e.once(fmt.Sprint("node ", node), func(done func()) {
 				e.Logger.Warn("giving up on a silent node; its replicas will be made again elsewhere", "silent", node)
 				e.tell(&record.CatalogCommand{Gone: node}, done)
@@ -123,10 +125,13 @@ func (e *Engine) Resign(patience time.Duration, done func()) {
 	look = func() {
 		if e.host == nil {
 			done()
-		} else if e.host.Resign(); !e.leadsWithOthers(e.catalog.Map()) || e.Runtime.Now() >= deadline {
-			done()
 		} else {
-			e.loop.After(20*time.Millisecond, look)
+			e.host.Resign()
+			if !e.leadsWithOthers(e.catalog.Map()) || e.Runtime.Now() >= deadline {
+				done()
+			} else {
+				e.loop.After(20*time.Millisecond, look)
+			}
 		}
 	}
 	e.loop.Post(look)

@@ -61,7 +61,8 @@ func bind(cmd *record.Command, m *catalog.Map, want *api.Start, fresh bool) bool
 	if d == nil {
 		return false
 	}
-	cmd.Definitions, cmd.Deleted = []uint64{d.Definition.Key}, m.Deleted(d.Definition.Key)
+	cmd.Definitions = []uint64{d.Definition.Key}
+	cmd.Deleted = m.Deleted(d.Definition.Key)
 	return fresh || !cmd.Deleted
 }
 
@@ -99,8 +100,10 @@ func (p *parked) refuse(refusal *api.Response) {
 }
 
 func (p *parked) end() (*api.Request, func(*api.Response)) {
-	req, done := p.req, p.done
-	p.req, p.done = nil, nil
+	req := p.req
+	done := p.done
+	p.req = nil
+	p.done = nil
 	p.engine.load.Add(-p.weight)
 	return req, done
 }

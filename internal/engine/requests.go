@@ -57,7 +57,8 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 		done(refuseForNow(req.Role() != api.RoleRead, api.Code_UNAVAILABLE, "this node has not joined a cluster yet (try another, or check its --join and --expect)"))
 		return
 	}
-	m, deadline := e.catalog.Map(), e.Runtime.Now()+router.Timeout
+	m := e.catalog.Map()
+	deadline := e.Runtime.Now() + router.Timeout
 	switch op := req.Op.(type) {
 	case *api.Request_ActivateJobs:
 		e.loop.Post(func() { e.dispatcher.Activate(ctx, op.ActivateJobs, done) })
@@ -107,7 +108,8 @@ func (e *Engine) read(req *api.Request, done func(*api.Response)) {
 
 // write takes a request to its group. fresh says that the catalog was asked after the request came.
 func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response)) {
-	m, kind := e.catalog.Map(), wire.Call_WRITE
+	m := e.catalog.Map()
+	kind := wire.Call_WRITE
 	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), BarrierPaths: m.BarrierPaths()}
 	switch op := req.Op.(type) {
 	case *api.Request_Deploy:
@@ -127,7 +129,8 @@ func (e *Engine) write(req *api.Request, fresh bool, deadline time.Duration, don
 			e.park(req, deadline, done)
 			return
 		}
-		kind, cmd.Slot = wire.Call_START, keys.SlotOf(m.Salt, cmp.Or(op.Start.BusinessId, req.RequestId))
+		kind = wire.Call_START
+		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Start.BusinessId, req.RequestId))
 		done = e.unlessRepeat(m, req, cmd, deadline, done)
 	case *api.Request_Migrate:
 		if !bind(cmd, m, wanted(req), fresh) {
@@ -187,7 +190,8 @@ func (e *Engine) ask(to router.Address, kind wire.Call_Kind, body []byte, deadli
 }
 
 func (e *Engine) begin(c *call, to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration) {
-	c.engine, c.weight = e, weigh(len(body))
+	c.engine = e
+	c.weight = weigh(len(body))
 	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Done: c.replied}
 	if load := e.load.Add(c.weight); load > maxLoad || kind == wire.Call_START && load > maxLoadForStarts {
 		c.finish(tooManyRequests(c.isWrite()))

@@ -43,10 +43,12 @@ func (s *shedder) refusal(shard uint64, now time.Duration) string {
 	if state == nil || now >= state.until {
 		return ""
 	}
-	if state.credit += state.share; state.credit < 1 {
+	state.credit += state.share
+	if state.credit < 1 {
 		return state.reason
 	}
-	state.credit, state.share = state.credit-1, min(1, state.share*shareRise)
+	state.credit = state.credit - 1
+	state.share = min(1, state.share*shareRise)
 	return ""
 }
 
@@ -61,7 +63,9 @@ func (s *shedder) refused(shard uint64, reason string, now time.Duration) {
 		s.shards[shard] = state
 	}
 	if now+shedFor-state.until > cutEvery {
-		state.reason, state.until, state.share = reason, now+shedFor, max(minShare, state.share*shareCut)
+		state.reason = reason
+		state.until = now + shedFor
+		state.share = max(minShare, state.share*shareCut)
 		s.until.Store(int64(state.until))
 	}
 }

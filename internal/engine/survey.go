@@ -30,15 +30,19 @@ type surveys struct {
 }
 
 func (e *Engine) survey(done func(*api.Response)) {
-	if e.askAfter = append(e.askAfter, done); e.reports == nil {
+	e.askAfter = append(e.askAfter, done)
+	if e.reports == nil {
 		e.beginSurvey()
 	}
 }
 
 func (e *Engine) beginSurvey() {
 	id := e.rand.Uint64()
-	e.surveyID, e.reports, e.expected = id, map[uint64]*wire.Report{}, 1
-	e.asking, e.askAfter = e.askAfter, nil
+	e.surveyID = id
+	e.reports = map[uint64]*wire.Report{}
+	e.expected = 1
+	e.asking = e.askAfter
+	e.askAfter = nil
 	for _, member := range e.catalog.Map().Members {
 		if member.Id != e.self && !member.Gone && !e.mesh.Suspect(member.Id) {
 			e.expected++
@@ -80,7 +84,8 @@ func (e *Engine) receiveReport(from uint64, report *wire.Report) {
 	if !report.Answer {
 		e.mesh.Send(from, mesh.Report, mesh.Batched, e.report(report.Survey))
 	} else if report.Survey == e.surveyID && e.reports != nil {
-		if e.reports[from] = report; len(e.reports) == e.expected {
+		e.reports[from] = report
+		if len(e.reports) == e.expected {
 			e.endSurvey()
 		}
 	}
@@ -92,20 +97,24 @@ func (e *Engine) endSurvey() {
 	for _, done := range e.asking {
 		done(&api.Response{Result: &api.Response_Cluster{Cluster: cluster}})
 	}
-	if e.reports, e.asking = nil, nil; len(e.askAfter) > 0 {
+	e.reports = nil
+	e.asking = nil
+	if len(e.askAfter) > 0 {
 		e.beginSurvey()
 	}
 }
 
 func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
 	cluster := &api.Cluster{Id: clusterName(m), Self: e.self, ClusterVersion: m.ClusterVersion, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: e.settledIn(m)}
-	leaders, terms := map[uint64]uint64{}, map[uint64]uint64{}
+	leaders := map[uint64]uint64{}
+	terms := map[uint64]uint64{}
 	holders := catalog.NodesOf(m.Groups()...)
 	for _, member := range m.Members {
 		if _, holds := slices.BinarySearch(holders, member.Id); member.Gone && member.Draining && !holds {
 			continue // It has left.
 		}
-		report, state := e.reports[member.Id], "READY"
+		report := e.reports[member.Id]
+		state := "READY"
 		if report == nil {
 			state = "UNREACHABLE"
 		} else if report.Trouble != "" {
@@ -117,7 +126,8 @@ func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
 		})
 		for _, lead := range report.GetLeads() {
 			if lead.Term > terms[lead.Group] {
-				leaders[lead.Group], terms[lead.Group] = member.Id, lead.Term
+				leaders[lead.Group] = member.Id
+				terms[lead.Group] = lead.Term
 			}
 		}
 	}
@@ -127,7 +137,8 @@ func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
 
 func (e *Engine) settledIn(m *catalog.Map) bool {
 	if e.judged != m {
-		e.judged, e.atRest = m, m.Settled()
+		e.judged = m
+		e.atRest = m.Settled()
 	}
 	return e.atRest
 }

@@ -25,7 +25,8 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (c collector) Collect(out chan<- prometheus.Metric) {
-	s, h := scrape{out: out}, health(context.Background(), c.engine)
+	s := scrape{out: out}
+	h := health(context.Background(), c.engine)
 	s.gauge("ready", "Whether every replica on this node is caught up and voting.", oneIf(h.Trouble == ""))
 	s.gauge("log_bytes", "Size of the Raft log on disk.", float64(h.LogBytes))
 	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsync.", float64(h.Syncs))
@@ -96,9 +97,11 @@ func (s scrape) tally(t shard.Tally) {
 	}
 	s.counter("mail_total", "Mail that those shards put in their outboxes.", float64(t.Envelopes))
 
-	fired, buckets := uint64(0), map[float64]uint64{}
+	fired := uint64(0)
+	buckets := map[float64]uint64{}
 	for i, count := range t.Timers {
-		if fired += count; i < len(shard.LatenessBounds) {
+		fired += count
+		if i < len(shard.LatenessBounds) {
 			buckets[float64(shard.LatenessBounds[i])/1000] = fired
 		}
 	}

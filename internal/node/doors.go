@@ -33,10 +33,12 @@ type doors struct {
 
 func (c *Config) listen() (d *doors, err error) {
 	d = new(doors)
-	if d.httpListener, err = serve.Listen(c.Listen, c.MaxConnections); err != nil {
+	d.httpListener, err = serve.Listen(c.Listen, c.MaxConnections)
+	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	if d.grpcListener, err = serve.Listen(c.GRPCListen, c.MaxConnections); err != nil {
+	d.grpcListener, err = serve.Listen(c.GRPCListen, c.MaxConnections)
+	if err != nil {
 		_ = d.httpListener.Close()
 		return nil, fmt.Errorf("--grpc-listen: %w", err)
 	}

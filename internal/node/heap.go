@@ -50,7 +50,8 @@ func (w *heapWarmer) run(ctx context.Context) {
 			return
 		case bytes := <-w.warnings:
 			if time.Since(last) > sameStorm {
-				touched, wanted = 0, heapGoal()
+				touched = 0
+				wanted = heapGoal()
 			}
 			wanted = int(min(int64(wanted+bytes), heapLimit, debug.SetMemoryLimit(-1)))
 		}

@@ -30,7 +30,8 @@ func newInbox() *inbox {
 func (in *inbox) open(e *engine.Engine) { in.engine.Store(e) }
 
 func (in *inbox) receive(frame []byte) {
-	e, size := in.engine.Load(), int64(len(frame))
+	e := in.engine.Load()
+	size := int64(len(frame))
 	if e != nil && in.room.Acquire(in.ctx, size) == nil {
 		e.Receive(frame, func() { in.room.Release(size) })
 	}

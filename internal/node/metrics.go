@@ -72,7 +72,8 @@ type measured struct {
 }
 
 func (m measured) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
-	operation, began := req.Operation(), time.Now()
+	operation := req.Operation()
+	began := time.Now()
 	m.backend.Submit(ctx, req, func(response *api.Response) {
 		m.seconds[operation].Observe(time.Since(began).Seconds())
 		if response.Code != api.Code_OK {

@@ -162,7 +162,8 @@ func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.
 		Self: self, Join: c.Join, Expect: c.Expect,
 		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, FenceAfter: c.FenceAfter, Sizes: engine.DefaultSizes,
 	}
-	config.Sizes.LogSpare, config.Sizes.LogSegment = c.LogSpare, min(config.Sizes.LogSegment, c.LogSpare/4)
+	config.Sizes.LogSpare = c.LogSpare
+	config.Sizes.LogSegment = min(config.Sizes.LogSegment, c.LogSpare/4)
 	_, _ = rand.Read(config.Seed[:]) // It never fails.
 	return config
 }
@@ -181,7 +182,8 @@ func (c *Config) member(peer, rest, rpc string) *record.Member {
 		m.PeerAddress = net.JoinHostPort(m.PeerAddress, port)
 	}
 	host, _, _ := net.SplitHostPort(m.PeerAddress)
-	m.HttpAddress, m.GrpcAddress = reachable(rest, host), reachable(rpc, host)
+	m.HttpAddress = reachable(rest, host)
+	m.GrpcAddress = reachable(rpc, host)
 	return m
 }
 

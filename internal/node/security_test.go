@@ -53,7 +53,8 @@ type guardedNode struct {
 }
 
 func startGuarded(t *testing.T) *guardedNode {
-	dir, provider := t.TempDir(), authtest.Start(t, time.Hour)
+	dir := t.TempDir()
+	provider := authtest.Start(t, time.Hour)
 	authority, err := certs.OpenAuthority(dir)
 	require.NoError(t, err)
 	require.NoError(t, authority.Issue(dir, []string{"127.0.0.1"}, time.Hour))
@@ -64,7 +65,8 @@ func startGuarded(t *testing.T) *guardedNode {
 	c := loopback(t)
 	c.Certs = dir
 	c.Auth = auth.Config{Tokens: filepath.Join(dir, "tokens"), Issuer: provider.URL, Audience: authtest.Audience, RolesClaim: "roles"}
-	opened, ended := make(chan *doors), make(chan error, 1)
+	opened := make(chan *doors)
+	ended := make(chan error, 1)
 	go func() { ended <- run(t.Context(), c, func(d *doors) { opened <- d }) }()
 	select {
 	case n.doors = <-opened:
@@ -202,7 +204,8 @@ func TestOffLoopbackANodeNeedsCredentialsOrLeave(t *testing.T) {
 			{}: false, {Auth: tokens}: false, {Certs: "certs"}: forPeers, {PublicCerts: "certs", Auth: tokens}: !forPeers,
 			{Certs: "certs", Auth: tokens}: true, {Insecure: true}: true,
 		} {
-			c.Security, c.MaxConnections = security, 1
+			c.MaxConnections = 1
+			c.Security = security
 			require.Equal(t, allowed, c.check() == nil, "%+v", c)
 		}
 	}

@@ -19,7 +19,9 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	}
 	switch e.kind {
 	case instanceStarted:
-		inst.DefinitionKey, inst.BusinessID, inst.StartedAt = e.number, e.text, now
+		inst.DefinitionKey = e.number
+		inst.BusinessID = e.text
+		inst.StartedAt = now
 		if e.element.Kind == bpmn.Root { // It has start instructions.
 			inst.put(&inst.root, e.destination, e.variables)
 		} else {
@@ -169,7 +171,8 @@ func (inst *Instance) applyArrival(e *event) bool {
 func (inst *Instance) applyActivation(scope *token, e *event) *token {
 	t := inst.addToken(inst.Version, e.element, scope)
 	if e.key != 0 {
-		t.key, inst.lastKey = e.key, e.key
+		t.key = e.key
+		inst.lastKey = e.key
 		inst.index(t)
 	}
 	return t
@@ -178,7 +181,8 @@ func (inst *Instance) applyActivation(scope *token, e *event) *token {
 // applyCompletion takes the outgoing flows. They follow from the model, so the
 // journal holds only what a gateway chose.
 func (inst *Instance) applyCompletion(t *token, e *event) bool {
-	scope, flows := t.parent, t.element.Outgoing
+	scope := t.parent
+	flows := t.element.Outgoing
 	switch choice := e.number; {
 	case choice > uint64(len(flows)):
 		return false
@@ -229,7 +233,8 @@ func (inst *Instance) applyCatch(t *token, catch *bpmn.Element, to destination, 
 	switch {
 	case catch.Kind == bpmn.StartEvent:
 		// The event before this one activated its subprocess.
-		if scope = t.newestChild; scope == nil || scope.element != catch.Scope {
+		scope = t.newestChild
+		if scope == nil || scope.element != catch.Scope {
 			return false
 		}
 		if !catch.NonInterrupting {
@@ -255,7 +260,8 @@ func (inst *Instance) applyMessage(e *event) bool {
 	case e.element.Kind == bpmn.Root:
 		inst.addLetter(e.name, letter{inst.Version, e.variables})
 	case inst.startedBy(e):
-		inst.StartMessage, inst.StartCorrelationKey = e.name, e.correlationKey
+		inst.StartMessage = e.name
+		inst.StartCorrelationKey = e.correlationKey
 		inst.put(inst.newestToken(), e.destination, e.variables)
 	default:
 		return inst.applyTrigger(e, e.variables)
@@ -291,7 +297,8 @@ func (inst *Instance) applyToJob(t *token, e *event, now int64) bool {
 
 func (inst *Instance) offerJob(t *token, e *event, now int64) {
 	w := inst.openWait(t, JobWait, e, now)
-	w.Name, w.JobKey = t.job.kind, t.job.key
+	w.Name = t.job.kind
+	w.JobKey = t.job.key
 }
 
 // withdrawJob closes the job's wait or its back-off, and leaves the boundary
@@ -325,7 +332,8 @@ func (inst *Instance) takeKeys(t *token, e *event) {
 
 func (inst *Instance) takeOwnKey(t *token, e *event) {
 	if e.tokenKey != 0 {
-		t.key, inst.lastKey = e.tokenKey, e.tokenKey
+		t.key = e.tokenKey
+		inst.lastKey = e.tokenKey
 		inst.index(t)
 	}
 }

@@ -61,7 +61,8 @@ func (p *taskParts) text(what string, text bpmn.Text) string {
 func (p *taskParts) names(what string, text bpmn.Text) (names []string) {
 	if text.Expression == nil {
 		for name := range strings.SplitSeq(text.Static, ",") {
-			if name = strings.TrimSpace(name); name != "" {
+			name = strings.TrimSpace(name)
+			if name != "" {
 				names = append(names, name)
 			}
 		}
@@ -70,7 +71,8 @@ func (p *taskParts) names(what string, text bpmn.Text) (names []string) {
 	value := p.value(text)
 	list, ok := value.(feel.List)
 	for _, item := range list {
-		names, ok = append(names, textOf(item)), ok && textOf(item) != ""
+		names = append(names, textOf(item))
+		ok = ok && textOf(item) != ""
 	}
 	if value != nil && !ok {
 		p.refuse(what, text, value, "a list of strings")

@@ -34,7 +34,8 @@ type strait struct {
 
 // noteStrait is called before an arrival is taken.
 func (r *Runner) noteStrait() {
-	inst, root := r.inst, &r.inst.root
+	inst := r.inst
+	root := &r.inst.root
 	alone := root.children == 1 && root.arrivals == 1 && len(inst.waits) == 0 && len(inst.inbox) == 0
 	plain := !root.interrupted && root.incident == nil && len(root.undo) == 0 && len(inst.migrations) == 0
 	if alone && plain && inst.Version >= minBookmarked {
@@ -45,7 +46,8 @@ func (r *Runner) noteStrait() {
 // AppendBookmark appends a bookmark into the latest step, given the whole journal and where
 // that step begins. If the step has no place for one, earlier bookmarks stay good.
 func (inst *Instance) AppendBookmark(dst, journal []byte, stepAt int) (_ []byte, ok bool) {
-	s, variables := inst.strait, &inst.root.variables
+	s := inst.strait
+	variables := &inst.root.variables
 	inst.strait = strait{}
 	if s.flow == nil || variables.index != nil {
 		return dst, false
@@ -56,7 +58,8 @@ func (inst *Instance) AppendBookmark(dst, journal []byte, stepAt int) (_ []byte,
 		if gap < 0 {
 			return dst, false // It was held back, and written after a later one.
 		}
-		b, journal = appendNumbers(b, uint64(gap), uint64(len(doc))), journal[gap+len(doc):]
+		b = appendNumbers(b, uint64(gap), uint64(len(doc)))
+		journal = journal[gap+len(doc):]
 	}
 	return b, true
 }
@@ -69,12 +72,16 @@ func (inst *Instance) Resume(journal, bookmark []byte) error {
 	if err := inst.ReplayUntil(journal, originEvents); err != nil {
 		return err
 	}
-	inst.execution, inst.root = execution{spare: inst.spare}, token{variables: store{layers: inst.room.layers}}
+	inst.execution = execution{spare: inst.spare}
+	inst.root = token{variables: store{layers: inst.room.layers}}
 	inst.init(inst.Key, inst.Model)
 
-	b, documents := reader{data: bookmark}, reader{data: journal}
-	inst.Version, inst.lastKey = b.uint(), b.uint()^inst.Key
-	flow, c := b.below(len(inst.Model.Flows)), inst.cursor(journal, inst.Version+1)
+	b := reader{data: bookmark}
+	documents := reader{data: journal}
+	inst.Version = b.uint()
+	inst.lastKey = b.uint() ^ inst.Key
+	flow := b.below(len(inst.Model.Flows))
+	c := inst.cursor(journal, inst.Version+1)
 	c.journal.at = b.below(len(journal))
 	sound := c.step.read(&c.journal, inst.Key)
 	c.step.events.at = b.below(len(c.step.events.data))

@@ -27,7 +27,8 @@ func (r *Runner) stageWaits(t *token, catches []*bpmn.Element) (f *failure) {
 		case bpmn.Signal:
 			f = r.awaitSignal(e, trigger)
 		case bpmn.Cycle:
-			if f = r.awaitCycle(e, trigger, r.now); e.dueAt == 0 {
+			f = r.awaitCycle(e, trigger, r.now)
+			if e.dueAt == 0 {
 				r.staged = r.staged[:len(r.staged)-1]
 			}
 		default:

@@ -43,7 +43,8 @@ func (l undoList) next() *bpmn.Element { return l[len(l)-1].activity.Undo }
 
 func (l *undoList) dropNext() {
 	last := len(*l) - 1
-	if (*l)[last].count--; (*l)[last].count <= 0 {
+	(*l)[last].count--
+	if (*l)[last].count <= 0 {
 		*l = (*l)[:last]
 	}
 }

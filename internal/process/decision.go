@@ -28,7 +28,8 @@ func (w *Wait) Binding() bpmn.Binding { return w.element.Decision.Binding }
 // has this key. A nil decision says that there is no such version.
 func (r *Runner) Decide(inst *Instance, c Cause, waitID, key uint64, decision *dmn.Decision) []byte {
 	w := inst.Wait(waitID)
-	t, id := w.token, w.Name
+	t := w.token
+	id := w.Name
 	r.begin(inst, &c)
 	if result, f := r.decide(t, id, decision); f != nil {
 		r.emitAbout(t, &event{kind: decisionFailed, key: key, name: id})

@@ -109,7 +109,8 @@ func (inst *Instance) Describe() *api.Instance {
 		case w.Kind == UserTaskWait:
 			shown.Key = w.token.key
 		case w.element == w.token.element:
-			shown.Key, shown.Retries = w.token.job.key, w.token.job.retries
+			shown.Key = w.token.job.key
+			shown.Retries = w.token.job.retries
 		}
 		described.Waits = append(described.Waits, shown)
 	}
@@ -130,7 +131,8 @@ func (inst *Instance) countElements() (counts []*api.ElementCount) {
 		count := byID[t.element.ID]
 		if count == nil {
 			count = &api.ElementCount{ElementId: t.element.ID}
-			byID[t.element.ID], counts = count, append(counts, count)
+			byID[t.element.ID] = count
+			counts = append(counts, count)
 		}
 		count.Active++
 		count.Incidents += bit(t.incident != nil)

@@ -36,7 +36,10 @@ type reader struct {
 	failed bool
 }
 
-func (r *reader) fail() { r.at, r.failed = len(r.data), true }
+func (r *reader) fail() {
+	r.at = len(r.data)
+	r.failed = true
+}
 
 func (r *reader) more() bool { return r.at < len(r.data) }
 

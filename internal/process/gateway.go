@@ -58,7 +58,8 @@ func (t *token) addJoined(flow, count int) {
 		t.joined = map[int]int{}
 	}
 	t.children += count
-	if t.joined[flow] += count; t.joined[flow] == 0 {
+	t.joined[flow] += count
+	if t.joined[flow] == 0 {
 		delete(t.joined, flow)
 	}
 }

@@ -102,7 +102,8 @@ type harness struct {
 func newHarness(t testing.TB, model *bpmn.Process) *harness {
 	h := &harness{t: t, model: model, now: epoch, businessID: "parcel-1", open: map[uint64]Wait{}, passedDown: map[uint64]string{}}
 	h.reader = journalReader{variables: map[string]json.RawMessage{}, inbox: map[string][][]byte{}}
-	h.runner, h.replayed = NewRunner(h), h.blank()
+	h.runner = NewRunner(h)
+	h.replayed = h.blank()
 	return h
 }
 
@@ -259,7 +260,8 @@ func counts(inst *Instance) []any {
 }
 
 func (h *harness) checkState() {
-	snapshot, described := h.live.Snapshot(), h.live.Describe()
+	snapshot := h.live.Snapshot()
+	described := h.live.Describe()
 	if h.mayResume() {
 		require.Equal(h.t, snapshot, h.bookmarked().Snapshot(), "resumed from a bookmark")
 	}
@@ -284,7 +286,8 @@ func (h *harness) checkState() {
 
 // checkTree looks for a token that nothing will ever move, and for counts that have drifted.
 func (h *harness) checkTree(t *token) {
-	inst, inside := h.live, t.arrivals
+	inst := h.live
+	inside := t.arrivals
 	for child := t.newestChild; child != nil; child = child.older {
 		h.checkTree(child)
 		inside++
@@ -324,7 +327,8 @@ func (j *journalReader) read(e *api.Event) {
 	case e.Type == "MESSAGE_RECEIVED" && e.ElementId == "":
 		j.inbox[e.Name] = append(j.inbox[e.Name], doc)
 	case e.Type == "MESSAGE_CONSUMED":
-		doc, j.inbox[e.Name] = j.inbox[e.Name][0], j.inbox[e.Name][1:]
+		doc = j.inbox[e.Name][0]
+		j.inbox[e.Name] = j.inbox[e.Name][1:]
 	}
 	if !e.Local {
 		j.merge(doc)

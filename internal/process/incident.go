@@ -71,7 +71,8 @@ func (inst *Instance) setIncident(t *token, next *incident) {
 		inst.incidents--
 		inst.incidentBytes -= len(t.incident.message)
 	}
-	if t.incident = next; next != nil {
+	t.incident = next
+	if next != nil {
 		inst.incidents++
 		inst.incidentBytes += len(next.message)
 	}

@@ -81,11 +81,13 @@ func (r *Runner) mayJoin(scope *token, gateway *bpmn.Element) bool {
 // upstreamOf returns the elements from which some flows into one gateway can be
 // reached without passing that gateway.
 func upstreamOf(flows []*bpmn.Flow) map[*bpmn.Element]bool {
-	gateway, found := flows[0].Target, map[*bpmn.Element]bool{}
+	gateway := flows[0].Target
+	found := map[*bpmn.Element]bool{}
 	var todo []*bpmn.Element
 	reach := func(e *bpmn.Element) {
 		if e != nil && e != gateway && !found[e] {
-			found[e], todo = true, append(todo, e)
+			found[e] = true
+			todo = append(todo, e)
 		}
 	}
 	for _, flow := range flows {

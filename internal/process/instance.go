@@ -118,9 +118,14 @@ func (inst *Instance) Reset(key uint64, model *bpmn.Process) {
 }
 
 func (inst *Instance) init(key uint64, model *bpmn.Process) {
-	inst.Key, inst.Model, inst.lastKey = key, model, key
-	inst.root.key, inst.root.element = key, model.Elements[0]
-	inst.tokens, inst.waits, inst.arrivals = inst.first.tokens[:0], inst.first.waits[:0], inst.first.arrivals[:0]
+	inst.Key = key
+	inst.Model = model
+	inst.lastKey = key
+	inst.root.key = key
+	inst.root.element = model.Elements[0]
+	inst.tokens = inst.first.tokens[:0]
+	inst.waits = inst.first.waits[:0]
+	inst.arrivals = inst.first.arrivals[:0]
 }
 
 // Size estimates the instance's memory in bytes. Equal states can differ in it,
@@ -143,7 +148,8 @@ func (inst *Instance) end(state api.State, now int64) {
 	for len(inst.waits) > 0 {
 		inst.closeWait(inst.waits[len(inst.waits)-1])
 	}
-	inst.State, inst.EndedAt = state, now
+	inst.State = state
+	inst.EndedAt = now
 	inst.execution = execution{}
 	inst.root = token{key: inst.Key, element: inst.root.element, variables: inst.root.variables}
 }

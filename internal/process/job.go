@@ -127,7 +127,8 @@ func (r *Runner) ThrowError(inst *Instance, c Cause, req *api.ThrowError) ([]byt
 		return nil, refusal
 	}
 	r.begin(inst, &c)
-	code, message := clip(req.ErrorCode, api.MaxName), clip(req.ErrorMessage, maxErrorMessage)
+	code := clip(req.ErrorCode, api.MaxName)
+	message := clip(req.ErrorMessage, maxErrorMessage)
 	th := thrown{bpmn.Error, code, req.Variables}
 	catcher := t.catcher(th)
 	if catcher != nil {

@@ -68,7 +68,9 @@ func sealStep(b []byte) []byte {
 func (s *step) read(journal *reader, instanceKey uint64) bool {
 	r := reader{data: journal.bytes()}
 	format := r.uint()
-	s.time, s.requestID, s.receipt = int64(r.uint()), r.bytes(), Receipt{}
+	s.time = int64(r.uint())
+	s.requestID = r.bytes()
+	s.receipt = Receipt{}
 	if format&1 != 0 {
 		s.receipt.Target = r.uint() ^ instanceKey
 		if b := r.take(8); b != nil {
@@ -97,7 +99,8 @@ func (c *cursor) advance() error {
 		return c.corrupt()
 	}
 	c.at.time = c.step.time
-	if c.event.read(&c.step.events, c.model, c.at); c.step.events.failed {
+	c.event.read(&c.step.events, c.model, c.at)
+	if c.step.events.failed {
 		return c.corrupt()
 	}
 	if c.event.kind == instanceMigrated {

@@ -80,7 +80,8 @@ func (r *Runner) SetVariables(inst *Instance, c Cause, req *api.SetVariables) ([
 	}
 	e := event{kind: variablesUpdated, variables: req.Variables, destination: nowhere}
 	if len(writes) == 1 && (writes[0].scope == t || writes[0].scope == &inst.root) {
-		e.destination, writes = writes[0].destination(), nil
+		e.destination = writes[0].destination()
+		writes = nil
 	}
 	r.emitAbout(t, &e)
 	r.write(writes)

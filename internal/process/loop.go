@@ -136,7 +136,8 @@ func (inst *Instance) applyLoopStart(t *token, doc []byte) bool {
 
 // beginItem gives an instance of the activity its local variables.
 func (inst *Instance) beginItem(t *token) {
-	l, model := t.parent.loop, t.parent.element.Loop
+	l := t.parent.loop
+	model := t.parent.element.Loop
 	item, rest := variables.CutItem(l.items)
 	inst.kept -= len(l.items) - len(rest)
 	l.items = rest
@@ -160,14 +161,17 @@ func (inst *Instance) beginItem(t *token) {
 // leaveItem is leave for an instance of a multi-instance activity. The expressions
 // see the writes, which are not made until nothing can fail.
 func (r *Runner) leaveItem(t *token, writes []write) (f *failure) {
-	body, model := t.parent, t.parent.element.Loop
+	body := t.parent
+	model := t.parent.element.Loop
 	var result, doc []byte
 	if model.Result != nil {
-		if result, f = r.evaluatePath(model.Result, model.ResultPath); f != nil {
+		result, f = r.evaluatePath(model.Result, model.ResultPath)
+		if f != nil {
 			return f
 		}
 		// Checked at the depth that it will have, since the collection could not be mended.
-		if _, f = document(model.Results, fmt.Appendf(nil, "[%s]", result)); f != nil {
+		_, f = document(model.Results, fmt.Appendf(nil, "[%s]", result))
+		if f != nil {
 			return f
 		}
 		if growth := len(result) - t.keeps(); growth > 0 && !r.inst.hasRoom(growth) {
@@ -199,7 +203,8 @@ func (r *Runner) loopIsDone(t *token, result []byte) (bool, *failure) {
 	if body.element.Loop.Until == nil {
 		return false, nil
 	}
-	l, active := body.loop, body.children-body.arrivals
+	l := body.loop
+	active := body.children - body.arrivals
 	r.scope.result = result
 	r.scope.mapped.set(fmt.Appendf(nil,
 		`{"numberOfInstances":%d,"numberOfActiveInstances":%d,"numberOfCompletedInstances":%d,"numberOfTerminatedInstances":%d}`,
@@ -229,7 +234,9 @@ func (inst *Instance) collect(l *loop, item int, result []byte) {
 		l.results = append(l.results, nil)
 	}
 	growth := len(result) - len(l.results[item-1])
-	l.results[item-1], l.resultBytes, inst.kept = result, l.resultBytes+growth, inst.kept+growth
+	l.results[item-1] = result
+	l.resultBytes = l.resultBytes + growth
+	inst.kept = inst.kept + growth
 }
 
 func (inst *Instance) applyLoopCut(t *token) bool {

@@ -37,7 +37,8 @@ func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 	if t.element == r.loan.catch {
 		r.scope.lent.set(r.loan.doc)
 	}
-	from, doc := t.parent, t.held
+	from := t.parent
+	doc := t.held
 	var f *failure
 	switch {
 	case len(t.element.Outputs) > 0:
@@ -70,7 +71,8 @@ func (r *Runner) mapVariables(mappings []bpmn.Mapping, into *token) ([]byte, *fa
 		if f != nil {
 			return nil, &failure{ioMappingError, f.message}
 		}
-		if mapped.set(doc); mapped.bound > api.MaxInstanceVariables {
+		mapped.set(doc)
+		if mapped.bound > api.MaxInstanceVariables {
 			return nil, noRoom()
 		}
 	}
@@ -81,8 +83,11 @@ func (r *Runner) mapVariable(m bpmn.Mapping, into *token) (doc []byte, f *failur
 	var value []byte
 	if m.Source.Expression == nil {
 		value = variables.AppendString(nil, []byte(m.Source.Static))
-	} else if value, f = r.evaluateJSON(m.Source.Expression); f != nil {
-		return nil, f
+	} else {
+		value, f = r.evaluateJSON(m.Source.Expression)
+		if f != nil {
+			return nil, f
+		}
 	}
 	name := m.Target[0]
 	if len(m.Target) > 1 {

@@ -20,7 +20,8 @@ func (m *Message) received() event {
 
 func (r *Runner) awaitMessage(e *event, trigger *bpmn.Trigger) (f *failure) {
 	e.kind = messageWaitOpened
-	if e.name, f = r.evaluateName("message name", trigger.Name); f == nil {
+	e.name, f = r.evaluateName("message name", trigger.Name)
+	if f == nil {
 		e.correlationKey, f = r.evaluateKey(trigger.CorrelationKey)
 	}
 	return f
@@ -88,7 +89,8 @@ func (r *Runner) takeMail() {
 		if r.inst.tooFullFor(w.element) {
 			r.mailNeedsRoom = true
 		} else if taker == nil || letters[0].version < oldest.version {
-			taker, oldest = w, letters[0]
+			taker = w
+			oldest = letters[0]
 		}
 	}
 	if taker != nil {
@@ -122,8 +124,10 @@ func (inst *Instance) takeLetter(name string) (variables []byte, ok bool) {
 	if len(letters) == 0 {
 		return nil, false
 	}
-	variables, letters[0] = letters[0].variables, letter{}
-	if inst.inbox[name] = letters[1:]; len(letters) == 1 {
+	variables = letters[0].variables
+	letters[0] = letter{}
+	inst.inbox[name] = letters[1:]
+	if len(letters) == 1 {
 		delete(inst.inbox, name)
 	}
 	inst.kept -= letterSize(name, variables)

@@ -118,7 +118,8 @@ func (inst *Instance) applyMigration(e *event) bool {
 	}
 	for _, w := range inst.waits {
 		inst.course.count(w, -1)
-		if w.element = p.element(w.element); w.element == nil {
+		w.element = p.element(w.element)
+		if w.element == nil {
 			return false
 		}
 		inst.course.count(w, 1)
@@ -127,7 +128,8 @@ func (inst *Instance) applyMigration(e *event) bool {
 		return false
 	}
 	inst.migrations = append(inst.migrations, migration{inst.Version, inst.DefinitionKey})
-	inst.Model, inst.DefinitionKey = p.to, e.key
+	inst.Model = p.to
+	inst.DefinitionKey = e.key
 	return true
 }
 
@@ -136,8 +138,11 @@ func (p *plan) move(t *token) bool {
 	if target == nil || target.Kind != t.element.Kind {
 		return false
 	}
-	joined, undo := t.joined, t.undo
-	t.element, t.joined, t.undo = target, nil, nil
+	joined := t.joined
+	undo := t.undo
+	t.element = target
+	t.joined = nil
+	t.undo = nil
 	for index, count := range joined {
 		flow := p.flow(p.from.Flows[index])
 		if flow == nil {

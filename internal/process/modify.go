@@ -126,7 +126,8 @@ func (r *Runner) placeAll(activations []*api.Activation) (placed []uint64, refus
 		if r.work > maxChangeWork {
 			return nil, tooManyActivations()
 		}
-		if refusal = r.place(a); refusal != nil {
+		refusal = r.place(a)
+		if refusal != nil {
 			refusal.Detail = fmt.Sprintf("%q cannot be activated: %s", a.ElementId, refusal.Detail)
 			return nil, refusal
 		}
@@ -159,7 +160,8 @@ func (r *Runner) place(a *api.Activation) *Refusal {
 			return refuse(api.Code_INVALID_STATE, "the instance has %d active elements and waits: terminate some first", maxLoad)
 		}
 		t = r.activate(t, towards(element, t.element))
-		if refusal = r.setScoped(t, a.Variables); refusal != nil || t.element == element {
+		refusal = r.setScoped(t, a.Variables)
+		if refusal != nil || t.element == element {
 			break
 		}
 		refusal = r.subscribe(t, t.element.Catches)
@@ -201,7 +203,8 @@ func (inst *Instance) ancestor(e *bpmn.Element, key uint64) (*token, *Refusal) {
 	}
 	scope := &inst.root
 	for scope.element != e.Scope {
-		next, found := towards(e, scope.element), []*token(nil)
+		next := towards(e, scope.element)
+		found := []*token(nil)
 		for t := scope.newestChild; t != nil && len(found) < 2; t = t.older {
 			if t.element == next {
 				found = append(found, t)
@@ -251,8 +254,11 @@ func (r *Runner) setScoped(t *token, variables []*api.ScopedVariables) *Refusal 
 func (inst *Instance) terminations(instructions []*api.Termination) (doomed []uint64, refusal *Refusal) {
 	elements := map[*bpmn.Element]bool{}
 	for _, instruction := range instructions {
-		key, id := instruction.ElementInstanceKey, instruction.ElementId
-		switch e, t := inst.Model.Element(id), inst.named(key); {
+		key := instruction.ElementInstanceKey
+		id := instruction.ElementId
+		e := inst.Model.Element(id)
+		t := inst.named(key)
+		switch {
 		case e != nil:
 			elements[e] = true
 		case id != "":
@@ -284,7 +290,8 @@ func (r *Runner) terminateAll(doomed, placed []uint64) *Refusal {
 		for t != nil && t != &inst.root {
 			scope := t.parent
 			r.terminate(t)
-			if t = scope; scope.children > 0 {
+			t = scope
+			if scope.children > 0 {
 				scopes = append(scopes, scope.id)
 				break
 			}

@@ -29,7 +29,9 @@ func newPlan(from, to *bpmn.Process) *plan {
 
 func (p *plan) add(sourceID, targetID string) {
 	p.ids[sourceID] = targetID
-	if source, target := p.from.Element(sourceID), p.to.Element(targetID); compensates(source) && compensates(target) {
+	source := p.from.Element(sourceID)
+	target := p.to.Element(targetID)
+	if compensates(source) && compensates(target) {
 		p.undoes[source.AttachedTo] = target.AttachedTo
 	}
 }
@@ -52,7 +54,8 @@ func (p *plan) element(e *bpmn.Element) *bpmn.Element {
 
 // flow returns what a flow into a gateway becomes, or nil. It need not be mapped if it keeps its id.
 func (p *plan) flow(f *bpmn.Flow) *bpmn.Flow {
-	gateway, id := p.element(f.Target), cmp.Or(p.ids[f.ID], f.ID)
+	gateway := p.element(f.Target)
+	id := cmp.Or(p.ids[f.ID], f.ID)
 	if gateway == nil {
 		return nil
 	}
@@ -113,7 +116,8 @@ func (inst *Instance) plan(req *api.Migrate) (*plan, *Refusal) {
 }
 
 func (p *plan) read(mappings []*api.ElementMapping) *Refusal {
-	sources, targets := idsOf(p.from), idsOf(p.to)
+	sources := idsOf(p.from)
+	targets := idsOf(p.to)
 	for _, m := range mappings {
 		switch {
 		case p.ids[m.SourceId] != "":
@@ -141,7 +145,8 @@ func idsOf(model *bpmn.Process) map[string]bool {
 }
 
 func (p *plan) checkToken(t *token) *Refusal {
-	e, target := t.element, p.element(t.element)
+	e := t.element
+	target := p.element(t.element)
 	switch {
 	case e.Kind == bpmn.Root:
 		return nil
@@ -175,7 +180,8 @@ func (p *plan) checkJoins(scope *token) *Refusal {
 	taken := map[*bpmn.Flow]bool{}
 	for _, index := range slices.Sorted(maps.Keys(scope.joined)) {
 		source := p.from.Flows[index]
-		flow, gateway := p.flow(source), source.Target.ID
+		flow := p.flow(source)
+		gateway := source.Target.ID
 		switch {
 		case p.element(source.Target) == nil:
 			return cannotMigrate("a token waits at the gateway %q, which has no mapping: add one", gateway)
@@ -185,7 +191,8 @@ func (p *plan) checkJoins(scope *token) *Refusal {
 			return cannotMigrate("the gateway %q must be mapped to one of its type in the same scope", gateway)
 		}
 		// With a token on every flow, no further one would come to open it.
-		if taken[flow] = true; !slices.ContainsFunc(flow.Target.Incoming, func(f *bpmn.Flow) bool { return !taken[f] }) {
+		taken[flow] = true
+		if !slices.ContainsFunc(flow.Target.Incoming, func(f *bpmn.Flow) bool { return !taken[f] }) {
 			return cannotMigrate("the gateway %q would have nothing left to wait for: choose one with another incoming flow", flow.Target.ID)
 		}
 	}
@@ -194,7 +201,8 @@ func (p *plan) checkJoins(scope *token) *Refusal {
 
 // carry returns the targets of those events of an active element that are mapped.
 func (p *plan) carry(e *bpmn.Element) (map[*bpmn.Element]bool, *Refusal) {
-	carried, owner := map[*bpmn.Element]bool{}, p.element(e)
+	carried := map[*bpmn.Element]bool{}
+	owner := p.element(e)
 	for _, catch := range e.Catches {
 		switch target := p.element(catch); {
 		case target == nil:

@@ -68,7 +68,8 @@ func (d dice) migration(h *harness) *api.Migrate {
 }
 
 func (d dice) input(h *harness) input {
-	inst, doc := h.live, d.document()
+	inst := h.live
+	doc := d.document()
 	job := d.key(inst, 1)
 	switch n := d.IntN(200); {
 	case n < 90 && len(inst.waits) > 0:

@@ -110,16 +110,22 @@ func (r *Runner) Work() int { return r.earlierWork + r.work }
 
 func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.earlierWork += r.work
-	r.inst, r.now, r.work, r.mailDue = inst, c.Time, 0, inst.paused()
+	r.inst = inst
+	r.now = c.Time
+	r.work = 0
+	r.mailDue = inst.paused()
 	r.mailNeedsRoom = inst.overfull()
-	r.step, r.brief = beginStep(r.step, inst.Key, c), c.Brief
-	r.closings.before, inst.closings = inst.Version, &r.closings
+	r.step = beginStep(r.step, inst.Key, c)
+	r.brief = c.Brief
+	r.closings.before = inst.Version
+	inst.closings = &r.closings
 	inst.strait = strait{}
 	clear(r.passedDown)
 }
 
 func (r *Runner) emit(e *event) {
-	inst, before := r.inst, len(r.step)
+	inst := r.inst
+	before := len(r.step)
 	r.step = e.append(r.step, position{inst.Key, inst.Version + 1, r.now})
 	r.work += eventWork + (len(r.step)-before)/bytesPerWork
 	r.tally[e.kind]++
@@ -130,7 +136,8 @@ func (r *Runner) emit(e *event) {
 
 // emitAbout emits an event about a token's own element.
 func (r *Runner) emitAbout(t *token, e *event) {
-	e.element, e.subject = t.element, t.id
+	e.element = t.element
+	e.subject = t.id
 	r.emit(e)
 }
 
@@ -146,7 +153,8 @@ func (r *Runner) finish() []byte {
 func (r *Runner) run() {
 	inst := r.inst
 	forgiven := min(r.work, requestWork)
-	r.earlierWork, r.work = r.earlierWork+forgiven, r.work-forgiven
+	r.earlierWork = r.earlierWork + forgiven
+	r.work = r.work - forgiven
 	for len(inst.arrivals) > 0 || r.mailDue || r.mailNeedsRoom && !inst.overfull() {
 		switch {
 		case r.work >= stepWork || r.brief:
@@ -174,8 +182,10 @@ func (r *Runner) pause() {
 func (inst *Instance) paused() bool { return inst.pause != nil }
 
 func (r *Runner) reportWaits() {
-	inst, closed := r.inst, r.closings.waits
-	inst.closings, r.closings.waits = nil, closed[:0]
+	inst := r.inst
+	closed := r.closings.waits
+	inst.closings = nil
+	r.closings.waits = closed[:0]
 	slices.SortFunc(closed, func(a, b *Wait) int { return cmp.Compare(a.ID, b.ID) })
 	for _, w := range closed {
 		r.host.WaitClosed(inst, w)

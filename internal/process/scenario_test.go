@@ -96,7 +96,8 @@ func (s *scenario) step(doc []byte) ([]*api.Event, *Refusal) {
 	}
 	targets := s.targets
 	s.harness = newHarness(s.t, s.model)
-	if s.targets = targets; s.d.HasArg("anonymous") {
+	s.targets = targets
+	if s.d.HasArg("anonymous") {
 		s.businessID = ""
 	}
 	if s.d.HasArg("depth") {
@@ -117,7 +118,8 @@ func (s *scenario) step(doc []byte) ([]*api.Event, *Refusal) {
 }
 
 func (s *scenario) input(doc []byte) input {
-	job, retries := arg[uint64](s, "job"), int32(arg[int](s, "retries"))
+	job := arg[uint64](s, "job")
+	retries := int32(arg[int](s, "retries"))
 	switch s.d.Cmd {
 	case "trigger":
 		waits := s.waitsAt()
@@ -140,7 +142,8 @@ func (s *scenario) input(doc []byte) input {
 	case "amend":
 		return request((*Runner).UpdateUserTask, s.amendment())
 	case "rethrow":
-		waitID, thrown := s.waitsAt()[0].ID, Thrown{Escalation: s.d.HasArg("escalation"), Code: arg[string](s, "error"), Variables: doc}
+		waitID := s.waitsAt()[0].ID
+		thrown := Thrown{Escalation: s.d.HasArg("escalation"), Code: arg[string](s, "error"), Variables: doc}
 		return func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
 			return inst, r.CatchFromChild(inst, c, waitID, thrown), nil
 		}
@@ -166,7 +169,8 @@ func (s *scenario) waitsAt() []*Wait {
 
 func (s *scenario) amendment() *api.UpdateUserTask {
 	u := api.UpdateUserTask{UserTaskKey: arg[uint64](s, "task")}
-	due, priority := arg[string](s, "due"), int32(arg[int](s, "priority"))
+	due := arg[string](s, "due")
+	priority := int32(arg[int](s, "priority"))
 	if s.d.HasArg("groups") {
 		u.CandidateGroups = &api.Names{Names: arg[[]string](s, "groups")}
 	}

@@ -91,7 +91,8 @@ func (r *Runner) spread(scope *token, doc []byte) []write {
 			}
 		}
 		if local != nil {
-			r.writes, doc = append(r.writes, write{scope, local}), rest
+			r.writes = append(r.writes, write{scope, local})
+			doc = rest
 		}
 	}
 	if len(doc) > 0 {
@@ -109,10 +110,12 @@ func (r *Runner) route(element *bpmn.Element, scope *token, doc []byte, freed in
 		return toInstance, true
 	case len(element.Outputs) > 0:
 		// It lasts only until the mappings have picked from it.
-		to, fits = toLocals, true
+		to = toLocals
+		fits = true
 	default:
 		writes := r.spread(scope, doc)
-		to, fits = toHeld, r.inst.fits(writes, freed)
+		to = toHeld
+		fits = r.inst.fits(writes, freed)
 		// The inputs of an event subprocess are yet to say what is local to it.
 		unmapped := element.Kind == bpmn.StartEvent && len(element.Scope.Inputs) > 0
 		if fits && writes[0].destination() == toInstance && !unmapped {

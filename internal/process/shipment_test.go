@@ -35,7 +35,8 @@ const carriedKey = 0x12345 << 45
 
 func (c *carriage) carry(journal []byte) (*Instance, []byte) {
 	const requestID = "0123456789abcdef"
-	r, job := c.runner, api.CompleteJob{JobKey: carriedKey + 2, Variables: c.booking}
+	r := c.runner
+	job := api.CompleteJob{JobKey: carriedKey + 2, Variables: c.booking}
 	inst := New(carriedKey, c.model)
 	step, _ := r.Start(inst, testDefinition, Cause{Time: epoch, RequestID: requestID}, &api.Start{BusinessId: "KP0000012345", Variables: c.start})
 	journal = append(journal, step...)
@@ -85,7 +86,8 @@ func TestABookmarkSkipsWhatIsOver(t *testing.T) {
 	step, _ := c.runner.Start(inst, testDefinition, Cause{Time: epoch}, &api.Start{Variables: c.start})
 	journal := slices.Clone(step)
 	step, _ = c.runner.CompleteJob(inst, Cause{Time: epoch}, &api.CompleteJob{JobKey: carriedKey + 2, Variables: c.booking})
-	stepAt, journal := len(journal), append(journal, step...)
+	stepAt := len(journal)
+	journal = append(journal, step...)
 	bookmark, ok := inst.AppendBookmark(nil, journal, stepAt)
 	require.True(t, ok)
 

@@ -9,7 +9,8 @@ import (
 )
 
 func (r *Runner) awaitSignal(e *event, trigger *bpmn.Trigger) (f *failure) {
-	if e.name, f = r.evaluateName("signal name", trigger.Name); f == nil {
+	e.name, f = r.evaluateName("signal name", trigger.Name)
+	if f == nil {
 		e.kind = r.signalWait(e.name)
 	}
 	return f

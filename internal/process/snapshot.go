@@ -69,7 +69,8 @@ func (t *token) appendRest(b []byte, migrations []migration) []byte {
 	for _, m := range migrations {
 		b = appendNumbers(b, m.version, m.from)
 	}
-	if b = appendNumbers(b, bit(t.loop != nil)); t.loop != nil {
+	b = appendNumbers(b, bit(t.loop != nil))
+	if t.loop != nil {
 		l := t.loop
 		b = appendNumbers(appendBytes(b, l.items), uint64(l.total), uint64(l.begun), uint64(l.completed), uint64(len(l.results)))
 		for _, result := range l.results {
@@ -90,10 +91,12 @@ func (t *token) appendScope(b []byte) []byte {
 func (t *token) append(b []byte) []byte {
 	b = appendNumbers(b, t.id, t.parent.id, uint64(t.element.Index), t.key, bit(t.finished))
 	b = appendBytes(t.appendScope(b), t.held)
-	if b = appendNumbers(b, t.job.key); t.job.key != 0 {
+	b = appendNumbers(b, t.job.key)
+	if t.job.key != 0 {
 		b = appendNumbers(appendBytes(b, t.job.kind), uint64(t.job.retries))
 	}
-	if b = appendNumbers(b, bit(t.incident != nil)); t.incident != nil {
+	b = appendNumbers(b, bit(t.incident != nil))
+	if t.incident != nil {
 		b = appendNumbers(b, t.incident.key, uint64(t.incident.raisedAt))
 		b = appendBytes(appendBytes(b, t.incident.kind), t.incident.message)
 	}
@@ -110,9 +113,15 @@ func Restore(key uint64, model *bpmn.Process, snapshot []byte) (*Instance, error
 	if r.uint() != formatVersion {
 		r.fail()
 	}
-	inst.DefinitionKey, inst.Version, inst.State = r.uint(), r.uint(), api.State(r.below(len(api.State_name)))
-	inst.StartedAt, inst.EndedAt, inst.lastKey = int64(r.uint()), int64(r.uint()), r.uint()^key
-	inst.BusinessID, inst.StartMessage, inst.StartCorrelationKey = r.string(), r.string(), r.string()
+	inst.DefinitionKey = r.uint()
+	inst.Version = r.uint()
+	inst.State = api.State(r.below(len(api.State_name)))
+	inst.StartedAt = int64(r.uint())
+	inst.EndedAt = int64(r.uint())
+	inst.lastKey = r.uint() ^ key
+	inst.BusinessID = r.string()
+	inst.StartMessage = r.string()
+	inst.StartCorrelationKey = r.string()
 	r.scope(&inst.root, toInstance)
 	r.repeat(r.token)
 	r.repeat(r.wait)
@@ -164,13 +173,18 @@ func (r *restorer) scope(t *token, to destination) {
 }
 
 func (r *restorer) token() {
-	id, parent := r.uint(), r.knownToken()
+	id := r.uint()
+	parent := r.knownToken()
 	t := r.inst.addToken(id, r.element(), parent)
-	t.key, t.finished = r.uint(), r.uint() != 0
+	t.key = r.uint()
+	t.finished = r.uint() != 0
 	r.scope(t, toLocals)
 	r.inst.put(t, toHeld, r.bytes())
-	if t.job.key = r.uint(); t.job.key != 0 {
-		if t.job.kind, t.job.retries = r.string(), int32(r.uint()); t.element.Job == nil {
+	t.job.key = r.uint()
+	if t.job.key != 0 {
+		t.job.kind = r.string()
+		t.job.retries = int32(r.uint())
+		if t.element.Job == nil {
 			r.fail()
 		}
 	}
@@ -186,10 +200,12 @@ func (r *restorer) rest(t *token) {
 	if r.uint() != 0 && t.incident != nil {
 		t.incident.leaving = true
 	}
-	t.interrupted, t.item = r.uint() != 0, int32(r.below(maxItems+1))
+	t.interrupted = r.uint() != 0
+	t.item = int32(r.below(maxItems + 1))
 	r.repeat(func() {
 		activity := r.element()
-		if t.undo.add(undoable{activity, r.below(math.MaxInt)}); activity.Undo == nil {
+		t.undo.add(undoable{activity, r.below(math.MaxInt)})
+		if activity.Undo == nil {
 			r.fail()
 		}
 	})
@@ -198,7 +214,8 @@ func (r *restorer) rest(t *token) {
 		return
 	}
 	l := &loop{items: r.bytes(), total: r.below(maxItems + 1), begun: r.below(maxItems + 1), completed: r.below(maxItems + 1)}
-	t.loop, r.inst.kept = l, r.inst.kept+l.size()
+	t.loop = l
+	r.inst.kept = r.inst.kept + l.size()
 	r.repeat(func() { r.inst.collect(l, len(l.results)+1, r.bytes()) })
 	if t.element.Loop == nil {
 		r.fail()
@@ -217,7 +234,9 @@ func (r *restorer) wait() {
 }
 
 func (r *restorer) arrival() {
-	if scope, flow := r.knownToken(), r.below(len(r.inst.Model.Flows)); !r.failed {
+	scope := r.knownToken()
+	flow := r.below(len(r.inst.Model.Flows))
+	if !r.failed {
 		r.inst.addArrival(scope, r.inst.Model.Flows[flow])
 	}
 }

@@ -32,7 +32,9 @@ func (r *Runner) startAt(inst *Instance, definitionKey uint64, c Cause, start *b
 // FirstStart returns when a timer start event that is set now is first due, if ever, and what
 // remains of it if it is a cycle. A cycle with fixed times owes those from since on.
 func (r *Runner) FirstStart(start *bpmn.Element, since, now int64) (due int64, rest string, ok bool) {
-	r.earlierWork, r.work, r.now = r.Work(), 0, now
+	r.earlierWork = r.Work()
+	r.work = 0
+	r.now = now
 	r.scope.reset(nil)
 	var e event
 	var f *failure

@@ -82,7 +82,8 @@ func (s *store) setIndexed(doc []byte) {
 // get returns a variable's raw value, or nil.
 func (s *store) get(name string) []byte {
 	if s.index == nil && s.bound > smallBytes {
-		if s.scans++; s.scans > maxScans {
+		s.scans++
+		if s.scans > maxScans {
 			s.buildIndex()
 		}
 	}

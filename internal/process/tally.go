@@ -10,7 +10,8 @@ type Tally [len(eventKinds)]uint64
 
 // TakeTally returns the events of all steps since it was last called.
 func (r *Runner) TakeTally() (t Tally) {
-	t, r.tally = r.tally, Tally{}
+	t = r.tally
+	r.tally = Tally{}
 	return t
 }
 

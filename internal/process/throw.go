@@ -44,7 +44,8 @@ func (r *Runner) enterThrow(t *token) *failure {
 		return f
 	}
 	th := thrown{kind: t.element.Trigger.Kind, code: code}
-	c, e := t.catcher(th), event{kind: escalationThrown, name: code}
+	c := t.catcher(th)
+	e := event{kind: escalationThrown, name: code}
 	if th.kind == bpmn.Error {
 		e.kind = errorThrown
 	}

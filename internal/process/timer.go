@@ -18,18 +18,21 @@ func (r *Runner) awaitTime(e *event, trigger *bpmn.Trigger) *failure {
 	}
 	var due time.Time
 	var ok bool
-	what, want := "timer's date", "a date and time before the year 10000"
+	what := "timer's date"
+	want := "a date and time before the year 10000"
 	if trigger.Kind == bpmn.Date {
 		due, ok = instant(value)
 	} else {
-		what, want = "timer's duration", "a duration that ends before the year 10000"
+		what = "timer's duration"
+		want = "a duration that ends before the year 10000"
 		due, ok = after(r.clock(), value)
 	}
 	if !ok || due.After(time.UnixMilli(lastDueAt)) {
 		return wrongType(what, trigger.Time.Expression, value, want)
 	}
 	// Rounding down would fire early. A time long past only has to be past.
-	e.kind, e.dueAt = timerScheduled, 1
+	e.kind = timerScheduled
+	e.dueAt = 1
 	if due.After(time.UnixMilli(1)) {
 		e.dueAt = due.Add(time.Millisecond - 1).UnixMilli()
 	}
@@ -48,7 +51,9 @@ func (r *Runner) awaitCycle(e *event, trigger *bpmn.Trigger, since int64) *failu
 	}
 	r.work += cycleWork
 	if due, ok := c.First(since, r.now); ok {
-		e.kind, e.name, e.dueAt = timerScheduled, c.String(), due
+		e.kind = timerScheduled
+		e.name = c.String()
+		e.dueAt = due
 	}
 	return nil
 }

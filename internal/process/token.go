@@ -136,9 +136,13 @@ func (inst *Instance) addToken(id uint64, element *bpmn.Element, parent *token) 
 	if t == nil {
 		t = cut(&inst.room.tokens)
 	}
-	t.id, t.element, t.parent, inst.spare = id, element, parent, nil
+	t.id = id
+	t.element = element
+	t.parent = parent
+	inst.spare = nil
 	if older := parent.newestChild; older != nil {
-		t.older, older.newer = older, t
+		t.older = older
+		older.newer = t
 	}
 	parent.newestChild = t
 	parent.children++
@@ -152,7 +156,8 @@ func (inst *Instance) finish(t *token) {
 		inst.closeWait(t.waits)
 	}
 	inst.setIncident(t, nil)
-	t.job, t.finished = job{}, true
+	t.job = job{}
+	t.finished = true
 }
 
 // removeToken reports false if something is still running inside t.
@@ -173,7 +178,8 @@ func (inst *Instance) removeToken(t *token) bool {
 	t.parent.children--
 	i, _ := inst.tokenIndex(t.id)
 	inst.tokens = without(inst.tokens, i)
-	*t, inst.spare = token{}, t
+	inst.spare = t
+	*t = token{}
 	return true
 }
 

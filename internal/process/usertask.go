@@ -24,10 +24,15 @@ func decodeTask(encoded string) *api.UserTask {
 
 func describeTask(encoded string, instance uint64, element *bpmn.Element, key uint64) *api.UserTask {
 	task := decodeTask(encoded)
-	task.Key, task.InstanceKey, task.ElementId, task.ElementInstanceKey = key, instance, element.ID, key
+	task.Key = key
+	task.InstanceKey = instance
+	task.ElementId = element.ID
+	task.ElementInstanceKey = key
 	if element.UserTask != nil {
-		task.Name, task.CustomHeaders = element.UserTask.Name, element.UserTask.Headers
-		task.FormBinding, task.FormVersionTag = int32(element.UserTask.Form.Type), element.UserTask.Form.Tag
+		task.Name = element.UserTask.Name
+		task.CustomHeaders = element.UserTask.Headers
+		task.FormBinding = int32(element.UserTask.Form.Type)
+		task.FormVersionTag = element.UserTask.Form.Tag
 	}
 	return task
 }
@@ -110,8 +115,10 @@ func (r *Runner) CompleteUserTask(inst *Instance, c Cause, req *api.CompleteUser
 
 func (r *Runner) endTask(t *token, state api.UserTask_State, e *event) {
 	task := decodeTask(t.task)
-	task.State, task.EndedAt = state, r.now
-	e.key, e.text = t.key, encodeTask(task)
+	task.State = state
+	task.EndedAt = r.now
+	e.key = t.key
+	e.text = encodeTask(task)
 	r.emitAbout(t, e)
 	r.host.TaskEnded(describeTask(e.text, r.inst.Key, t.element, t.key))
 }

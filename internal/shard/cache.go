@@ -63,7 +63,8 @@ func (c *instanceCache) blank() *instance {
 		return &instance{Instance: new(process.Instance)}
 	}
 	i := c.spare[n]
-	*i, c.spare = instance{Instance: i.Instance, row: i.row[:0], span: i.span[:0], bookmark: i.bookmark[:0]}, c.spare[:n]
+	*i = instance{Instance: i.Instance, row: i.row[:0], span: i.span[:0], bookmark: i.bookmark[:0]}
+	c.spare = c.spare[:n]
 	return i
 }
 
@@ -85,7 +86,8 @@ func (c *instanceCache) release() {
 
 func (c *instanceCache) keep(i *instance) {
 	i.span = nil
-	i.weight, c.young[i.Key] = cap(i.row)+i.Size(), i
+	c.young[i.Key] = i
+	i.weight = cap(i.row) + i.Size()
 	c.bytes += i.weight
 	c.evict()
 }
@@ -101,7 +103,9 @@ func (c *instanceCache) evict() {
 		room += Budget.Loaded
 	}
 	if c.bytes > room {
-		c.young, c.old, c.bytes = map[uint64]*instance{}, c.young, 0
+		c.old = c.young
+		c.young = map[uint64]*instance{}
+		c.bytes = 0
 	}
 }
 

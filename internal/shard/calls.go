@@ -87,7 +87,8 @@ func (s *Shard) awake(key uint64) *instance {
 	if i == nil {
 		return nil
 	}
-	if s.deliverOwed(i); i.State != api.State_ACTIVE {
+	s.deliverOwed(i)
+	if i.State != api.State_ACTIVE {
 		return nil
 	}
 	return i
@@ -154,7 +155,8 @@ func (s *Shard) calling(c *record.Caller, child uint64, last bool) *instance {
 }
 
 func (s *Shard) hearOfChild(news *record.ChildUpdate) {
-	parent, cause := s.calling(news.Caller, news.Child, isLast(news)), process.Cause{Time: s.meta.Now}
+	parent := s.calling(news.Caller, news.Child, isLast(news))
+	cause := process.Cause{Time: s.meta.Now}
 	s.returning = news.Caller
 	switch {
 	case parent == nil:

@@ -34,7 +34,8 @@ func TestEndlessRecursionEndsInAnIncident(t *testing.T) {
 	var instances, incidents int
 	for _, r := range c.shards {
 		for _, key := range r.listAll() {
-			if instances++; c.describe(key).Summary.HasIncident {
+			instances++
+			if c.describe(key).Summary.HasIncident {
 				incidents++
 			}
 		}

@@ -79,7 +79,8 @@ func (s *Shard) AppendChanges(dst []Change, row uint64) []Change {
 	for b := s.rows.Get(in(tableChange).number(row)); len(b) > 0; {
 		version, n := binary.Uvarint(b[8:])
 		events, m := binary.Uvarint(b[8+n:])
-		dst, b = append(dst, Change{number(b), version, events}), b[8+n+m:]
+		dst = append(dst, Change{number(b), version, events})
+		b = b[8+n+m:]
 	}
 	return dst
 }

@@ -35,7 +35,8 @@ func slotsOf(shard int) keys.Range {
 var testSalt = func() (salt keys.Salt) {
 	for n := 0; n < 2*shardCount; n++ {
 		if name := fmt.Sprintf("%c%d", "ks"[n%2], n/2+1); !slotsOf(n / 2).Contains(keys.SlotOf(salt, name)) {
-			salt, n = salt+1, -1
+			salt = salt + 1
+			n = -1
 		}
 	}
 	return salt
@@ -178,13 +179,15 @@ func (c *cluster) configure(dedupWindow, retention time.Duration) {
 
 func (c *cluster) deploy(processID, sketch string) {
 	c.deployments++
-	xml, key := bpmntest.Sketch(processID, sketch), c.deployments
+	xml := bpmntest.Sketch(processID, sketch)
+	key := c.deployments
 	processes, err := bpmn.Parse("sketch.bpmn", xml)
 	require.NoError(c.t, err)
 	c.definitions[processID] = key
 	c.noteRelays(processes[0])
 	model := &record.Model{Xml: xml, Definition: &api.Definition{Key: key, ProcessId: processID}}
-	if c.everywhere(&record.Command{Model: model}); len(processes[0].TimerStarts) > 0 {
+	c.everywhere(&record.Command{Model: model})
+	if len(processes[0].TimerStarts) > 0 {
 		c.schedule(&record.Schedule{ProcessId: processID, CatalogVersion: key, Definition: key, Model: model, LatestSince: c.now})
 	}
 	for _, name := range processes[0].MessageCatches() {

@@ -58,7 +58,8 @@ func (s *Shard) decide(m *record.Decide, files []uint64) (postponed bool) {
 	var decision *dmn.Decision
 	if id := i.Wait(m.Wait).Name; len(files) > 0 {
 		f := s.dmnFile(files[0])
-		key, decision = f.keys[id], f.Decision(id)
+		key = f.keys[id]
+		decision = f.Decision(id)
 	}
 	since := s.runner.Work()
 	s.record(i, s.runner.Decide(i.Instance, process.Cause{Time: s.meta.Now}, m.Wait, key, decision))

@@ -26,7 +26,8 @@ import (
 const maxPast = 16 << 10
 
 func (s *Shard) listPast(name string) *record.Receipt {
-	past, ids := new(record.PastSignals), in(tableSignalID).text(name)
+	past := new(record.PastSignals)
+	ids := in(tableSignalID).text(name)
 	s.rows.Scan(ids, ids.end(), func(key, _ []byte) bool {
 		past.Ids = append(past.Ids, xxhash.Sum64String(textAt(key, len(ids))))
 		return len(past.Ids) <= maxPast
@@ -34,7 +35,8 @@ func (s *Shard) listPast(name string) *record.Receipt {
 	if len(past.Ids) == 0 {
 		return nil
 	} else if len(past.Ids) > maxPast {
-		past.Ids, past.UnlistedUntil = nil, s.meta.Now+s.meta.Settings.DedupWindow
+		past.Ids = nil
+		past.UnlistedUntil = s.meta.Now + s.meta.Settings.DedupWindow
 	}
 	return &record.Receipt{Past: past}
 }
@@ -67,7 +69,8 @@ func (s *Shard) announcement(signal *record.Signal, variables []byte) *record.En
 func (s *Shard) endDetour(p *pass) {
 	row := heardKey(p.Name, p.Signal.RequestId)
 	if heard := load[record.SeenSignal](s.rows, row); heard != nil && heard.Key == 0 {
-		heard.Reached, heard.Slot = p.Reached, p.Slot
+		heard.Reached = p.Reached
+		heard.Slot = p.Slot
 		s.rows.Put(row, s.encode(heard))
 	}
 }
@@ -90,7 +93,8 @@ func (s *Shard) adopt(signal *record.Signal, heard *record.SeenSignal) {
 	s.rows.Put(heardKey(signal.Name, signal.RequestId), s.encode(heard))
 	for _, p := range s.passes.all() {
 		if p.Signal != nil && p.Signal.Key == 0 && p.Name == signal.Name && p.Signal.RequestId == signal.RequestId {
-			p.Signal, p.changed = signal, true
+			p.Signal = signal
+			p.changed = true
 			return
 		}
 	}

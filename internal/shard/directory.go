@@ -39,7 +39,8 @@ func directoryKey(name string, lastSlot uint32) rowKey {
 func (s *Shard) listedIn(news *record.InterestUpdate) (rows []*record.InterestUpdate) {
 	s.rows.Scan(directoryKey(news.Name, news.FirstSlot), in(tableDirectory).text(news.Name).end(), func(_, value []byte) bool {
 		known := new(record.InterestUpdate)
-		if decode(value, known); known.FirstSlot <= news.LastSlot {
+		decode(value, known)
+		if known.FirstSlot <= news.LastSlot {
 			rows = append(rows, known)
 		}
 		return known.LastSlot < news.LastSlot
@@ -62,7 +63,8 @@ func signalIDKey(name, requestID string) rowKey { return in(tableSignalID).text(
 
 // broadcast also starts an instance of each of the command's definitions.
 func (s *Shard) broadcast(slot uint32, op *record.BroadcastRequest, cmd *record.Command) Result {
-	id, definitions := op.RequestId, cmd.GetDefinitions()
+	id := op.RequestId
+	definitions := cmd.GetDefinitions()
 	if first := load[record.Answer](s.rows, signalIDKey(op.Name, id)); first != nil {
 		b := s.broadcastRow(first.Key)
 		if first.Fingerprint != op.Fingerprint {

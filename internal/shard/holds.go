@@ -108,7 +108,8 @@ func (s *Shard) countHolding(m *record.Envelope, entered bool) {
 	if m.GetBarrierInstance() == 0 {
 		return
 	}
-	key, count := annex(m.BarrierInstance, annexHolds), uint64(0)
+	key := annex(m.BarrierInstance, annexHolds)
+	count := uint64(0)
 	if m.Throw.GetEcho() {
 		key = annex(m.BarrierInstance, annexEchoes)
 	}

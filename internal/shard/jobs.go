@@ -70,7 +70,8 @@ func (s *Shard) Job(instance, job uint64, fetch []string) *api.Job {
 		return nil
 	}
 	described := i.Job(job, fetch)
-	described.Definition, described.Variables = s.Definition(i.DefinitionKey), bytes.Clone(described.Variables)
+	described.Definition = s.Definition(i.DefinitionKey)
+	described.Variables = bytes.Clone(described.Variables)
 	return described
 }
 

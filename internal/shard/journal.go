@@ -118,7 +118,8 @@ func (s *Shard) loadInstance(key uint64) *instance {
 		if n <= 0 {
 			check(errors.New("an instance's head is cut short"))
 		}
-		*f, i.tailAt = value, i.tailAt+n
+		*f = value
+		i.tailAt = i.tailAt + n
 	}
 	s.fold(i, key)
 	i.noted = i.Version
@@ -152,7 +153,8 @@ func (s *Shard) loadSpan(i *instance) {
 		chunk := s.rows.unmetered.Get(annex(i.Key, annexChunk).number(last))
 		at := len(rest) - len(chunk[8:])
 		copy(rest[at:], chunk[8:])
-		last, rest = number(chunk)-1, rest[:at]
+		last = number(chunk) - 1
+		rest = rest[:at]
 	}
 }
 
@@ -168,7 +170,8 @@ func (s *Shard) newInstance(slot uint32, m *model) *instance {
 	s.lastUsed = 0
 	i := s.instances.blank()
 	i.Reset(s.newKey(slot), m.Process)
-	i.head.definition, i.Models = m.definition.Key, s.processOf
+	i.head.definition = m.definition.Key
+	i.Models = s.processOf
 	s.instances.add(i)
 	return i
 }
@@ -237,7 +240,9 @@ func (s *Shard) spill(i *instance, step []byte) {
 	if i.head.span >= minSnapshotSpan && bits.Len64(i.head.span) > bits.Len64(before) &&
 		i.head.span > uint64(len(s.rows.Get(annex(i.Key, annexSnapshot)))) {
 		s.rows.Put(annex(i.Key, annexSnapshot), i.Snapshot())
-		i.head.snapshot, i.head.span, i.head.definition = i.Version, 0, i.DefinitionKey
+		i.head.snapshot = i.Version
+		i.head.span = 0
+		i.head.definition = i.DefinitionKey
 	}
 	i.beginRow(make([]byte, 0, stepRoom))
 }

@@ -47,8 +47,10 @@ func TestAJournalIsReadAndFoldedAcrossMigrations(t *testing.T) {
 	c.deploy("p", endlessJobs)
 	c.deploy("q", "first: task\ntoil: serviceTask; job toil\nstart -> first -> toil -> toil")
 	key := c.must("r", "k1", start("p", "", nil))
-	r, jobs := c.home(key), map[string]int{}
-	from, to := "work", "toil"
+	r := c.home(key)
+	jobs := map[string]int{}
+	from := "work"
+	to := "toil"
 	for n, count := range []int{3, 600, 3, 600, 3} {
 		c.completeJobs(key, count)
 		jobs[from] += count

@@ -35,7 +35,8 @@ func (s *Shard) addLetter(b *mailbox, letter *record.BufferedMessage) {
 	}
 	b.Last++
 	b.Reach = max(b.Reach, letter.ExpiresAt)
-	letter.Position, letter.Reach = b.Last, b.Reach
+	letter.Position = b.Last
+	letter.Reach = b.Reach
 	b.Newest = letter
 }
 
@@ -94,7 +95,8 @@ func claimOf(l *record.Consumer, t *record.Subscription) claim {
 // skipExpired leaps from a position over letters that had all expired before
 // the claim began. It returns the new position, and the latest expiry among those passed.
 func (s *Shard) skipExpired(b *mailbox, position uint64, c claim) (uint64, int64) {
-	expired, last := int64(0), b.Last
+	expired := int64(0)
+	last := b.Last
 	if c.holdFrom != 0 {
 		last = c.holdFrom - 1
 	}
@@ -104,7 +106,8 @@ func (s *Shard) skipExpired(b *mailbox, position uint64, c claim) (uint64, int64
 	for high := last; high > position+shortWalk; {
 		middle := position + (high-position)/2
 		if probe := s.letterAfter(b, middle); probe != nil && probe.Position <= last && probe.Reach < c.since {
-			position, expired = probe.Position, probe.Reach
+			position = probe.Position
+			expired = probe.Reach
 		} else {
 			high = middle
 		}
@@ -135,7 +138,8 @@ func noteSkip(l *record.Consumer, expiredAt int64) {
 		l.Skips[n-1].Until = max(l.Skips[n-1].Until, expiredAt)
 		return
 	}
-	if l.Skips = append(l.Skips, &record.Skip{After: l.Cursor, Until: expiredAt}); len(l.Skips) > maxSkips {
+	l.Skips = append(l.Skips, &record.Skip{After: l.Cursor, Until: expiredAt})
+	if len(l.Skips) > maxSkips {
 		l.Skips[1].After = l.Skips[0].After
 		l.Skips = l.Skips[1:]
 	}
@@ -174,10 +178,13 @@ func (s *Shard) walk(b *mailbox, position uint64, c claim, want func(*record.Mes
 	s.letters(b, position, func(letter *record.BufferedMessage) bool {
 		if c.expiry(letter) < c.since {
 			passed(letter.Position, letter.ExpiresAt)
-		} else if msg = s.messageOf(b, letter); want(msg) {
-			found = letter
 		} else {
-			passed(letter.Position, 0)
+			msg = s.messageOf(b, letter)
+			if want(msg) {
+				found = letter
+			} else {
+				passed(letter.Position, 0)
+			}
 		}
 		return found == nil
 	})

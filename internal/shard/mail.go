@@ -29,7 +29,8 @@ const mailWait, mailAnnouncement = 'w', 'a'
 func OutboxKey(m *record.Envelope) []byte { return outboxKey(in(tableOutbox), m) }
 
 func outboxKey(key rowKey, m *record.Envelope) rowKey {
-	switch key = key.slot(m.Slot); {
+	key = key.slot(m.Slot)
+	switch {
 	case m.Wait != nil:
 		return key.kind(mailWait).number(m.Wait.Subscription.Instance).number(m.Wait.Subscription.Wait)
 	case m.Offer != nil:
@@ -65,8 +66,10 @@ func (s *Shard) post(m *record.Envelope) {
 }
 
 func (s *Shard) file(m *record.Envelope) {
-	variables, following := m.Variables, m.FollowingVariables
-	m.Variables, m.FollowingVariables = nil, nil
+	variables := m.Variables
+	following := m.FollowingVariables
+	m.Variables = nil
+	m.FollowingVariables = nil
 	m.Serial = s.nextSerial()
 	m.BarrierPaths = s.meta.BarrierPaths
 	s.countHolding(m, true)
@@ -77,7 +80,8 @@ func (s *Shard) file(m *record.Envelope) {
 		s.countHolding(replaced, false)
 		s.rows.Put(key, s.encode(m))
 	}
-	m.Variables, m.FollowingVariables = variables, following
+	m.Variables = variables
+	m.FollowingVariables = following
 	s.effects.Envelopes = append(s.effects.Envelopes, m)
 }
 

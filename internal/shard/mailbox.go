@@ -47,7 +47,9 @@ func (r *mailboxRoom) blank() *mailbox {
 // It is valid until the next command.
 func (s *Shard) mailbox(slot uint32, name, correlationKey, messageID string) *mailbox {
 	b := s.mailboxes.blank()
-	b.key, b.name, b.correlationKey = append(b.key, tableMailbox).slot(slot).text(name).text(correlationKey), name, correlationKey
+	b.key = append(b.key, tableMailbox).slot(slot).text(name).text(correlationKey)
+	b.name = name
+	b.correlationKey = correlationKey
 	if correlationKey == "" && messageID != "" {
 		b.key = b.key.text(messageID)
 	}
@@ -166,7 +168,8 @@ func (s *Shard) enqueue(b *mailbox, letter *record.BufferedMessage, msg *record.
 	b.published = msg
 	for _, definition := range msg.Starts {
 		if l := b.lane(s.model(definition).ID); !l.Startable {
-			l.Startable, l.StartCursor = true, b.Last-1
+			l.Startable = true
+			l.StartCursor = b.Last - 1
 		}
 	}
 	for _, l := range b.Consumers {
@@ -221,7 +224,9 @@ func (s *Shard) endOffer(b *mailbox, l *record.Consumer, answer *record.Subscrip
 	if b.LeadsToSignalWait || l.HoldFrom != 0 {
 		s.effects.Released = append(s.effects.Released, l.OfferedMessage)
 	}
-	l.OfferedTo, l.OfferedMessage, l.OfferedPosition = nil, 0, 0
+	l.OfferedTo = nil
+	l.OfferedMessage = 0
+	l.OfferedPosition = 0
 }
 
 // advance offers the lane's next message to its first wait. Failing that, it
@@ -294,7 +299,8 @@ func (s *Shard) hearOfVacancy(m *record.Envelope) Result {
 	b := s.mailbox(m.Slot, v.Name, v.CorrelationKey, "")
 	l := b.lane(v.ProcessId)
 	if l.Started == v.Instance {
-		l.Started, l.VacantSince = 0, v.Since
+		l.Started = 0
+		l.VacantSince = v.Since
 		s.advance(b, l)
 		b.LeadsToSignalWait = b.LeadsToSignalWait || m.BarrierInstance != 0 && l.OfferedTo != nil
 		s.saveMailbox(b)

@@ -36,7 +36,8 @@ func (s *script) number(r *replica) int { return slices.Index(s.shards, r) + 1 }
 
 func (s *script) narrate(r *replica, e entry, results []Result, effects *Effects) {
 	var cmd record.Command
-	if decode(e.commands[0], &cmd); cmd.Request != nil && !results[0].Receipt.GetReferred() {
+	decode(e.commands[0], &cmd)
+	if cmd.Request != nil && !results[0].Receipt.GetReferred() {
 		s.answer(r, cmd.Request, results[0])
 	}
 	for _, change := range r.AppendChanges(nil, r.LastChange()) {
@@ -68,7 +69,8 @@ func (s *script) answer(r *replica, req *api.Request, result Result) {
 		text += " " + s.name("i", result.Key)
 	}
 	if result.Barrier != 0 && r.HasBarrier(result.Barrier) {
-		text, s.held[result.Barrier] = text+", held", true
+		text = text + ", held"
+		s.held[result.Barrier] = true
 	}
 	s.printf("%s", text)
 }

@@ -21,7 +21,9 @@ func (s *Shard) narrow() {
 	s.meta.ClosedThrough = max(s.meta.ClosedThrough, s.meta.Now)
 	for _, p := range slices.Clone(s.passes.all()) {
 		if !s.Slots.Contains(p.Slot) {
-			p.Slot, p.Reached, p.changed = s.Slots.First, 0, true
+			p.Slot = s.Slots.First
+			p.Reached = 0
+			p.changed = true
 		}
 		if p.Walked && !s.any(openings(p)) {
 			s.endPass(p)

@@ -132,7 +132,8 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 	}
 	for n, command := range e.commands {
 		var cmd record.Command
-		if decode(command, &cmd); cmd.Request != nil && r.Settings().DedupWindow > 0 && !results[n].Receipt.GetReferred() {
+		decode(command, &cmd)
+		if cmd.Request != nil && r.Settings().DedupWindow > 0 && !results[n].Receipt.GetReferred() {
 			o.answered(cmd.Request, results[n])
 			if cmd.Request.GetPublish() != nil && results[n].Key != 0 {
 				o.sawPublication(r, results[n])
@@ -152,7 +153,8 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 	}
 	for _, g := range o.signals {
 		if g.key != 0 && g.ackedAt == 0 && !o.holds[holdOn{o.home(g.key), g.key}] {
-			g.ackedAt, g.owed = o.tick, slices.DeleteFunc(g.owed, func(w waitOf) bool { return !o.isOpen(w) })
+			g.ackedAt = o.tick
+			g.owed = slices.DeleteFunc(g.owed, func(w waitOf) bool { return !o.isOpen(w) })
 		}
 	}
 	for _, change := range effects.Jobs {
@@ -165,7 +167,8 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 func (o *observer) readOn(r *replica, key uint64, earliest int64) {
 	for _, e := range o.journal(key, uint64(len(o.journals[key]))+1) {
 		if e.Version == 1 {
-			o.instances, o.processOf[key] = append(o.instances, key), r.instance(key).Model.ID
+			o.instances = append(o.instances, key)
+			o.processOf[key] = r.instance(key).Model.ID
 		}
 		if e.Type == "TIMER_FIRED" {
 			require.LessOrEqual(o.t, e.DueAt, earliest, "a timer of %d fired early", key)

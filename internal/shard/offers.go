@@ -32,7 +32,9 @@ const (
 // offer sends a letter, and perhaps those after it, to the lane's first wait.
 func (s *Shard) offer(b *mailbox, l *record.Consumer, letter *record.BufferedMessage, msg *record.Message) {
 	t := l.First
-	l.OfferedTo, l.OfferedMessage, l.OfferedPosition = t, letter.Message, letter.Position
+	l.OfferedTo = t
+	l.OfferedMessage = letter.Message
+	l.OfferedPosition = letter.Position
 	m := &record.Envelope{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: l.ProcessId,
 		Subscription: t, Message: letter.Message, MessageId: msg.MessageId, Position: letter.Position,
@@ -56,7 +58,8 @@ func (s *Shard) addFollowing(b *mailbox, l *record.Consumer, m *record.Envelope)
 		return
 	}
 	limit := int(min(behind-l.Queued, maxFollowing, followingGrowth*uint64(l.LastFollowing+1)))
-	c, size := claimOf(l, o.Subscription), 0
+	c := claimOf(l, o.Subscription)
+	size := 0
 	s.letters(b, o.Position, func(letter *record.BufferedMessage) bool {
 		if c.expiry(letter) < c.since || letter.Renewal && carries(o, letter.Message) {
 			return false
@@ -146,10 +149,12 @@ type offerTaking struct {
 
 // takeRun records all its steps but the last, which it returns.
 func (a *offerTaking) takeRun(m *record.Envelope) (lastStep []byte) {
-	s, o := a.shard, a.offer
+	s := a.shard
+	o := a.offer
 	since := s.runner.Work()
 	step := a.take(o.Subscription.Wait, o.Message, o.MessageId, m.Variables)
-	a.took.Took, a.took.TookThrough = o.Message, o.Position
+	a.took.Took = o.Message
+	a.took.TookThrough = o.Position
 	for n, next := range o.Following {
 		w := a.waitFor(next)
 		if w == nil || s.runner.Work()-since >= maxRunWork || s.meter.exhausted() {

@@ -81,7 +81,8 @@ var sweepOwners = map[byte]owner{
 // sender returns the slot that a mail in the outbox speaks for.
 func sender(c *Config, _, value []byte) uint32 {
 	var m record.Envelope
-	switch decode(value, &m); {
+	decode(value, &m)
+	switch {
 	case m.Wait != nil:
 		return keys.Slot(m.Wait.Subscription.Instance)
 	case m.Offer != nil:

@@ -45,8 +45,10 @@ func (l *passList) add(p *pass) {
 
 func (l *passList) remove(p *pass) {
 	isP := func(q *pass) bool { return q == p }
-	l.queue, l.walked = slices.DeleteFunc(l.queue, isP), slices.DeleteFunc(l.walked, isP)
-	if l.byName[p.Name] = slices.DeleteFunc(l.byName[p.Name], isP); len(l.byName[p.Name]) == 0 {
+	l.queue = slices.DeleteFunc(l.queue, isP)
+	l.walked = slices.DeleteFunc(l.walked, isP)
+	l.byName[p.Name] = slices.DeleteFunc(l.byName[p.Name], isP)
+	if len(l.byName[p.Name]) == 0 {
 		delete(l.byName, p.Name)
 	}
 }
@@ -77,7 +79,8 @@ func (s *Shard) savePasses() {
 	for _, p := range s.passes.all() {
 		if p.changed {
 			s.rows.Put(in(tablePass).number(p.Serial), s.encode(p))
-			p.changed, p.stored = false, true
+			p.changed = false
+			p.stored = true
 		}
 	}
 }
@@ -130,7 +133,8 @@ func (s *Shard) forgetHeard(signal uint64, row rowKey) {
 }
 
 func (s *Shard) beginPass(row *record.Fanout) {
-	row.Serial, row.Cursor = s.nextSerial(), in(tableSubscription).text(row.Name)
+	row.Serial = s.nextSerial()
+	row.Cursor = in(tableSubscription).text(row.Name)
 	p := &pass{Fanout: row}
 	s.passes.add(p)
 	s.runPass(p, firstBatch, s.runner.Work())
@@ -152,11 +156,14 @@ func (s *Shard) runPasses(limit int) {
 func (s *Shard) runPass(p *pass, limit, since int) {
 	s.meter.chargeLoad(len(p.Variables))
 	var owed []uint64
-	visited, finished := 0, true
+	visited := 0
+	finished := true
 	s.rows.Scan(p.Cursor, in(tableSubscription).text(p.Name).end(), func(key, value []byte) bool {
 		// Passing over a subscription is much cheaper than loading its instance.
-		if visited++; len(owed) == limit || visited > 16*limit {
-			p.Cursor, finished = slices.Clone(key), false
+		visited++
+		if len(owed) == limit || visited > 16*limit {
+			p.Cursor = slices.Clone(key)
+			finished = false
 			return false
 		}
 		if seen := number(value); p.Signal == nil && seen == 0 || p.Signal != nil && p.owes(seen) {
@@ -169,7 +176,8 @@ func (s *Shard) runPass(p *pass, limit, since int) {
 		caughtUp := !s.spent(since) && s.serveSubscriber(p.Name, key)
 		s.instances.release()
 		if !caughtUp {
-			p.Cursor, finished = in(tableSubscription).text(p.Name).key(key), false
+			p.Cursor = in(tableSubscription).text(p.Name).key(key)
+			finished = false
 			break
 		}
 	}
@@ -182,7 +190,8 @@ func (s *Shard) runPass(p *pass, limit, since int) {
 		return
 	}
 	s.passes.remove(p)
-	p.Walked, p.Variables = true, nil
+	p.Walked = true
+	p.Variables = nil
 	s.passes.add(p)
 }
 

@@ -16,7 +16,8 @@ func (s *Shard) past(i *instance, version uint64) (*process.Instance, *api.Respo
 	if version > i.Version {
 		return nil, api.Failure(api.Code_NOT_FOUND, "instance %d has no version %d: its last is %d", i.Key, version, i.Version)
 	}
-	then, room := process.New(i.Key, i.ModelAt(1)), maxPastBytes
+	then := process.New(i.Key, i.ModelAt(1))
+	room := maxPastBytes
 	if i.head.snapshot != 0 && version >= i.head.snapshot {
 		// What follows the snapshot is folded by every load, so it needs no bound here.
 		var err error

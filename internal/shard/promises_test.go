@@ -56,7 +56,8 @@ func (o *observer) checkInstances() {
 	for _, r := range o.shards {
 		listed = append(listed, r.listAll()...)
 	}
-	locks, jobs := map[string]bool{}, map[JobChange]bool{}
+	locks := map[string]bool{}
+	jobs := map[JobChange]bool{}
 	for _, key := range o.instances {
 		i := o.home(key).instance(key)
 		if i == nil {
@@ -90,8 +91,10 @@ func (o *observer) checkInstances() {
 // P2 and P3, as one instance sees them. An element with several tokens has a catch for
 // each, and they are served oldest first.
 func (o *observer) checkReceipts(key uint64) {
-	opened, tokens := map[string][]seenEvent{}, map[string]int{}
-	lastMessage, catchesLeft := map[string]uint64{}, map[string]int{}
+	opened := map[string][]seenEvent{}
+	tokens := map[string]int{}
+	lastMessage := map[string]uint64{}
+	catchesLeft := map[string]int{}
 	latestSent := -1
 	for _, e := range o.journals[key] {
 		catches := max(1, tokens[e.ElementId])
@@ -112,7 +115,8 @@ func (o *observer) checkReceipts(key uint64) {
 			// A message does not expire before it has been acknowledged.
 			require.Less(o.t, wait().Time-maxDoubt, max(o.messageStatus(e.Key).ExpiresAt, m.pendingUntil), "%d took an expired message", key)
 		case e.Type == "SIGNAL_RECEIVED":
-			ackedAt, catch := o.signals[e.RequestId].ackedAt, e.RequestId+" at "+e.ElementId
+			ackedAt := o.signals[e.RequestId].ackedAt
+			catch := e.RequestId + " at " + e.ElementId
 			if _, caught := catchesLeft[catch]; !caught {
 				catchesLeft[catch] = catches
 			}
@@ -133,7 +137,8 @@ func (o *observer) checkMessage(m *api.MessageStatus) {
 	reached := map[string]bool{}
 	for _, d := range m.Deliveries {
 		require.False(o.t, reached[d.ProcessId], "%v reached a process twice", m)
-		reached[d.ProcessId], reported = true, append(reported, d.InstanceKey)
+		reached[d.ProcessId] = true
+		reported = append(reported, d.InstanceKey)
 	}
 	require.ElementsMatch(o.t, o.receivers(m.MessageId), reported, "%v", m)
 	for _, key := range o.instances {

@@ -125,17 +125,20 @@ func (s *storm) request() *api.Request {
 }
 
 func (s *storm) enqueue(r *replica, cmd *record.Command) {
-	if r = s.reroute(r, cmd); r == nil {
+	r = s.reroute(r, cmd)
+	if r == nil {
 		return
 	}
-	if s.queues[r] = append(s.queues[r], cmd); s.IntN(2) == 0 {
+	s.queues[r] = append(s.queues[r], cmd)
+	if s.IntN(2) == 0 {
 		s.flush(r)
 	}
 }
 
 func (s *storm) flush(r *replica) {
 	commands := s.queues[r]
-	s.queues[r], s.doubt = nil, s.Int64N(maxDoubt)
+	s.doubt = s.Int64N(maxDoubt)
+	s.queues[r] = nil
 	for n, result := range s.commit(r, commands...) {
 		cmd := commands[n]
 		if result.Receipt.GetReferred() {
@@ -154,13 +157,17 @@ func (s *storm) flush(r *replica) {
 	}
 }
 
-func (s *storm) dispatch(p parcel) { s.under, s.past = append(s.under, p), append(s.past, p) }
+func (s *storm) dispatch(p parcel) {
+	s.under = append(s.under, p)
+	s.past = append(s.past, p)
+}
 
 // carry takes the oldest parcel or any other, and loses some.
 func (s *storm) carry() {
 	n := pick(s, 0, 0, s.IntN(len(s.under)), len(s.under)-1)
 	p := s.under[n]
-	if s.under = slices.Delete(s.under, n, n+1); s.IntN(20) > 0 {
+	s.under = slices.Delete(s.under, n, n+1)
+	if s.IntN(20) > 0 {
 		s.enqueue(p.to, p.cmd)
 	}
 }
@@ -217,7 +224,8 @@ func (s *storm) calm() {
 	for _, r := range s.shards {
 		s.flush(r)
 	}
-	s.now, s.doubt = s.now+maxDoubt, 0
+	s.now = s.now + maxDoubt
+	s.doubt = 0
 	s.settle()
 	// Those that went by a detour may not have been answered yet.
 	for _, cmd := range s.requests {

@@ -65,7 +65,8 @@ func (s *Shard) describe(i *instance, req *api.GetInstance) *api.Response {
 	inst := i.Instance
 	if req.Version != 0 && req.Version != i.Version {
 		var refusal *api.Response
-		if inst, refusal = s.past(i, req.Version); refusal != nil {
+		inst, refusal = s.past(i, req.Version)
+		if refusal != nil {
 			return refusal
 		}
 	}
@@ -93,7 +94,8 @@ func (s *Shard) events(i *instance, from uint64, limit int) []*api.Event {
 		check(err)
 		for _, e := range events {
 			if e.Version >= from && len(page) < limit && size < eventBytesPerPage {
-				page, size = append(page, e), size+len(e.Variables)+len(e.ErrorMessage)
+				page = append(page, e)
+				size = size + len(e.Variables) + len(e.ErrorMessage)
 			}
 		}
 		return len(page) < limit && size < eventBytesPerPage

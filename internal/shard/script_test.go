@@ -186,7 +186,9 @@ func (s *script) move(verb string, l line) {
 }
 
 func (s *script) write(verb string, l line) {
-	id, place, times := l.take("id", ""), "k"+l.take("on", "1"), l.number(l.take("times", "1"))
+	id := l.take("id", "")
+	place := "k" + l.take("on", "1")
+	times := l.number(l.take("times", "1"))
 	req := s.request(verb, l)
 	for n := range times {
 		s.requests++

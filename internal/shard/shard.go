@@ -151,7 +151,8 @@ func (s *Shard) Reload() {
 		s.meta = &record.Meta{Format: format, Settings: &record.Settings{}, TimerFloor: Never, SweepFloor: Never, Width: s.width()}
 	}
 	if s.meta.Generation != s.Generation {
-		s.meta.Generation, s.meta.Block = s.Generation, s.meta.Block+restoreGap
+		s.meta.Generation = s.Generation
+		s.meta.Block = s.meta.Block + restoreGap
 	}
 	s.runner = process.NewRunner((*processHost)(s))
 	s.meter = newMeter(s.runner)
@@ -174,7 +175,8 @@ func (s *Shard) Begin(earliest, latest int64) {
 	s.meta.Passed = max(s.meta.Passed, earliest)
 	s.meta.Now = max(s.meta.Now, latest)
 	s.effects = Effects{Envelopes: s.effects.Envelopes[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0]}
-	s.localQuota, s.decisionWork = localMailPerCommit, 0
+	s.localQuota = localMailPerCommit
+	s.decisionWork = 0
 	if s.narrowed() {
 		s.narrow()
 	}
@@ -274,7 +276,8 @@ func (s *Shard) Commit() *Effects {
 	s.saveSweeps()
 	s.savePasses()
 	s.rows.Put(in(tableMeta), s.encode(s.meta))
-	s.effects.Tally.Events, s.effects.Tally.Envelopes = s.runner.TakeTally(), uint64(len(s.effects.Envelopes))
+	s.effects.Tally.Events = s.runner.TakeTally()
+	s.effects.Tally.Envelopes = uint64(len(s.effects.Envelopes))
 	s.effects.Cost = s.meter.entryCost()
 	s.instances.unpin()
 	return &s.effects

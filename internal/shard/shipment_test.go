@@ -65,7 +65,8 @@ func (d *depot) beat() {
 			`{"consignee":"%s","hold":"PT2S","manifest":"%s","port":"0123456789-%d","returnWindow":"PT2S","sender":"%[1]s"}`,
 			strings.Repeat("c", 60), strings.Repeat("m", 200), n)))
 	}
-	if d.booked = append(d.booked, nil); len(d.booked) > int(second/beat) {
+	d.booked = append(d.booked, nil)
+	if len(d.booked) > int(second/beat) {
 		for _, reference := range d.booked[0] {
 			d.send("", publish("customs-cleared", reference, hour, fmt.Appendf(nil, `{"declaration":"%084d"}`, 0)))
 		}
@@ -76,7 +77,8 @@ func (d *depot) beat() {
 		e := entry{d.now, d.now, d.queued[r]}
 		d.queued[r] = nil
 		for _, command := range e.commands {
-			d.commands, d.bytes = d.commands+1, d.bytes+uint64(len(command))
+			d.commands = d.commands + 1
+			d.bytes = d.bytes + uint64(len(command))
 		}
 		began := time.Now()
 		_, effects := r.apply(e)
@@ -89,7 +91,8 @@ func (d *depot) beat() {
 func (d *depot) react(r *replica, effects *Effects) {
 	for _, job := range effects.Jobs {
 		if job.Queued {
-			reference, last := d.id(), len(d.booked)-1
+			reference := d.id()
+			last := len(d.booked) - 1
 			d.booked[last] = append(d.booked[last], reference)
 			d.send("", complete(job.Place.Key, []byte(`{"customsRef":"`+reference+`"}`)))
 		}
@@ -112,7 +115,11 @@ func BenchmarkShipment(b *testing.B) {
 	for range 6 * second / beat {
 		d.beat()
 	}
-	d.applying, d.commands, d.bytes, d.mail, d.timers = 0, 0, 0, 0, 0
+	d.applying = 0
+	d.commands = 0
+	d.bytes = 0
+	d.mail = 0
+	d.timers = 0
 	for b.Loop() {
 		d.beat()
 	}

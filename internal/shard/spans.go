@@ -42,7 +42,8 @@ func divide(b *record.Broadcast, slot uint32) {
 	at := slices.IndexFunc(b.Delivering, func(span *record.Span) bool { return span.First < slot && slot <= span.Last })
 	if at >= 0 {
 		b.Delivering = slices.Insert(b.Delivering, at+1, &record.Span{First: slot, Last: b.Delivering[at].Last})
-		b.Delivering[at].Last, b.Shards = slot-1, b.Shards+1
+		b.Delivering[at].Last = slot - 1
+		b.Shards = b.Shards + 1
 	}
 }
 
@@ -63,7 +64,8 @@ func (s *Shard) signalConfirmed(m *record.Envelope, receipt *record.Receipt) {
 }
 
 func (s *Shard) logged(key uint64, b *record.Broadcast) {
-	if b.Unlogged--; b.Unlogged == 0 {
+	b.Unlogged--
+	if b.Unlogged == 0 {
 		s.effects.Released = append(s.effects.Released, key)
 	}
 }
@@ -71,7 +73,8 @@ func (s *Shard) logged(key uint64, b *record.Broadcast) {
 // hearOfReach strikes a shard's slots off a broadcast. That shard will forget the signal
 // in time, so no mail must be sent to them again.
 func (s *Shard) hearOfReach(r *record.FanoutResult) {
-	b, reached := s.broadcastRow(r.Signal), keys.Range{First: r.FirstSlot, Last: r.LastSlot}
+	b := s.broadcastRow(r.Signal)
+	reached := keys.Range{First: r.FirstSlot, Last: r.LastSlot}
 	var recalled []*record.Envelope
 	overlaps := false
 	for _, span := range b.GetDelivering() {
@@ -91,7 +94,8 @@ func (s *Shard) hearOfReach(r *record.FanoutResult) {
 	divide(b, reached.First)
 	divide(b, reached.Last+1)
 	b.Delivering = slices.DeleteFunc(b.Delivering, func(span *record.Span) bool { return reached.Contains(span.First) })
-	b.Delivered, b.Contested = b.Delivered+r.Instances, b.Contested || r.Declined
+	b.Delivered = b.Delivered + r.Instances
+	b.Contested = b.Contested || r.Declined
 	for _, m := range recalled {
 		s.mailSpans(b, m.Signal, keys.Range{First: m.Slot, Last: m.LastSlot})
 		s.logged(r.Signal, b)

@@ -87,7 +87,8 @@ func FuzzStormWithSplits(f *testing.F) {
 		s := newStorm(t, seed, 24*time.Hour, 2*time.Minute)
 		for range 2 {
 			for range 1200 {
-				switch s.act(); s.IntN(200) {
+				s.act()
+				switch s.IntN(200) {
 				case 0:
 					s.split()
 				case 1, 2, 3:

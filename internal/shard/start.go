@@ -22,7 +22,8 @@ func startKey(slot uint32, kind byte, processID, id string) rowKey {
 }
 
 func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
-	m, requestID := s.model(cmd.Definitions[0]), cmd.Request.RequestId
+	m := s.model(cmd.Definitions[0])
+	requestID := cmd.Request.RequestId
 	key, latest, first := s.findStart(cmd.Slot, m.ID, op.BusinessId, requestID)
 	if first != nil {
 		return s.repeatStart(cmd, first)

@@ -53,7 +53,8 @@ func (s *Shard) subscribe(inst *process.Instance, w *process.Wait) {
 		s.saveInterest(w.Name, &record.Interest{Epoch: epoch, LeadsToSignalWait: s.chained(inst, w), BarrierPaths: relays(inst, w)})
 		s.post(s.directoryMail(w.Name, epoch, false))
 	} else if !interest.LeadsToSignalWait && (s.chained(inst, w) || relays(inst, w)&^interest.BarrierPaths != 0) {
-		interest.LeadsToSignalWait, interest.BarrierPaths = s.chained(inst, w), interest.BarrierPaths|relays(inst, w)
+		interest.LeadsToSignalWait = s.chained(inst, w)
+		interest.BarrierPaths = interest.BarrierPaths | relays(inst, w)
 		s.saveInterest(w.Name, interest)
 	}
 }
@@ -91,7 +92,8 @@ func (s *Shard) reviewInterest(name string) {
 	}
 	if s.any(in(tableSubscription).text(name)) {
 		interest := s.interest(name)
-		interest.ReviewDue, interest.Doublings = false, min(interest.Doublings+1, maxDoublings)
+		interest.ReviewDue = false
+		interest.Doublings = min(interest.Doublings+1, maxDoublings)
 		s.saveInterest(name, interest)
 		return
 	}

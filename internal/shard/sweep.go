@@ -113,7 +113,8 @@ func (s *Shard) sweep(kind byte, argument []byte) (deleted int) {
 	case sweepIDs:
 		instance := number(argument)
 		deleted = s.clearAnnex(instance, in(tableAnnex).key(instance).end())
-		if again = deleted == rowsPerItem; !again {
+		again = deleted == rowsPerItem
+		if !again {
 			s.forgetStart(instance, argument[8:])
 		}
 	case sweepMessage:

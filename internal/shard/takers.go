@@ -90,7 +90,8 @@ func hasOtherMessageWait(inst *process.Instance, w *process.Wait) bool {
 // claim an older message that had expired in between, and the instance would have
 // the two out of order.
 func (s *Shard) earlierNews(m *record.Envelope) (earlier []*record.SubscriptionUpdate) {
-	prefix, visited := in(tableOutbox).slot(m.Slot).kind(mailWait).number(m.Wait.Subscription.Instance), 0
+	prefix := in(tableOutbox).slot(m.Slot).kind(mailWait).number(m.Wait.Subscription.Instance)
+	visited := 0
 	s.rows.Scan(prefix, prefix.end(), func(_, value []byte) bool {
 		var pending record.Envelope
 		decode(value, &pending)
@@ -132,7 +133,9 @@ func copyTook(to, from *record.SubscriptionUpdate) bool {
 	if from == nil {
 		return false
 	}
-	to.Took, to.TookFollowing, to.TookThrough = from.Took, from.TookFollowing, from.TookThrough
+	to.Took = from.Took
+	to.TookFollowing = from.TookFollowing
+	to.TookThrough = from.TookThrough
 	return true
 }
 

@@ -38,7 +38,8 @@ func (s *Shard) hearThrow(t *record.Throw) {
 		}
 		return
 	}
-	i, receipt := s.calling(t.To, t.From, false), annex(t.To.Instance, annexThrow).number(t.Thrower).number(t.Wait)
+	i := s.calling(t.To, t.From, false)
+	receipt := annex(t.To.Instance, annexThrow).number(t.Thrower).number(t.Wait)
 	if i == nil || s.rows.Get(receipt) != nil {
 		return
 	}

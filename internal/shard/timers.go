@@ -126,13 +126,15 @@ type TimerPlace []byte
 // CountTimers counts up to limit timers that lie beyond a place, and are due from one time
 // and before another. It also returns the place that it reached.
 func (s *Shard) CountTimers(beyond TimerPlace, from, before int64, limit int) (count int, reached TimerPlace) {
-	first, end := in(tableTimer).time(from), in(tableTimer).time(before)
+	first := in(tableTimer).time(from)
+	end := in(tableTimer).time(before)
 	if bytes.Compare(beyond, first) > 0 {
 		first = rowKey(beyond)
 	}
 	reached = TimerPlace(end)
 	s.rows.Scan(first, end, func(key, _ []byte) bool {
-		if count++; count == limit {
+		count++
+		if count == limit {
 			reached = TimerPlace(after(key))
 		}
 		return count < limit

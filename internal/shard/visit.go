@@ -62,7 +62,8 @@ func (s *Shard) LastKey() uint64 { return keys.New(s.Slots.Last, s.meta.Block) }
 // whether there may be more.
 func (s *Shard) InstancesAfter(key uint64, limit int) (instances []uint64, more bool) {
 	// A scan sorts all the rows in its range that await a checkpoint, so it has a near end.
-	from, near := after(in(tableInstance).key(key)), keys.Block(key)+4*uint64(limit)
+	from := after(in(tableInstance).key(key))
+	near := keys.Block(key) + 4*uint64(limit)
 	found := s.firstKeys(from, in(tableInstance).key(keys.New(0, near)), limit)
 	more = len(found) == limit || near <= s.meta.Block
 	if len(found) == 0 {
@@ -108,6 +109,7 @@ func (s *Shard) processesIn(slot uint32) (ids []string) {
 		if len(found) == 0 {
 			return ids
 		}
-		ids, from = append(ids, textAt(found[0], len(all))), found[0][:skipText(found[0], len(all))].end()
+		ids = append(ids, textAt(found[0], len(all)))
+		from = found[0][:skipText(found[0], len(all))].end()
 	}
 }

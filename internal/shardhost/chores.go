@@ -69,12 +69,14 @@ func (c *chores) work() {
 		c.finishWith(&record.Command{Schedules: schedules}, func() {})
 		return
 	}
-	backlog, now := c.shard.Backlog(), c.seat.Now()
+	backlog := c.shard.Backlog()
+	now := c.seat.Now()
 	// A signal with large variables can fill memory faster than checkpoints empty it.
 	// A tick will look again.
 	delivering := backlog.Delivering && !c.seat.BackedUp()
 	if due := min(backlog.NextTimer, backlog.NextSweep); !delivering && due > now {
-		c.behind, c.bursting = leftover{}, false
+		c.behind = leftover{}
+		c.bursting = false
 		c.setAlarm(due, now)
 		return
 	}
@@ -85,7 +87,9 @@ func (c *chores) work() {
 	if c.left.sweeps && !c.left.urgent() {
 		batch.Sweeps = sweepsPerBatch
 	}
-	c.proposed, c.ran, c.cost = c.Runtime.Now(), 0, shard.Cost{}
+	c.proposed = c.Runtime.Now()
+	c.ran = 0
+	c.cost = shard.Cost{}
 	for range c.batches - 1 {
 		c.propose(&record.Command{Work: batch}, func(bool) {})
 	}
@@ -107,7 +111,8 @@ func (c *chores) setAlarm(due, now int64) {
 func (c *chores) finishWith(cmd *record.Command, applied func()) {
 	c.working = true
 	c.propose(cmd, func(ok bool) {
-		if c.working = false; ok {
+		c.working = false
+		if ok {
 			applied()
 			c.work()
 		}
@@ -137,12 +142,14 @@ func (c *chores) apply(at replica.Stamp, cmd *record.Command) shard.Result {
 func (c *chores) resize() {
 	now := c.Runtime.Now()
 	if !c.left.urgent() || !c.behind.urgent() {
-		c.bursting, c.behindSince = false, c.proposed
+		c.bursting = false
+		c.behindSince = c.proposed
 	}
 	if c.left.deliveries || c.behind.urgent() && c.left.lateness > c.behind.lateness {
 		c.bursting = true
 	}
-	if c.behind = c.left; c.bursting {
+	c.behind = c.left
+	if c.bursting {
 		c.seat.ReportBurst()
 	}
 	if c.left.urgent() || c.left.sweeps {

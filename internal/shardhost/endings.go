@@ -33,7 +33,8 @@ func (e *endings) await(req *api.Request, reply replica.Reply) {
 	case !e.shard.Active(op.InstanceKey):
 		e.answer(one)
 	case e.count < maxReaders:
-		e.waiting[op.InstanceKey], e.count = append(e.waiting[op.InstanceKey], one), e.count+1
+		e.waiting[op.InstanceKey] = append(e.waiting[op.InstanceKey], one)
+		e.count = e.count + 1
 	default:
 		reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many callers wait for its instances to end"})
 	}
@@ -77,7 +78,8 @@ func (e *endings) release(key uint64, which func(awaiter) bool, answer func(awai
 			staying = append(staying, one)
 		}
 	}
-	if e.waiting[key] = staying; staying == nil {
+	e.waiting[key] = staying
+	if staying == nil {
 		delete(e.waiting, key)
 	}
 }

@@ -47,7 +47,8 @@ func (q *inquiries) ask(req *api.Request, reply replica.Reply) {
 	one := &inquiry{reply: reply, since: q.Runtime.Now(), change: q.shard.LastChange(), count: req.GetCount()}
 	position := one.count.GetMinPosition()
 	if search := req.GetSearch(); search != nil {
-		one.search, position = q.view.Search(search), search.MinPosition
+		one.search = q.view.Search(search)
+		position = search.MinPosition
 	}
 	for _, p := range position {
 		if p.FirstSlot <= q.shard.Slots.Last && q.shard.Slots.First <= p.LastSlot {
@@ -78,7 +79,8 @@ func (q *inquiries) turn(one *inquiry) {
 
 func (q *inquiries) next() {
 	one := q.queue[0]
-	q.queue, q.posted = q.queue[1:], false
+	q.queue = q.queue[1:]
+	q.posted = false
 	q.turn(one)
 }
 

@@ -79,7 +79,8 @@ func (s *Host) jobsChanged(changes []shard.JobChange) {
 		case c.Lease != nil:
 			s.lead.jobs.renew(c)
 		default:
-			if s.lead.jobs.offer(c.Type, c.Place); c.Unasked && s.lead.chores.bursting {
+			s.lead.jobs.offer(c.Type, c.Place)
+			if c.Unasked && s.lead.chores.bursting {
 				s.lead.jobs.noteBurst(s.lead.jobs.queues[c.Type])
 			}
 		}
@@ -90,7 +91,8 @@ func (s *Host) jobsChanged(changes []shard.JobChange) {
 func (j *jobs) renew(c shard.JobChange) {
 	if _, leased := j.leases[c.Place.Key]; leased || len(j.leases) < maxLeases {
 		until := j.Runtime.Now() + time.Duration(*c.Lease)*time.Millisecond
-		j.leases[c.Place.Key], j.nextExpiry = lease{c.Type, c.Place, until}, min(j.nextExpiry, until)
+		j.leases[c.Place.Key] = lease{c.Type, c.Place, until}
+		j.nextExpiry = min(j.nextExpiry, until)
 	}
 }
 
@@ -125,8 +127,10 @@ func (j *jobs) activate(ask *api.ActivateJobs, q *queue) (found []*api.Job) {
 		if l, leased := j.leases[place.Key]; leased && l.place == place {
 			return true
 		}
-		if drained = len(places) < limit; drained {
-			instances, places = append(instances, instance), append(places, place)
+		drained = len(places) < limit
+		if drained {
+			instances = append(instances, instance)
+			places = append(places, place)
 		} else {
 			q.from = place
 		}
@@ -136,15 +140,18 @@ func (j *jobs) activate(ask *api.ActivateJobs, q *queue) (found []*api.Job) {
 	size := 0
 	for i, place := range places {
 		if size > maxJobBytes {
-			drained, q.from = false, place
+			drained = false
+			q.from = place
 			break
 		}
 		job := j.shard.Job(instances[i], place.Key, ask.FetchVariables)
 		if job == nil {
 			continue
 		}
-		job.Worker, job.Deadline = ask.Worker, deadline
-		found, size = append(found, job), size+job.SizeVT()
+		job.Worker = ask.Worker
+		job.Deadline = deadline
+		found = append(found, job)
+		size = size + job.SizeVT()
 		j.leases[place.Key] = lease{ask.Type, place, until}
 		j.nextExpiry = min(j.nextExpiry, until)
 	}

@@ -49,7 +49,9 @@ func newLeaderState(s *Host) *leaderState {
 	l := &leaderState{Host: s, held: map[uint64][]heldReply{}}
 	l.chores = &chores{leaderState: l, alarm: shard.Never, batches: 1}
 	l.lookout = &lookout{leaderState: l}
-	l.postman, l.jobs, l.readers = newPostman(l), newJobs(l), &readers{leaderState: l}
+	l.postman = newPostman(l)
+	l.jobs = newJobs(l)
+	l.readers = &readers{leaderState: l}
 	l.inquiries = &inquiries{leaderState: l}
 	l.endings = &endings{leaderState: l, waiting: map[uint64][]awaiter{}}
 	l.startEvents = &startEventSync{lead: l}
@@ -150,7 +152,8 @@ func (l *leaderState) dropHeld(which func(heldReply) bool) {
 		for ; len(held) > 0 && which(held[0]); held = held[1:] {
 			held[0].reply(&wire.Reply{Status: wire.Reply_NOT_YET})
 		}
-		if l.held[key] = held; len(held) == 0 {
+		l.held[key] = held
+		if len(held) == 0 {
 			delete(l.held, key)
 		}
 	}

@@ -30,7 +30,8 @@ func (o *lookout) tick() {
 		return
 	}
 	var count int
-	if count, o.counted = o.shard.CountTimers(o.counted, now, horizon, timersPerLook); count == timersPerLook {
+	count, o.counted = o.shard.CountTimers(o.counted, now, horizon, timersPerLook)
+	if count == timersPerLook {
 		o.Node.Expect(count * bytesPerTimer)
 	}
 }

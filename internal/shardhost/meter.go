@@ -34,7 +34,8 @@ func (m *Counters) noteViewLag(shard, changes uint64) {
 	if m.viewLags == nil {
 		m.viewLags = map[uint64]uint64{}
 	}
-	if m.viewLags[shard] = changes; changes == 0 {
+	m.viewLags[shard] = changes
+	if changes == 0 {
 		delete(m.viewLags, shard)
 	}
 }

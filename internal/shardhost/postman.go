@@ -76,7 +76,8 @@ func (p *postman) findMail(slots keys.Range) {
 			return
 		}
 		r := p.round(found)
-		r.missed, slots.First = true, r.slots.Last+1
+		r.missed = true
+		slots.First = r.slots.Last + 1
 	}
 }
 
@@ -85,11 +86,13 @@ func (p *postman) round(slot uint32) *round {
 	r := p.rounds[slots.First]
 	if r == nil {
 		r = &round{slots: slots}
-		p.rounds[slots.First], p.all = r, append(p.all, r)
+		p.rounds[slots.First] = r
+		p.all = append(p.all, r)
 	}
 	if last := r.slots.Last; slots.Last != last {
 		// A move has begun or ended. The slots that it cut off may have mail waiting.
-		r.slots, r.missed = slots, true
+		r.slots = slots
+		r.missed = true
 		if slots.Last < last {
 			p.findMail(keys.Range{First: slots.Last + 1, Last: last})
 		}
@@ -109,14 +112,16 @@ func (p *postman) send(mail []*record.Envelope) {
 }
 
 func (p *postman) dispatch(r *round, m *record.Envelope) {
-	cmd, sent := &record.Command{Envelope: m}, parcel{round: r, slot: m.Slot, serial: m.Serial, weight: 1 + m.SizeVT()/1024}
+	cmd := &record.Command{Envelope: m}
+	sent := parcel{round: r, slot: m.Slot, serial: m.Serial, weight: 1 + m.SizeVT()/1024}
 	if m.BarrierInstance != 0 && r.patient+sent.weight > maxPatient {
 		cmd.SkipBarrierWait = true
 	} else if m.BarrierInstance != 0 {
 		sent.patient = sent.weight
 	}
 	command, _ := cmd.MarshalVT()
-	r.load, r.patient = r.load+sent.weight, r.patient+sent.patient
+	r.load = r.load + sent.weight
+	r.patient = r.patient + sent.patient
 	p.underWay[m.Serial] = struct{}{}
 	if m.LastSlot > r.slots.Last {
 		p.confirm(sent, m, shard.ProbableBorder(r.slots.Last+1))
@@ -147,7 +152,10 @@ func (p *postman) postpone(sent parcel) {
 	p.release(sent)
 	if r := p.round(sent.slot); !r.postponed {
 		r.postponed = true
-		p.after(postponeFor, func() { r.postponed, r.missed = false, true })
+		p.after(postponeFor, func() {
+			r.postponed = false
+			r.missed = true
+		})
 	}
 }
 
@@ -179,7 +187,8 @@ func (p *postman) logConfirmations() {
 			}
 		}
 	})
-	p.confirming, p.confirmations = nil, p.confirmations[:0]
+	p.confirming = nil
+	p.confirmations = p.confirmations[:0]
 }
 
 func (p *postman) release(sent parcel) {
@@ -189,7 +198,8 @@ func (p *postman) release(sent parcel) {
 }
 
 func (p *postman) settle(sent parcel, confirmed bool) {
-	if p.release(sent); !confirmed {
+	p.release(sent)
+	if !confirmed {
 		p.round(sent.slot).missed = true
 	}
 }
@@ -209,7 +219,8 @@ func (p *postman) catchUp(r *round) {
 		return
 	}
 	if !r.reading {
-		r.missed, r.cursor = false, nil
+		r.missed = false
+		r.cursor = nil
 	}
 	r.reading = false
 	passedOver := 0
@@ -220,7 +231,8 @@ func (p *postman) catchUp(r *round) {
 			p.dispatch(r, m)
 		}
 		if r.load >= window || passedOver == maxPassedOver {
-			r.reading, r.cursor = true, shard.OutboxKey(m)
+			r.reading = true
+			r.cursor = shard.OutboxKey(m)
 		}
 		return !r.reading
 	})

@@ -29,15 +29,18 @@ func (r *ration) refill(now time.Duration, crowded bool) {
 	if crowded {
 		rate = shortRation
 	}
-	r.jobs, r.asOf = min(r.jobs+rate*(now-r.asOf).Seconds(), mostSaved), now
+	r.jobs = min(r.jobs+rate*(now-r.asOf).Seconds(), mostSaved)
+	r.asOf = now
 }
 
 // noteBurst counts a job that a burst's commit has queued.
 func (j *jobs) noteBurst(q *queue) {
 	if change := j.shard.LastChange(); q.countedIn != change {
-		q.countedIn, q.counted = change, 0
+		q.countedIn = change
+		q.counted = 0
 	}
-	if q.counted++; q.counted != burstJobs {
+	q.counted++
+	if q.counted != burstJobs {
 		return
 	}
 	now := j.Runtime.Now()
@@ -65,7 +68,8 @@ func (j *jobs) spend(jobType string, q *queue, handedOut int) {
 	if q.ration == nil {
 		return
 	}
-	if q.ration.jobs -= float64(handedOut); q.ration.jobs < 1 {
+	q.ration.jobs -= float64(handedOut)
+	if q.ration.jobs < 1 {
 		j.seat.ReportBurst()
 		q.withheld = true
 		j.Node.Supply(j.ID, jobType, false)
@@ -75,7 +79,8 @@ func (j *jobs) spend(jobType string, q *queue, handedOut int) {
 
 func (j *jobs) awaitRation(jobType string, q *queue) {
 	j.after(rationEvery, func() {
-		if q.withheld = j.allowance(q) < leastOffered; q.withheld {
+		q.withheld = j.allowance(q) < leastOffered
+		if q.withheld {
 			j.awaitRation(jobType, q)
 		} else {
 			j.Node.Supply(j.ID, jobType, true)

@@ -99,8 +99,10 @@ func (r *rig) Propose(command []byte, reply replica.Reply) {
 }
 
 func (r *rig) commit() {
-	commands, replies := r.commands, r.replies
-	r.commands, r.replies = nil, nil
+	commands := r.commands
+	replies := r.replies
+	r.commands = nil
+	r.replies = nil
 	r.steward.Apply(replica.Stamp{Earliest: r.Now(), Latest: r.Now()}, commands, replies)
 }
 

@@ -12,7 +12,8 @@ func (l *leaderState) newSchedules() (news []*record.Schedule) {
 	size := 0
 	for _, schedule := range all {
 		if len(news) < maxSchedules && size < maxScheduleBytes && l.shard.Outdates(schedule) {
-			news, size = append(news, schedule), size+schedule.SizeVT()
+			news = append(news, schedule)
+			size = size + schedule.SizeVT()
 		}
 	}
 	if news == nil {

@@ -29,7 +29,8 @@ func (s *startEventSync) poll() {
 		s.propose(s.modelCommands(missing)...)
 		return
 	}
-	count, size := 0, 0
+	count := 0
+	size := 0
 	for count < len(updates) && size < maxStartEventBytes {
 		size += updates[count].SizeVT()
 		count++

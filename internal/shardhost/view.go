@@ -22,7 +22,8 @@ func (s *Host) tendView() {
 	}
 	s.viewPosted = true
 	s.loop.After(wait, func() {
-		if s.viewPosted = false; !s.viewPaused {
+		s.viewPosted = false
+		if !s.viewPaused {
 			s.view.Advance()
 			s.tendView()
 		}

@@ -25,8 +25,11 @@ func (v *View) Count(req *api.Count, now int64) *api.Counts {
 }
 
 func (v *View) describeCount(c index.Count) *api.DefinitionCount {
-	d, times := &api.DefinitionCount{Definition: v.shard.Definition(c.Term.Definition())}, uint64(c.Times)
-	switch kind, state := c.Term.Kind(), api.State(c.Term.Value()); {
+	d := &api.DefinitionCount{Definition: v.shard.Definition(c.Term.Definition())}
+	times := uint64(c.Times)
+	kind := c.Term.Kind()
+	state := api.State(c.Term.Value())
+	switch {
 	case kind == index.Element || kind == index.Incident:
 		d.Elements = countElement(v.element(c.Term), kind, times)
 	case kind == index.Troubled:

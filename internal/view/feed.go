@@ -23,7 +23,8 @@ type feedPage struct {
 
 // Feed answers for those of the cursor's slots that the shard holds, which include the first.
 func (v *View) Feed(req *api.ReadFeed) *api.Response {
-	from, steps := req.Cursor.Progress, req.Cursor.Steps
+	from := req.Cursor.Progress
+	steps := req.Cursor.Steps
 	if from.Change > v.shard.LastChange() {
 		return api.Failure(api.Code_INVALID_ARGUMENT, "the cursor is ahead of its shard: it is from another cluster, or from after the backup that this one was restored from")
 	}
@@ -32,8 +33,10 @@ func (v *View) Feed(req *api.ReadFeed) *api.Response {
 	if p.slots.Last < from.LastSlot {
 		p.Rest = &api.FeedCursor{Progress: &api.Progress{FirstSlot: p.slots.Last + 1, LastSlot: from.LastSlot, Change: from.Change}, Steps: steps}
 	}
-	if p.Lost = from.Change < v.shard.TrimmedChange(); p.Lost {
-		p.Next.Progress.Change, p.Next.Steps = v.shard.TrimmedChange(), 0
+	p.Lost = from.Change < v.shard.TrimmedChange()
+	if p.Lost {
+		p.Next.Progress.Change = v.shard.TrimmedChange()
+		p.Next.Steps = 0
 	}
 	v.fill(p)
 	if p.Lost && !req.AcceptLoss {
@@ -57,7 +60,8 @@ func (v *View) fill(p *feedPage) {
 				p.Lost = !v.shard.Visit(c.Instance, func(kept shard.Kept) { p.add(kept, c) }) || p.Lost
 			}
 		}
-		at.Progress.Change, at.Steps = at.Progress.Change+1, 0
+		at.Progress.Change = at.Progress.Change + 1
+		at.Steps = 0
 	}
 }
 
@@ -66,5 +70,7 @@ func (p *feedPage) add(kept shard.Kept, c shard.Change) {
 	for left := c.Events; left > 0; left = c.Events - uint64(len(step.Events)) {
 		step.Events = append(step.Events, kept.Events(c.Version-left+1, int(left))...)
 	}
-	p.Steps, p.events, p.bytes = append(p.Steps, step), p.events+len(step.Events), p.bytes+step.SizeVT()
+	p.Steps = append(p.Steps, step)
+	p.events = p.events + len(step.Events)
+	p.bytes = p.bytes + step.SizeVT()
 }

@@ -29,7 +29,8 @@ func (c consumer) read(f *fixture, cursor *api.FeedCursor, limit uint32) *api.Fe
 // drain returns the last cursor for other slots that it was given.
 func (c consumer) drain(f *fixture, cursor *api.FeedCursor) (rest *api.FeedCursor) {
 	for page := (&api.Feed{Next: cursor}); !page.CaughtUp; {
-		if page = c.read(f, page.Next, 7); page.Rest != nil {
+		page = c.read(f, page.Next, 7)
+		if page.Rest != nil {
 			require.Nil(f.t, rest)
 			rest = page.Rest
 		}
@@ -47,7 +48,8 @@ func (f *fixture) journals(into consumer, instances []uint64) {
 }
 
 func TestACursorInTheMiddleOfACommitGoesOnInBothHalves(t *testing.T) {
-	low, high := newFixture(t), newFixture(t)
+	low := newFixture(t)
+	high := newFixture(t)
 	var started []uint64
 	for _, f := range []*fixture{low, high} {
 		var commands []*record.Command
@@ -57,7 +59,8 @@ func TestACursorInTheMiddleOfACommitGoesOnInBothHalves(t *testing.T) {
 		f.commit(commands...)
 		started = instancesOf(f.find(api.Search_INSTANCES))
 	}
-	got, want := consumer{}, consumer{}
+	got := consumer{}
+	want := consumer{}
 	cursor := got.read(low, beginning(), 50).Next
 	require.NotZero(t, cursor.Steps)
 
@@ -85,7 +88,8 @@ func TestTheFeedFollowsAJournalIntoItsChunks(t *testing.T) {
 			f.reopen()
 		}
 	}
-	got, want := consumer{}, consumer{}
+	got := consumer{}
+	want := consumer{}
 	got.drain(f, beginning())
 	f.journals(want, []uint64{key})
 	require.Equal(t, want, got)

@@ -122,7 +122,8 @@ func (f *fixture) must(cmd *record.Command) uint64 {
 
 func (f *fixture) startCommand(definition uint64, businessID, variables string) *record.Command {
 	cmd := f.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{BusinessId: businessID, Variables: []byte(variables)}}})
-	cmd.Definitions, cmd.Slot = []uint64{definition}, keys.SlotOf(0, businessID)
+	cmd.Definitions = []uint64{definition}
+	cmd.Slot = keys.SlotOf(0, businessID)
 	return cmd
 }
 

@@ -40,7 +40,8 @@ func (v *View) hear(key uint64, inst *process.Instance) {
 // listening reports whether there is room for another step.
 func (v *View) listening() bool {
 	if len(v.heard.notes) >= maxHeard {
-		v.heard, v.deaf = batch{}, true
+		v.heard = batch{}
+		v.deaf = true
 	}
 	return !v.deaf
 }
@@ -112,7 +113,8 @@ func (b *batch) updates(s *shard.Shard) []index.Update {
 	})
 	b.sorted = b.sorted[:0]
 	for _, n := range slices.CompactFunc(b.notes, func(m, n note) bool { return m.age == n.age }) {
-		key, entry := keys.OfAge(n.age), b.entries[n.from:n.to]
+		key := keys.OfAge(n.age)
+		entry := b.entries[n.from:n.to]
 		if len(entry) == 0 {
 			from := len(b.entries)
 			s.Visit(key, func(kept shard.Kept) { b.outline(kept.Instance) })
@@ -123,4 +125,7 @@ func (b *batch) updates(s *shard.Shard) []index.Update {
 	return b.sorted
 }
 
-func (b *batch) clear() { b.notes, b.entries = b.notes[:0], b.entries[:0] }
+func (b *batch) clear() {
+	b.notes = b.notes[:0]
+	b.entries = b.entries[:0]
+}

@@ -23,7 +23,8 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 		}
 		var summary *api.View
 		emit := func(item *api.Item, rank uint64, name string) bool {
-			if item.Place = (&api.Place{StartedAt: kept.StartedAt, Key: kept.Key, Rank: rank, Name: name}); search.Skips(s.req, item.Place) {
+			item.Place = (&api.Place{StartedAt: kept.StartedAt, Key: kept.Key, Rank: rank, Name: name})
+			if search.Skips(s.req, item.Place) {
 				return true
 			}
 			if summary == nil {
@@ -88,7 +89,8 @@ func (s *Search) userTasks(kept shard.Kept, emit emitter) {
 			continue
 		}
 		task := kept.UserTask(w.Holder().Key())
-		if task.Definition = kept.Definition(); s.admits(ofUserTask(task)) && !emit(&api.Item{UserTask: task}, w.ID, "") {
+		task.Definition = kept.Definition()
+		if s.admits(ofUserTask(task)) && !emit(&api.Item{UserTask: task}, w.ID, "") {
 			return
 		}
 	}
@@ -107,10 +109,12 @@ func (s *Search) variables(kept shard.Kept, emit emitter) {
 		}
 		slices.SortFunc(found, func(a, b *api.Variable) int { return cmp.Compare(a.Name, b.Name) })
 		for _, v := range found {
-			if v.Truncated = s.req.Truncate && len(v.Value) > maxShownValue; v.Truncated {
+			v.Truncated = s.req.Truncate && len(v.Value) > maxShownValue
+			if v.Truncated {
 				v.Value = v.Value[:maxShownValue]
 			}
-			if v.Value = bytes.ToValidUTF8(v.Value, nil); !emit(&api.Item{Variable: v}, scope.Version(), v.Name) {
+			v.Value = bytes.ToValidUTF8(v.Value, nil)
+			if !emit(&api.Item{Variable: v}, scope.Version(), v.Name) {
 				return
 			}
 		}

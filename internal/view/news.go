@@ -12,7 +12,8 @@ import (
 
 // Tell begins or ends the gathering of news.
 func (v *View) Tell(on bool) {
-	if v.news = nil; on {
+	v.news = nil
+	if on {
 		v.news = []byte{index.Format}
 	}
 }
@@ -36,7 +37,9 @@ func (v *View) ApplyIndexDelta(news []byte) {
 	readable := news[0] == index.Format
 	for news = news[1:]; len(news) > 0 && v.listening(); {
 		size, n := binary.Uvarint(news[8:])
-		key, entry, from := binary.BigEndian.Uint64(news), news[8+n:][:size], len(v.heard.entries)
+		key := binary.BigEndian.Uint64(news)
+		entry := news[8+n:][:size]
+		from := len(v.heard.entries)
 		if readable {
 			v.heard.entries = append(v.heard.entries, entry...)
 		}

@@ -13,7 +13,8 @@ func TestAFollowerGetsItsLeadersIndexFromTheNews(t *testing.T) {
 		"of a deaf leader":  func(leader *fixture, _ []byte) { leader.deaf = true },
 	} {
 		t.Run(name, func(t *testing.T) {
-			leader, follower := newFixture(t), newFixture(t)
+			leader := newFixture(t)
+			follower := newFixture(t)
 			leader.store.Record(true)
 			leader.Tell(true)
 			for range 3 {

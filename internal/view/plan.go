@@ -50,7 +50,8 @@ func (v *View) instanceClauses(f search.Filter) []clause {
 			at := v.clause(kind, index.Element, append(slices.Clip(others), c))
 			// An instance that is at two of the elements must not count twice.
 			oneEach := len(slices.CompactFunc(slices.Clone(at.terms), func(a, b index.Term) bool { return a.Definition() == b.Definition() })) == len(at.terms)
-			at.decisive, at.times = at.decisive && oneEach && len(others) == len(f)-1, at.instances
+			at.decisive = at.decisive && oneEach && len(others) == len(f)-1
+			at.times = at.instances
 			clauses = append(clauses, at)
 		}
 	}
@@ -75,8 +76,10 @@ func (v *View) clause(kind api.Search_Kind, of index.Kind, f search.Filter) clau
 	for _, count := range v.serving.Counts(index.NewTerm(of, 0, 0), index.NewTerm(of+1, 0, 0)) {
 		verdict := f.Judge(search.OfDefinition(v.shard.Definition(count.Term.Definition())), v.ofTerm(kind, count.Term))
 		if verdict != search.Fails {
-			c.terms, c.decisive = append(c.terms, count.Term), c.decisive && verdict == search.Passes
-			c.instances, c.times = c.instances+count.Instances, c.times+count.Times
+			c.terms = append(c.terms, count.Term)
+			c.decisive = c.decisive && verdict == search.Passes
+			c.instances = c.instances + count.Instances
+			c.times = c.times + count.Times
 		}
 	}
 	return c

@@ -45,13 +45,16 @@ func TestViewAgreesWithReadingEveryInstance(t *testing.T) {
 func (w *walk) step() {
 	w.now += w.rand.Int64N(3)
 	if id := fmt.Sprint("S-", w.requests); w.rand.IntN(3) == 0 || len(w.started) == 0 {
-		if w.requests++; w.slots.Contains(keys.SlotOf(0, id)) {
+		w.requests++
+		if w.slots.Contains(keys.SlotOf(0, id)) {
 			w.started = append(w.started, w.start(1+w.rand.Uint64N(2), id, fmt.Sprintf(`{"size":%d}`, w.rand.IntN(40))))
 		}
 		return
 	}
 	key := w.started[max(0, len(w.started)-1-int(w.rand.ExpFloat64()*60))]
-	switch jobs, luck := w.jobs(key), w.rand.IntN(20); {
+	jobs := w.jobs(key)
+	luck := w.rand.IntN(20)
+	switch {
 	case len(jobs) == 0:
 	case luck == 0:
 		w.cancel(key)
@@ -177,14 +180,17 @@ func (w *walk) turnPages(req *api.Search, total int) (instances []uint64) {
 		require.LessOrEqual(w.t, len(found.Items), int(req.Limit))
 		require.LessOrEqual(w.t, int(found.Total), total)
 		require.True(w.t, !found.Exact || int(found.Total) == total)
-		if instances, req.From = append(instances, instancesOf(found.Items)...), found.Next; found.Next == nil {
+		instances = append(instances, instancesOf(found.Items)...)
+		req.From = found.Next
+		if found.Next == nil {
 			return instances
 		}
 	}
 }
 
 func (w *walk) compareCounts(kept []*api.Instance) {
-	want, got := map[string]uint64{}, map[string]uint64{}
+	want := map[string]uint64{}
+	got := map[string]uint64{}
 	for _, i := range kept {
 		id := i.Summary.Definition.ProcessId
 		want[fmt.Sprint(id, i.Summary.State)]++
@@ -197,9 +203,13 @@ func (w *walk) compareCounts(kept []*api.Instance) {
 	}
 	for _, d := range w.Count(new(api.Count), w.now).Definitions {
 		id := d.Definition.ProcessId
-		got[id+"ACTIVE"], got[id+"COMPLETED"], got[id+"TERMINATED"], got[id+" troubled"] = d.Active, d.Completed, d.Terminated, d.WithIncident
+		got[id+"ACTIVE"] = d.Active
+		got[id+"COMPLETED"] = d.Completed
+		got[id+"TERMINATED"] = d.Terminated
+		got[id+" troubled"] = d.WithIncident
 		for _, e := range d.Elements {
-			got[id+" at "+e.ElementId], got[id+" stuck at "+e.ElementId] = e.Active, e.Incidents
+			got[id+" at "+e.ElementId] = e.Active
+			got[id+" stuck at "+e.ElementId] = e.Incidents
 		}
 	}
 	for _, h := range w.Count(&api.Count{TimerHours: 4}, w.now).Hours {

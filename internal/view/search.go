@@ -44,9 +44,11 @@ type Search struct {
 // Search prepares a search.
 func (v *View) Search(req *api.Search) *Search {
 	s := &Search{view: v, req: req, filter: search.NewFilter(req.Conditions)}
-	if s.instances, s.lookUp = s.named(); s.lookUp {
+	s.instances, s.lookUp = s.named()
+	if s.lookUp {
 		slices.SortFunc(s.instances, func(a, b uint64) int { return cmp.Compare(keys.Age(a), keys.Age(b)) })
-		if s.instances = slices.Compact(s.instances); req.NewestFirst {
+		s.instances = slices.Compact(s.instances)
+		if req.NewestFirst {
 			slices.Reverse(s.instances)
 		}
 	}
@@ -104,7 +106,8 @@ func (s *Search) step() (done bool) {
 	}
 	for !s.over() && s.work < workPerStep {
 		part, rest := s.pages.Cut(s.req.NewestFirst)
-		if s.work += workOfRow * (1 + len(clauses[0].terms)); s.walk(part, clauses) {
+		s.work += workOfRow * (1 + len(clauses[0].terms))
+		if s.walk(part, clauses) {
 			s.pages = rest
 		}
 	}
@@ -128,9 +131,11 @@ func (s *Search) stepThroughInstances() (done bool) {
 func (s *Search) begin(clauses []clause) {
 	s.found = &api.Found{Coverage: s.view.coverage(s.view.state.Cursor)}
 	if at := slices.IndexFunc(clauses, func(c clause) bool { return c.decisive }); at >= 0 && s.view.Countable() {
-		s.found.Total, s.counted = uint64(clauses[at].times), true
+		s.found.Total = uint64(clauses[at].times)
+		s.counted = true
 	}
-	from, to := int64(math.MinInt64), int64(math.MaxInt64)
+	from := int64(math.MinInt64)
+	to := int64(math.MaxInt64)
 	if s.req.Kind == api.Search_INSTANCES {
 		from, to = s.filter.Span(api.FieldStartDate)
 		_, endedBy := s.filter.Span(api.FieldEndDate)
@@ -207,7 +212,8 @@ func (s *Search) examine(key uint64) {
 				s.found.Next = item.Place
 				return
 			}
-			s.found.Items, s.bytes = append(s.found.Items, item), s.bytes+item.SizeVT()
+			s.found.Items = append(s.found.Items, item)
+			s.bytes = s.bytes + item.SizeVT()
 		}
 	})
 }
@@ -217,8 +223,10 @@ func (s *Search) Found() *api.Found {
 	if !s.over() {
 		s.found.Next = s.frontier()
 	}
-	if s.found.Exact = s.counted; !s.counted {
-		s.found.Total, s.found.Exact = uint64(len(s.found.Items)), s.req.From == nil && s.found.Next == nil
+	s.found.Exact = s.counted
+	if !s.counted {
+		s.found.Total = uint64(len(s.found.Items))
+		s.found.Exact = s.req.From == nil && s.found.Next == nil
 	}
 	return s.found
 }

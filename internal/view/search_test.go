@@ -15,7 +15,8 @@ func TestALookUpNeedsNoIndex(t *testing.T) {
 	f := newFixture(t)
 	first := f.start(order, "S-1", "")
 	f.cancel(first)
-	second, other := f.start(order, "S-1", ""), f.start(parcel, "S-1", "")
+	second := f.start(order, "S-1", "")
+	other := f.start(parcel, "S-1", "")
 	f.start(order, "S-2", "")
 	f.fail(f.jobs(second)[0], "no box")
 	incident := f.instance(second).Waits[0]

@@ -53,14 +53,17 @@ func Open(s *shard.Shard, rows *store.Store) *View {
 	} else if v.state.FirstSlot != s.Slots.First || v.state.LastSlot != s.Slots.Last {
 		v.inherit()
 	}
-	v.state.Format, v.state.FirstSlot, v.state.LastSlot = index.Format, s.Slots.First, s.Slots.Last
+	v.state.Format = index.Format
+	v.state.FirstSlot = s.Slots.First
+	v.state.LastSlot = s.Slots.Last
 	v.openIndexes()
 	s.Listen(v.hear)
 	return v
 }
 
 func (v *View) openIndexes() {
-	v.serving, v.building = nil, nil
+	v.serving = nil
+	v.building = nil
 	if v.state.Serving != 0 {
 		v.serving = index.Open(v.rows, v.state.Serving)
 	}
@@ -81,14 +84,17 @@ func (v *View) inherit() {
 
 // Rebuild begins a new index from the journals. The present one answers until it is done.
 func (v *View) Rebuild() {
-	v.state.Building, v.state.BuiltTo = max(v.state.Serving, v.state.Building)+1, 0
+	v.state.Building = max(v.state.Serving, v.state.Building) + 1
+	v.state.BuiltTo = 0
 	v.openIndexes()
 }
 
 // startOver gives up an index that cannot be brought up to date.
 func (v *View) startOver() {
 	v.Rebuild()
-	v.state.Serving, v.state.PruneFrom, v.state.Cursor = 0, nil, v.shard.LastChange()
+	v.state.Serving = 0
+	v.state.PruneFrom = nil
+	v.state.Cursor = v.shard.LastChange()
 	v.serving = nil
 }
 
@@ -113,7 +119,8 @@ func (v *View) Busy() bool {
 // is to do unless the view is busy.
 func (v *View) Follow() {
 	if v.deaf {
-		v.unheard, v.deaf = v.shard.LastChange(), false
+		v.unheard = v.shard.LastChange()
+		v.deaf = false
 	}
 	v.apply(&v.heard)
 	if v.state.Cursor >= v.unheard {
@@ -171,7 +178,9 @@ func (v *View) build() {
 	}
 	v.building.Apply(found.updates(v.shard))
 	if !more {
-		v.state.Serving, v.state.Building, v.littered = v.state.Building, 0, true
+		v.state.Serving = v.state.Building
+		v.state.Building = 0
+		v.littered = true
 		v.openIndexes()
 	}
 }

@@ -127,10 +127,13 @@ func (m *StateMachine) arrange(a *record.Arrangement) *api.Response {
 }
 
 func (m *StateMachine) endMove(outcome *record.MoveOutcome) *api.Response {
-	switch move, ids := m.current.Move(outcome.Move), []uint64{outcome.Move}; {
+	move := m.current.Move(outcome.Move)
+	ids := []uint64{outcome.Move}
+	switch {
 	case move == nil:
 	case outcome.Abandoned:
-		if m.commit(&record.Change{Abandoned: ids}); m.arranger != nil {
+		m.commit(&record.Change{Abandoned: ids})
+		if m.arranger != nil {
 			m.arranger.rest(move.From)
 		}
 	default:

@@ -53,14 +53,16 @@ func (m *Map) regroup() (changed []*record.Member) {
 	cells, loose := cellsOf(active)
 	cells, loose = p.refill(cells, loose)
 	if len(loose) >= replicasPerGroup || len(cells) == 0 {
-		cells, loose = append(cells, deal(loose)...), nil
+		cells = append(cells, deal(loose)...)
+		loose = nil
 	}
 	for _, node := range loose {
 		at := leastBy(cells, func(c cell) int { return 1000*len(c) + p.overlap(team(c), node) })
 		cells = slices.Replace(cells, at, at+1, deal(append(cells[at], node))...)
 	}
 
-	last, taken := uint32(0), map[uint32]bool{0: true}
+	last := uint32(0)
+	taken := map[uint32]bool{0: true}
 	for _, member := range m.Members {
 		last = max(last, member.Cell)
 	}
@@ -74,7 +76,8 @@ func (m *Map) regroup() (changed []*record.Member) {
 		for _, node := range c {
 			if node.Cell != number {
 				node = proto.CloneOf(node)
-				node.Cell, changed = number, append(changed, node)
+				changed = append(changed, node)
+				node.Cell = number
 			}
 		}
 	}
@@ -90,7 +93,8 @@ func (p *placer) refill(cells []cell, loose []*record.Member) ([]cell, []*record
 			if largest := leastBy(cells, func(c cell) int { return -len(c) }); len(loose) == 0 && len(cells[largest]) > replicasPerGroup {
 				from = (*[]*record.Member)(&cells[largest])
 			} else if len(loose) == 0 {
-				loose, cells[i] = cells[i], nil
+				loose = cells[i]
+				cells[i] = nil
 				break
 			}
 			at := leastBy(*from, func(node *record.Member) int { return p.overlap(team(cells[i]), node) })
@@ -112,10 +116,12 @@ func (c cell) commonestNumber() uint32 {
 
 // leastBy returns the index of the first item of least cost.
 func leastBy[T any](items []T, cost func(T) int) int {
-	best, least := 0, cost(items[0])
+	best := 0
+	least := cost(items[0])
 	for i, item := range items {
 		if c := cost(item); c < least {
-			best, least = i, c
+			best = i
+			least = c
 		}
 	}
 	return best

@@ -128,10 +128,12 @@ func (c *LocalCache) heading() *wire.Gossip {
 
 // news returns the copy's version, and the first of the changes after another.
 func (c *LocalCache) news(after uint64) *wire.Gossip {
-	m, news := c.Map(), c.heading()
+	m := c.Map()
+	news := c.heading()
 	news.After = after
 	for size := 0; after < m.Version() && size < pageBytes; after++ {
-		news.Changes, size = append(news.Changes, m.Changes[after]), size+m.Changes[after].SizeVT()
+		news.Changes = append(news.Changes, m.Changes[after])
+		size = size + m.Changes[after].SizeVT()
 	}
 	return news
 }
@@ -149,7 +151,8 @@ func (c *LocalCache) read(version uint64) (*record.Change, error) {
 		return nil, err
 	}
 	data, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return nil, err
 	}
 	body := data[:max(0, len(data)-8)]

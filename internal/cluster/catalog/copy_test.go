@@ -34,7 +34,9 @@ func history(t *testing.T, fileSize int) []*record.Change {
 }
 
 func TestAVersionShowsOnlyOnceItSurvivesAPowerCut(t *testing.T) {
-	fs, loops, changes := vfs.NewCrashableMem(), new(looptest.Manual), history(t, 1)
+	fs := vfs.NewCrashableMem()
+	loops := new(looptest.Manual)
+	changes := history(t, 1)
 	c := openCopy(t, fs, loops)
 	var seen []uint64
 	c.Watch(func() {
@@ -53,7 +55,8 @@ func TestAVersionShowsOnlyOnceItSurvivesAPowerCut(t *testing.T) {
 
 func TestVersionsShowInOrderWhenTheDiskFails(t *testing.T) {
 	failing := &errorfs.Toggle{Injector: errorfs.ErrInjected}
-	loops, changes := new(looptest.Manual), history(t, 1)
+	loops := new(looptest.Manual)
+	changes := history(t, 1)
 	c := openCopy(t, errorfs.Wrap(vfs.NewMem(), failing), loops)
 	failing.On()
 	c.Add(0, changes[:2])
@@ -75,7 +78,9 @@ func overwrite(t *testing.T, c *LocalCache, version uint64, data []byte) {
 }
 
 func TestADamagedFileIsFetchedAgainButANewerOneIsNot(t *testing.T) {
-	fs, loops, changes := vfs.NewMem(), new(looptest.Manual), history(t, 1)
+	fs := vfs.NewMem()
+	loops := new(looptest.Manual)
+	changes := history(t, 1)
 	c := openCopy(t, fs, loops)
 	for _, damage := range []string{"", "short", "long enough to have a checksum"} {
 		c.Add(0, changes)
@@ -126,7 +131,8 @@ func malformed() map[string][]*record.Change {
 
 func TestMalformedChangesNeverReachTheDisk(t *testing.T) {
 	for name, changes := range malformed() {
-		fs, loops := vfs.NewMem(), new(looptest.Manual)
+		fs := vfs.NewMem()
+		loops := new(looptest.Manual)
 		c := openCopy(t, fs, loops)
 		c.Add(0, changes)
 		loops.Advance(0)

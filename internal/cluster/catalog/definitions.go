@@ -104,7 +104,8 @@ func (m *Map) indexStarts() {
 
 // findRelays looks at all versions, since an instance may be migrated to any.
 func (m *Map) findRelays() (relays uint32) {
-	called, startedAndCalling := map[string]bool{}, false
+	called := map[string]bool{}
+	startedAndCalling := false
 	for _, d := range m.definitions {
 		for _, id := range d.Calls {
 			called[id] = true

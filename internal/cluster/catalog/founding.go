@@ -85,7 +85,8 @@ type sighting struct {
 // NewBootstrap returns a greeter that says hello until the node is a member.
 func NewBootstrap(config BootstrapConfig) *Bootstrap {
 	g := &Bootstrap{BootstrapConfig: config, met: map[string]sighting{}, answered: map[string]sighting{}}
-	if g.Join = slices.Compact(slices.Sorted(slices.Values(g.Join))); len(g.Join) == 0 {
+	g.Join = slices.Compact(slices.Sorted(slices.Values(g.Join)))
+	if len(g.Join) == 0 {
 		g.Join = []string{g.Self.PeerAddress}
 	}
 	g.nextLog = g.Runtime.Now() + 3*time.Second
@@ -148,7 +149,9 @@ func (g *Bootstrap) Receive(frame []byte) {
 	if greeting.UnmarshalVT(frame[1:]) != nil || greeting.From.GetPeerAddress() == "" {
 		return
 	}
-	from, news, ours := greeting.From, greeting.Gossip, g.Cache.ahead.cluster
+	from := greeting.From
+	news := greeting.Gossip
+	ours := g.Cache.ahead.cluster
 	if theirs := news.GetCluster(); theirs != 0 && ours != 0 && theirs != ours {
 		if greeting.Kind == wire.Greeting_WELCOME && g.invitedElsewhere(news) {
 			g.SplitBrain(from.PeerAddress)

@@ -61,7 +61,8 @@ func (l *lobby) requireOneCluster(cluster uint64) {
 
 func TestFoundingNeedsTheWholeListAndEnoughNodes(t *testing.T) {
 	for last, early := range map[string][]string{"c": {"a", "b"}, "a": {"b", "c", "d"}} {
-		l, join := newLobby(t), []string{"b", "a"}
+		l := newLobby(t)
+		join := []string{"b", "a"}
 		l.boot(3, join, early...)
 		l.requireOneCluster(0)
 		l.boot(3, join, last)
@@ -71,9 +72,11 @@ func TestFoundingNeedsTheWholeListAndEnoughNodes(t *testing.T) {
 }
 
 func TestAWipedFounderFindsItsClusterAgain(t *testing.T) {
-	l, join := newLobby(t), []string{"a", "b"}
+	l := newLobby(t)
+	join := []string{"a", "b"}
 	l.boot(2, join, "a", "b")
-	cluster, b := l.cluster("a"), l.nodes["b"]
+	cluster := l.cluster("a")
+	b := l.nodes["b"]
 	delete(l.nodes, "b")
 	l.boot(2, join, "a", "newcomer")
 	l.requireOneCluster(0)

@@ -121,7 +121,8 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 	answerKey := append([]byte{tableAnswer}, cmd.RequestId...)
 	answer := new(record.DeployAnswer)
 	if row := m.rows.Get(answerKey); row != nil {
-		if decode(row, answer); answer.Fingerprint != cmd.Fingerprint {
+		decode(row, answer)
+		if answer.Fingerprint != cmd.Fingerprint {
 			return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment, deletion or backup: give this one a new id", cmd.RequestId)
 		}
 	} else {
@@ -130,8 +131,11 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 			answer.Deployment = &api.Deployment{Key: m.current.Version()}
 		} else if cmd.Delete == 0 {
 			answer.Deployment = m.addVersions(cmd.Deploy, now)
-		} else if answer.Deployment = m.delete(cmd.Delete, now); answer.Deployment == nil {
-			return api.Failure(api.Code_NOT_FOUND, "there is no process definition, DMN file or form with key %d: it was never deployed, or is already deleted", cmd.Delete)
+		} else {
+			answer.Deployment = m.delete(cmd.Delete, now)
+			if answer.Deployment == nil {
+				return api.Failure(api.Code_NOT_FOUND, "there is no process definition, DMN file or form with key %d: it was never deployed, or is already deleted", cmd.Delete)
+			}
 		}
 		answer.Fingerprint = cmd.Fingerprint
 		row, _ = answer.MarshalVT()
@@ -157,21 +161,24 @@ func (m *StateMachine) delete(key uint64, now int64) *api.Deployment {
 // addVersions gives everything in a deployment a new version, unless none of it
 // differs from its latest. So what is deployed together can be bound together.
 func (m *StateMachine) addVersions(sources []*record.Source, now int64) *api.Deployment {
-	deployment, changed := new(api.Deployment), slices.ContainsFunc(sources, m.current.differsFrom)
+	deployment := new(api.Deployment)
+	changed := slices.ContainsFunc(sources, m.current.differsFrom)
 	lastKey := uint64(len(m.current.definitions))
 	for _, source := range sources {
 		for _, p := range source.Processes {
 			d := p.Definition
 			if changed {
 				lastKey++
-				d.Key, d.Version = lastKey, int32(len(m.current.versions[d.ProcessId])+1)
+				d.Key = lastKey
+				d.Version = int32(len(m.current.versions[d.ProcessId]) + 1)
 			} else {
 				d = m.current.latest(d.ProcessId).Definition
 			}
 			deployment.Definitions = append(deployment.Definitions, d)
 		}
 	}
-	if m.current.addResources(deployment, sources, changed); changed {
+	m.current.addResources(deployment, sources, changed)
+	if changed {
 		m.commit(&record.Change{Sources: sources, LoggedAt: now})
 	}
 	deployment.Key = m.current.Version()

@@ -59,7 +59,8 @@ func (m *Map) Version() uint64 { return uint64(len(m.Changes)) }
 func (m *Map) With(changes ...*record.Change) *Map {
 	next := *m
 	next.Changes = append(slices.Clip(m.Changes), changes...)
-	next.Members, next.definitions = slices.Clone(m.Members), slices.Clip(m.definitions)
+	next.Members = slices.Clone(m.Members)
+	next.definitions = slices.Clip(m.definitions)
 	next.versions = map[string][]*Definition{}
 	maps.Copy(next.versions, m.versions)
 	next.everStarting = map[string]bool{}
@@ -104,8 +105,10 @@ func (m *Map) apply(c *record.Change) {
 	}
 	for _, source := range c.Sources {
 		for _, p := range source.Processes {
-			d, id := &Definition{p, source.Xml, c}, p.Definition.GetProcessId()
-			m.definitions, m.versions[id] = append(m.definitions, d), append(slices.Clip(m.versions[id]), d)
+			d := &Definition{p, source.Xml, c}
+			id := p.Definition.GetProcessId()
+			m.definitions = append(m.definitions, d)
+			m.versions[id] = append(slices.Clip(m.versions[id]), d)
 		}
 	}
 }
@@ -141,7 +144,8 @@ func Slots(shard *record.Placement) keys.Range {
 // formRing leaves out the members that are gone, unless a node would have no neighbour.
 func (m *Map) formRing() {
 	everyone := team(m.Members).ids()
-	if m.ring = slices.DeleteFunc(slices.Clone(everyone), func(id uint64) bool { return m.Member(id).Gone }); len(m.ring) < 2 {
+	m.ring = slices.DeleteFunc(slices.Clone(everyone), func(id uint64) bool { return m.Member(id).Gone })
+	if len(m.ring) < 2 {
 		m.ring = everyone
 	}
 }

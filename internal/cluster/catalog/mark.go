@@ -32,7 +32,8 @@ func (f MarkFile) read() mark {
 	}
 	defer file.Close()
 	var data [markBytes]byte
-	if _, err = io.ReadFull(file, data[:]); err != nil || binary.LittleEndian.Uint64(data[16:]) != xxhash.Sum64(data[:16]) {
+	_, err = io.ReadFull(file, data[:])
+	if err != nil || binary.LittleEndian.Uint64(data[16:]) != xxhash.Sum64(data[:16]) {
 		return mark{}
 	}
 	return mark{binary.LittleEndian.Uint64(data[:]), binary.LittleEndian.Uint64(data[8:])}
@@ -87,7 +88,8 @@ func readMarks(files []MarkFile) marks {
 
 // raise is called before a version shows, and so before any other node hears that it is here.
 func (m *marks) raise(version uint64) error {
-	if m.saved = max(m.saved, version); m.kept.cluster == 0 {
+	m.saved = max(m.saved, version)
+	if m.kept.cluster == 0 {
 		return nil
 	}
 	m.kept.version = max(m.kept.version, m.saved)
@@ -100,7 +102,8 @@ func (m *marks) raise(version uint64) error {
 
 // proven reports whether a mark shows that the copy has all that it ever had.
 func (c *LocalCache) proven() bool {
-	m, found := c.Map(), c.marks.found
+	m := c.Map()
+	found := c.marks.found
 	return found.cluster == m.Cluster && found.version <= m.Version()
 }
 

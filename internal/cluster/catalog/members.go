@@ -53,8 +53,12 @@ func (m *Map) activeOf(ids []uint64) (nodes []*record.Member) {
 
 // Listing returns how the catalog should list a node that is running and describes itself so.
 func (m *Map) Listing(self *record.Member) *record.Member {
-	listing, known := proto.CloneOf(self), m.MemberAt(self.PeerAddress)
-	listing.Id, listing.Cell, listing.Draining, listing.Gone = known.GetId(), known.GetCell(), known.GetDraining(), false
+	listing := proto.CloneOf(self)
+	known := m.MemberAt(self.PeerAddress)
+	listing.Id = known.GetId()
+	listing.Cell = known.GetCell()
+	listing.Draining = known.GetDraining()
+	listing.Gone = false
 	if known == nil {
 		listing.Id = uint64(len(m.Members) + 1)
 	}
@@ -66,7 +70,8 @@ func sharedBehaviour(members []*record.Member) (shared uint32) {
 	first := true
 	for _, member := range members {
 		if !member.Gone && (first || member.ClusterVersion < shared) {
-			shared, first = member.ClusterVersion, false
+			shared = member.ClusterVersion
+			first = false
 		}
 	}
 	return shared

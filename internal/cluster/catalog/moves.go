@@ -100,7 +100,9 @@ func NodesOf(groups ...*record.Placement) (nodes []uint64) {
 }
 
 func (m *Map) found(c *record.Change) {
-	m.Cluster, m.Shards, m.Catalog = c.Cluster, slices.Clone(c.Shards), c.Catalog
+	m.Cluster = c.Cluster
+	m.Shards = slices.Clone(c.Shards)
+	m.Catalog = c.Catalog
 	m.Salt = keys.Salt(cmp.Or(c.Restored.GetSalt(), c.Cluster))
 	m.whereabouts = whereabouts{LastGroup: uint64(len(c.Shards)), groups: map[uint64]*record.Placement{}, origins: map[uint64]*record.Move{}}
 	for _, p := range m.Groups() {
@@ -112,7 +114,10 @@ func movesGroups(c *record.Change) bool { return len(c.Moves)+len(c.Finished)+le
 
 // unshare gives m whereabouts that it may change.
 func (m *Map) unshare() {
-	m.Moves, m.Shards, m.groups, m.origins = slices.Clone(m.Moves), slices.Clone(m.Shards), maps.Clone(m.groups), maps.Clone(m.origins)
+	m.Moves = slices.Clone(m.Moves)
+	m.Shards = slices.Clone(m.Shards)
+	m.groups = maps.Clone(m.groups)
+	m.origins = maps.Clone(m.origins)
 }
 
 func (m *Map) applyMoves(c *record.Change) {
@@ -140,7 +145,8 @@ func (m *Map) begin(move *record.Move) {
 	}
 	m.Moves = append(m.Moves, move)
 	for _, p := range move.To {
-		m.groups[p.Id], m.origins[p.Id] = p, move
+		m.groups[p.Id] = p
+		m.origins[p.Id] = move
 	}
 }
 
@@ -152,7 +158,8 @@ func (m *Map) end(id uint64) *record.Move {
 
 func (m *Map) succeed(move *record.Move) {
 	from := m.groups[move.From]
-	if m.drop(from); from == m.Catalog {
+	m.drop(from)
+	if from == m.Catalog {
 		m.Catalog = move.To[0]
 	} else {
 		at := slices.Index(m.Shards, from)

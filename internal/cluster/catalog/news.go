@@ -125,7 +125,8 @@ func (n *Gossip) await(version uint64, nodes []uint64, patience time.Duration, d
 	n.waits = append(n.waits, w)
 	var ask func()
 	ask = func() {
-		if n.review(); !slices.Contains(n.waits, w) {
+		n.review()
+		if !slices.Contains(n.waits, w) {
 			return
 		}
 		asked := w.nodes
@@ -200,7 +201,8 @@ func (n *Gossip) PollMembers() (unsure []uint64, mustWait bool) {
 
 // Refresh makes the copy as new as the catalog is now, and says whether it could.
 func (n *Gossip) Refresh(done func(ok bool)) {
-	if n.next = append(n.next, done); n.refreshing {
+	n.next = append(n.next, done)
+	if n.refreshing {
 		return
 	}
 	n.refresh()
@@ -208,12 +210,14 @@ func (n *Gossip) Refresh(done func(ok bool)) {
 
 func (n *Gossip) refresh() {
 	waiting := n.next
-	n.refreshing, n.next = true, nil
+	n.refreshing = true
+	n.next = nil
 	finish := func(ok bool) {
 		for _, done := range waiting {
 			done(ok)
 		}
-		if n.refreshing = false; len(n.next) > 0 {
+		n.refreshing = false
+		if len(n.next) > 0 {
 			n.refresh()
 		}
 	}

@@ -34,13 +34,15 @@ func (o outline) with(c *record.Change) (outline, error) {
 	}
 	for _, source := range c.Sources {
 		for _, p := range source.Processes {
-			if o.definitions++; p.Definition.GetKey() != o.definitions {
+			o.definitions++
+			if p.Definition.GetKey() != o.definitions {
 				return o, fmt.Errorf("definition %d has the key %d", o.definitions, p.Definition.GetKey())
 			}
 		}
 	}
 	if c.Cluster != 0 {
-		o.cluster, o.lastGroup = c.Cluster, uint64(len(c.Shards))
+		o.cluster = c.Cluster
+		o.lastGroup = uint64(len(c.Shards))
 		if c.Catalog.GetId() != 0 || len(c.Shards) == 0 || c.Shards[0].FirstSlot != 0 || c.Shards[len(c.Shards)-1].LastSlot != keys.Slots-1 {
 			return o, fmt.Errorf("a cluster must begin with the catalog as group 0, and with shards for all %d slots", keys.Slots)
 		}
@@ -64,7 +66,8 @@ func (o outline) checkGroups(lastID uint64, groups []*record.Placement) error {
 	}
 	next := uint64(groups[0].FirstSlot)
 	for _, p := range groups {
-		if lastID++; p.Id != lastID || uint64(p.FirstSlot) != next || p.LastSlot < p.FirstSlot {
+		lastID++
+		if p.Id != lastID || uint64(p.FirstSlot) != next || p.LastSlot < p.FirstSlot {
 			return fmt.Errorf("group %d is not number %d, or does not take up at slot %d", p.Id, lastID, next)
 		}
 		if err := o.checkReplicas(p); err != nil {

@@ -25,7 +25,9 @@ func Found(cluster uint64, founders []*record.Member) *record.Change {
 	}
 
 	change := &record.Change{Cluster: cluster, Members: founders, ClusterVersion: sharedBehaviour(founders)}
-	cells, p, perNode := deal(founders), newPlacer(founders), shardsPerNode(founders)
+	cells := deal(founders)
+	p := newPlacer(founders)
+	perNode := shardsPerNode(founders)
 	teams := p.teams(cells, func(uint64) []*record.Member { return nil })
 	var everyCell []*record.Member
 	for i, c := range cells {
@@ -39,7 +41,9 @@ func Found(cluster uint64, founders []*record.Member) *record.Change {
 	}
 	for i, shard := range change.Shards {
 		n := len(change.Shards)
-		shard.Id, shard.FirstSlot, shard.LastSlot = uint64(i+1), uint32(i*keys.Slots/n), uint32((i+1)*keys.Slots/n-1)
+		shard.Id = uint64(i + 1)
+		shard.FirstSlot = uint32(i * keys.Slots / n)
+		shard.LastSlot = uint32((i+1)*keys.Slots/n - 1)
 	}
 	change.Catalog = &record.Placement{Replicas: p.complete(p.within(everyCell)).ids()}
 	return change
@@ -74,9 +78,11 @@ type placer struct {
 }
 
 func newPlacer(nodes []*record.Member) *placer {
-	machines, zones := map[string]bool{}, map[string]bool{}
+	machines := map[string]bool{}
+	zones := map[string]bool{}
 	for _, node := range nodes {
-		machines[node.Machine], zones[node.Zone] = true, true
+		machines[node.Machine] = true
+		zones[node.Zone] = true
 	}
 	return &placer{nodes, len(machines) >= replicasPerGroup, len(zones) >= replicasPerGroup, map[uint64]int{}}
 }

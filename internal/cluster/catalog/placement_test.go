@@ -72,7 +72,8 @@ func TestPlacement(t *testing.T) {
 }
 
 func requireSlotsCovered(t *testing.T, m *Map) {
-	next, share := uint32(0), keys.Slots/len(m.Shards)
+	next := uint32(0)
+	share := keys.Slots / len(m.Shards)
 	for _, s := range m.Shards {
 		require.Equal(t, next, s.FirstSlot)
 		require.InDelta(t, share, s.LastSlot-s.FirstSlot+1, 1)
@@ -94,9 +95,11 @@ func domainSizes(m *Map, domain func(*record.Member) string) []int {
 func requireApart(t *testing.T, m *Map, domain func(*record.Member) string) {
 	enough := len(domainSizes(m, domain)) >= 3
 	for _, p := range append(slices.Clip(m.Shards), m.Catalog) {
-		nodes, domains := map[uint64]bool{}, map[string]bool{}
+		nodes := map[uint64]bool{}
+		domains := map[string]bool{}
 		for _, id := range p.Replicas {
-			nodes[id], domains[domain(m.Member(id))] = true, true
+			nodes[id] = true
+			domains[domain(m.Member(id))] = true
 		}
 		require.True(t, len(nodes) == len(p.Replicas) && len(nodes) == min(3, len(m.active())), "%d nodes: %v", len(m.Members), p)
 		require.True(t, !enough || len(domains) == 3, "%d nodes: %v shares a zone or a machine", len(m.Members), p)
@@ -106,7 +109,8 @@ func requireApart(t *testing.T, m *Map, domain func(*record.Member) string) {
 // leastLoad is how many replicas some node must hold, however they are placed: each
 // shard has two outside the largest domain, and one outside the two largest.
 func leastLoad(m *Map) int {
-	n, least := len(m.Members), 3
+	n := len(m.Members)
+	least := 3
 	for _, domain := range []func(*record.Member) string{(*record.Member).GetMachine, (*record.Member).GetZone} {
 		if sizes := domainSizes(m, domain); len(sizes) >= 3 {
 			least = max(least, (2*n-1)/(n-sizes[0])+1, (n-1)/(n-sizes[0]-sizes[1])+1)
@@ -116,14 +120,18 @@ func leastLoad(m *Map) int {
 }
 
 func requireBalanced(t *testing.T, m *Map) {
-	leads, holds, peers := map[uint64]int{}, map[uint64]int{}, map[uint64][]uint64{}
+	leads := map[uint64]int{}
+	holds := map[uint64]int{}
+	peers := map[uint64][]uint64{}
 	for _, s := range m.Shards {
 		leads[s.Replicas[0]]++
 		for _, id := range s.Replicas {
-			holds[id], peers[id] = holds[id]+1, append(peers[id], s.Replicas...)
+			holds[id] = holds[id] + 1
+			peers[id] = append(peers[id], s.Replicas...)
 		}
 	}
-	least, n := leastLoad(m), len(m.Members)
+	least := leastLoad(m)
+	n := len(m.Members)
 	for _, member := range m.Members {
 		id := member.Id
 		require.Equal(t, 1, leads[id], "node %d of %d", id, n)
@@ -165,7 +173,8 @@ func TestNewsGetsEverywhereInAFewHops(t *testing.T) {
 			require.NotContains(t, neighbours, queue[0])
 			for _, next := range neighbours {
 				if _, seen := hops[next]; !seen {
-					hops[next], queue = hops[queue[0]]+1, append(queue, next)
+					hops[next] = hops[queue[0]] + 1
+					queue = append(queue, next)
 				}
 			}
 		}

@@ -102,7 +102,8 @@ func size(shard *record.Placement) float64 { return float64(shard.LastSlot - sha
 
 func (p *planner) count(shard *record.Placement) {
 	leader := shard.Replicas[0]
-	p.leads[leader], p.load[leader] = append(p.leads[leader], shard), p.load[leader]+size(shard)
+	p.leads[leader] = append(p.leads[leader], shard)
+	p.load[leader] = p.load[leader] + size(shard)
 }
 
 // account counts a move as done, and its nodes as busy. A move that waits for a lost
@@ -200,7 +201,8 @@ func (p *planner) rescue(shard *record.Placement) {
 	}
 	leader := shard.Replicas[0]
 	if p.teams[leader] == nil {
-		if leader = p.lightest(p.placer.nodes); p.load[leader]+size(shard) > highShare*p.mean && len(left) > 0 {
+		leader = p.lightest(p.placer.nodes)
+		if p.load[leader]+size(shard) > highShare*p.mean && len(left) > 0 {
 			leader = p.lightest(left)
 		}
 	}
@@ -222,7 +224,8 @@ func (p *planner) balance() {
 	takers := slices.DeleteFunc(slices.Clone(nodes), func(id uint64) bool { return p.load[id] > light })
 	for _, giver := range slices.Backward(nodes) {
 		for _, taker := range takers {
-			has, lacks := p.load[giver], p.load[taker]
+			has := p.load[giver]
+			lacks := p.load[taker]
 			if has < heavy || p.busy[giver] >= p.perNode {
 				break
 			}

@@ -84,19 +84,22 @@ func (h *chronicle) requireThrottled() {
 
 // shares returns the least and the most that a node leads, in shares of the mean.
 func (h *chronicle) shares() (least, most float64) {
-	led, active := map[uint64]float64{}, h.active()
+	led := map[uint64]float64{}
+	active := h.active()
 	for _, shard := range h.Shards {
 		led[shard.Replicas[0]] += size(shard) * float64(len(active)) / keys.Slots
 	}
 	least = float64(len(active))
 	for _, node := range active {
-		least, most = min(least, led[node.Id]), max(most, led[node.Id])
+		least = min(least, led[node.Id])
+		most = max(most, led[node.Id])
 	}
 	return least, most
 }
 
 func (h *chronicle) requireInShape() {
-	next, active := uint32(0), h.active()
+	next := uint32(0)
+	active := h.active()
 	for _, shard := range h.Shards {
 		require.Equal(h.t, next, shard.FirstSlot)
 		next = shard.LastSlot + 1
@@ -144,7 +147,8 @@ func TestGrowingANodeAtATimeMakesFewShards(t *testing.T) {
 	h := newChronicle(t, nodes[:1])
 	for n, node := range nodes[1:] {
 		h.join(node)
-		if h.settle(); slices.Contains([]int{4, 13, 24, 100}, n+2) {
+		h.settle()
+		if slices.Contains([]int{4, 13, 24, 100}, n+2) {
 			t.Log(h)
 		}
 		require.LessOrEqual(t, len(h.Shards), 6*(n+2))

@@ -22,7 +22,8 @@ func TestRelaysLeaveEveryNodeFewPeersAndAnEvenLoad(t *testing.T) {
 				}
 				relay := m.Relay(from, to)
 				require.NotEqual(t, from, relay)
-				if peers[relay] = true; relay != to {
+				peers[relay] = true
+				if relay != to {
 					require.Equal(t, to, m.Relay(relay, to), "the second hop is the last")
 					load[relay]++
 				}

@@ -52,7 +52,8 @@ func (r resources) with(c *record.Change) resources {
 		graph := sync.OnceValues(func() (*dmn.Graph, error) { return dmn.Parse(source.Requirements.GetResourceName(), source.Xml) })
 		for _, p := range partsOf(source) {
 			added := &Resource{source, p.decision, graph, p.tag, c}
-			next.byKey[*p.key], next.lineages[p.lineage] = added, append(slices.Clip(next.lineages[p.lineage]), added)
+			next.byKey[*p.key] = added
+			next.lineages[p.lineage] = append(slices.Clip(next.lineages[p.lineage]), added)
 		}
 	}
 	return next
@@ -127,7 +128,8 @@ func (m *Map) addResources(deployment *api.Deployment, sources []*record.Source,
 	for _, source := range sources {
 		if changed {
 			for _, p := range partsOf(source) {
-				*p.key, *p.version = key, int32(len(m.resources.lineages[p.lineage])+1)
+				*p.key = key
+				*p.version = int32(len(m.resources.lineages[p.lineage]) + 1)
 				key++
 			}
 			for _, d := range source.Decisions {
@@ -137,7 +139,8 @@ func (m *Map) addResources(deployment *api.Deployment, sources []*record.Source,
 			source = m.unchanged(source)
 		}
 		if r := source.GetRequirements(); r != nil {
-			deployment.Requirements, deployment.Decisions = append(deployment.Requirements, r), append(deployment.Decisions, source.Decisions...)
+			deployment.Requirements = append(deployment.Requirements, r)
+			deployment.Decisions = append(deployment.Decisions, source.Decisions...)
 		} else if f := source.GetForm(); f != nil {
 			deployment.Forms = append(deployment.Forms, f)
 		}

@@ -28,7 +28,12 @@ func Refound(first *record.Change, name string, old *Map, parts []keys.Range) {
 func (m *Map) Legacy() (changes []*record.Change) {
 	for _, c := range m.Changes[1:] {
 		c = proto.CloneOf(c)
-		c.Members, c.Moves, c.Finished, c.Abandoned, c.Backup, c.ClusterVersion = nil, nil, nil, nil, false, 0
+		c.Members = nil
+		c.Moves = nil
+		c.Finished = nil
+		c.Abandoned = nil
+		c.Backup = false
+		c.ClusterVersion = 0
 		changes = append(changes, c)
 	}
 	return changes

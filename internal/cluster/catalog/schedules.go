@@ -20,7 +20,8 @@ func (m *Map) Schedules(slots keys.Range) (schedules []*record.Schedule) {
 		}
 		schedule := &record.Schedule{ProcessId: id, CatalogVersion: m.Version(), LatestSince: since[id]}
 		if d := m.latest(id); d != nil && d.HasTimerStarts {
-			schedule.Definition, schedule.Model = d.Definition.Key, &record.Model{Definition: d.Definition, Xml: d.XML}
+			schedule.Definition = d.Definition.Key
+			schedule.Model = &record.Model{Definition: d.Definition, Xml: d.XML}
 		}
 		schedules = append(schedules, schedule)
 	}

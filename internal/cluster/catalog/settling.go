@@ -62,7 +62,8 @@ func (n *Gossip) settleWithoutCatalog() {
 	if n.Cache.proven() {
 		n.settle()
 	}
-	s, m := &n.settling, n.Cache.Map()
+	s := &n.settling
+	m := n.Cache.Map()
 	if s.done == nil {
 		return
 	}
@@ -90,11 +91,13 @@ func (n *Gossip) settleWithoutCatalog() {
 // settleUnlessEnded reads nothing from a shard. One that has ended does not answer even that.
 func (n *Gossip) settleUnlessEnded(shard uint64) {
 	s := &n.settling
-	s.checking, s.checks = true, s.checks+1
+	s.checking = true
+	s.checks = s.checks + 1
 	n.Router.Send(&router.Request{
 		To: router.Shard(shard), Kind: wire.Call_READ, Deadline: n.Runtime.Now() + catalogPatience,
 		Done: func(reply *wire.Reply) {
-			if s.checking = false; reply != nil && reply.Status == wire.Reply_DONE {
+			s.checking = false
+			if reply != nil && reply.Status == wire.Reply_DONE {
 				n.settle()
 			}
 		},
@@ -126,7 +129,8 @@ func (m *Map) withUnwitnessed(lacking []uint64) []uint64 {
 		for _, p := range m.Shards {
 			have := slices.DeleteFunc(slices.Clone(p.Replicas), func(node uint64) bool { return lacks[node] })
 			if len(have) == 1 && len(p.Replicas) > 1 {
-				lacking, lacks[have[0]] = append(lacking, have[0]), true
+				lacking = append(lacking, have[0])
+				lacks[have[0]] = true
 			}
 		}
 	}

@@ -45,7 +45,8 @@ func (d *Dispatcher) noteIdle(m *market) {
 		d.spread(m, workers{d.Self, now + demandLife}, !m.polled || now-m.announcedAt >= 2*renewEvery)
 		m.announcedAt = now
 	}
-	m.polled, m.idleAt = true, now
+	m.polled = true
+	m.idleAt = now
 }
 
 func (d *Dispatcher) spread(m *market, w workers, urgent bool) {
@@ -63,11 +64,14 @@ func (d *Dispatcher) tickGossip(now time.Duration) {
 }
 
 func (d *Dispatcher) tell() {
-	now, demand := d.Runtime.Now(), new(wire.Demand)
+	now := d.Runtime.Now()
+	demand := new(wire.Demand)
 	for _, n := range d.untold {
 		demand.Workers = append(demand.Workers, &wire.Workers{JobType: n.jobType, Node: n.node, Lifetime: (n.until - now).Milliseconds()})
 	}
-	d.untold, d.toldAt, d.urgent = d.untold[:0], now, false
+	d.untold = d.untold[:0]
+	d.toldAt = now
+	d.urgent = false
 	for _, node := range d.Map().Neighbours(d.Self) {
 		d.Mesh.Send(node, mesh.Demand, mesh.Batched, demand)
 	}

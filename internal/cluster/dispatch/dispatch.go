@@ -102,7 +102,8 @@ func (d *Dispatcher) market(jobType string) *market {
 	m := d.markets[jobType]
 	if m == nil {
 		m = &market{jobType: jobType}
-		d.markets[jobType], d.all = m, append(d.all, m)
+		d.markets[jobType] = m
+		d.all = append(d.all, m)
 		if !d.ticking {
 			d.ticking = true
 			d.Loop.After(tick, d.tick)
@@ -162,7 +163,8 @@ func (d *Dispatcher) Supply(shard uint64, jobType string, available bool) {
 func (d *Dispatcher) tip(m *market, shard uint64) {
 	at := slices.IndexFunc(m.sources, func(s *source) bool { return s.shard == shard })
 	if at < 0 {
-		at, m.sources = len(m.sources), append(m.sources, &source{shard: shard, width: 1})
+		at = len(m.sources)
+		m.sources = append(m.sources, &source{shard: shard, width: 1})
 	}
 	m.sources[at].tips++
 	d.match(m)
@@ -182,7 +184,8 @@ func (d *Dispatcher) match(m *market) {
 			return
 		}
 		s := m.sources[at]
-		m.polls, m.sources = m.polls[1:], append(slices.Delete(m.sources, at, at+1), s)
+		m.polls = m.polls[1:]
+		m.sources = append(slices.Delete(m.sources, at, at+1), s)
 		d.fetch(m, s, p)
 	}
 }
@@ -195,8 +198,11 @@ func (d *Dispatcher) fetch(m *market, s *source, p *poll) {
 		jobs := reply.GetResponse().GetJobs()
 		if reply.GetMore() {
 			s.width = min(2*s.width, maxFetches)
-		} else if s.width = 1; s.tips == tips {
-			m.sources = slices.DeleteFunc(m.sources, func(other *source) bool { return other == s })
+		} else {
+			s.width = 1
+			if s.tips == tips {
+				m.sources = slices.DeleteFunc(m.sources, func(other *source) bool { return other == s })
+			}
 		}
 		switch {
 		case len(jobs.GetJobs()) == 0:
@@ -258,7 +264,8 @@ func (d *Dispatcher) tick() {
 		}
 		return unused
 	})
-	if d.ticking = len(d.all) > 0; d.ticking {
+	d.ticking = len(d.all) > 0
+	if d.ticking {
 		d.Loop.After(tick, d.tick)
 	}
 }

@@ -12,7 +12,8 @@ import (
 func get(path, cachedTag string) *httptest.ResponseRecorder {
 	var mux http.ServeMux
 	Mount(func(pattern string, serve http.HandlerFunc) { mux.Handle(pattern, serve) })
-	req, reply := httptest.NewRequest("GET", path, nil), httptest.NewRecorder()
+	req := httptest.NewRequest("GET", path, nil)
+	reply := httptest.NewRecorder()
 	req.Header.Set("If-None-Match", cachedTag)
 	mux.ServeHTTP(reply, req)
 	return reply

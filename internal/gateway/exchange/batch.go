@@ -95,7 +95,8 @@ func (w *Writer) Flush() error {
 		w.batch = protowire.AppendVarint(protowire.AppendTag(w.batch, lingerField, protowire.VarintType), uint64(w.Linger.Microseconds()))
 	}
 	err := w.Stream.SendMsg(w.batch)
-	if w.batch = w.batch[:0]; cap(w.batch) > 2*batchBytes {
+	w.batch = w.batch[:0]
+	if cap(w.batch) > 2*batchBytes {
 		w.batch = nil
 	}
 	return err

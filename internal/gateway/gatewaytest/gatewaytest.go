@@ -158,7 +158,8 @@ func journalPage(from uint64, variables []byte) *api.Journal {
 		{Version: 2, Type: "TIMER_SCHEDULED", Time: Time, ElementId: "hold", DueAt: Time + 1000},
 	}
 	page := &api.Journal{JournalVersion: 2}
-	if from = max(from, 1); from <= page.JournalVersion {
+	from = max(from, 1)
+	if from <= page.JournalVersion {
 		page.Events = events[from-1 : from]
 	}
 	return page

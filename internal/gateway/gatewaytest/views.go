@@ -32,7 +32,8 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 		Variable: &api.Variable{Name: "port", Value: []byte(`"Oslo"`), ScopeKey: Key},
 	}}}
 	if req.GetSearch().GetLimit() == 1 && req.GetSearch().From == nil {
-		found.Next, found.Exact = place, false
+		found.Next = place
+		found.Exact = false
 	}
 	response := &api.Response{Result: &api.Response_Found{Found: found}}
 	if req.GetSearch().GetKind() == api.Search_DEFINITIONS {

@@ -95,7 +95,8 @@ func clusterOf(resp *api.Response) Cluster {
 func shardOf(s *api.Shard) Shard {
 	shard := Shard{ID: s.Id, Replicas: ids(s.Replicas), FirstKey: Key(s.FirstKey), LastKey: Key(s.LastKey)}
 	if s.Leader != 0 {
-		shard.Leader, shard.TimerLateness = &s.Leader, s.TimerLateness
+		shard.Leader = &s.Leader
+		shard.TimerLateness = s.TimerLateness
 	}
 	return shard
 }

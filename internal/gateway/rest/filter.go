@@ -86,7 +86,8 @@ func (c *call) comparisons(field string, datatype api.Datatype, member json.RawM
 	}
 	for _, name := range slices.Sorted(maps.Keys(byOperator)) {
 		operator, known := operators[name]
-		condition, values := &api.Condition{Field: field, Operator: operator}, []json.RawMessage{byOperator[name]}
+		condition := &api.Condition{Field: field, Operator: operator}
+		values := []json.RawMessage{byOperator[name]}
 		switch {
 		case unset(values[0]):
 			continue
@@ -129,7 +130,8 @@ func (c *call) operand(field string, datatype api.Datatype, value json.RawMessag
 		operand.Number = t.UnixMilli()
 	case api.Truth:
 		var truth bool
-		if err = json.Unmarshal(value, &truth); truth {
+		err = json.Unmarshal(value, &truth)
+		if truth {
 			operand.Number = 1
 		}
 	default:

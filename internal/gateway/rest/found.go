@@ -86,7 +86,8 @@ type Incident struct {
 
 func incidentPageOf(resp *api.Response) IncidentPage {
 	return IncidentPage(pageOf(api.Search_INCIDENTS, resp, func(item *api.Item) Incident {
-		e, i := item.Element, item.Element.Incident
+		e := item.Element
+		i := item.Element.Incident
 		return Incident{
 			Key(i.Key), api.OnlyState[api.Search_INCIDENTS], i.Type, i.Message, timeOf(i.RaisedAt),
 			e.ElementId, Key(e.Key), Key(i.JobKey), ownerOf(item.Instance),

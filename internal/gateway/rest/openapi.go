@@ -204,7 +204,8 @@ func (s schemas) of(t reflect.Type) dict {
 }
 
 func (s schemas) members(t reflect.Type) dict {
-	properties, required := dict{}, []string{}
+	properties := dict{}
+	required := []string{}
 	for _, field := range reflect.VisibleFields(t) {
 		if field.Anonymous || field.Type == reflect.TypeFor[unsupported]() {
 			continue

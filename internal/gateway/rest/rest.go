@@ -23,7 +23,8 @@ const positionHeader = "Millrace-Position"
 // before backend sees them.
 func New(backend api.Backend) *Mux {
 	backend = gateway.Checked(backend)
-	mux, document := newMux(), openAPI()
+	mux := newMux()
+	document := openAPI()
 	mux.Handle("GET", "/openapi.json", api.RoleRead, func(w http.ResponseWriter, _ *http.Request) {
 		send(w, http.StatusOK, jsonType, document)
 	})

@@ -46,7 +46,8 @@ func TestScripts(t *testing.T) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			line, body, _ := strings.Cut(d.Input, "\n")
 			method, target, _ := strings.Cut(line, " ")
-			r, engine := newRequest(method, target, body), new(gatewaytest.Script)
+			r := newRequest(method, target, body)
+			engine := new(gatewaytest.Script)
 			var id, code string
 			if d.MaybeScanArgs(t, "id", &id) {
 				r.Header.Set(RequestIDHeader, id)

@@ -86,7 +86,8 @@ func (c *call) newestFirst(kind api.Search_Kind, sort []sorting) bool {
 	if len(sort) == 0 {
 		return false
 	}
-	field, order := cmp.Or(sortFields[kind], "processInstanceStartDate"), strings.ToUpper(cmp.Or(sort[0].Order, "ASC"))
+	field := cmp.Or(sortFields[kind], "processInstanceStartDate")
+	order := strings.ToUpper(cmp.Or(sort[0].Order, "ASC"))
 	if len(sort) > 1 || sort[0].Field != field || order != "ASC" && order != "DESC" {
 		c.invalid("this search can be sorted only by %s, ASC or DESC: ask for that, or leave sort out", field)
 	}

@@ -89,7 +89,8 @@ func (c *impatientConn) Write(data []byte) (written int, err error) {
 	for piece := range slices.Chunk(data, progressBytes) {
 		_ = c.SetWriteDeadline(time.Now().Add(c.patience)) // On a closed connection the write fails too.
 		n, err := c.halfCloser.Write(piece)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}

@@ -88,7 +88,8 @@ func flood(t *testing.T, rules Rules, roles map[string]api.Role) (stream grpc.Cl
 		}
 		return err
 	}}
-	server, listener := grpc.NewServer(rules.GRPC(roles)...), listen(t, 1)
+	server := grpc.NewServer(rules.GRPC(roles)...)
+	listener := listen(t, 1)
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Streams: []grpc.StreamDesc{desc}}, nil)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)

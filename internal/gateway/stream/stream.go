@@ -126,9 +126,11 @@ func (c *conversation) submit(ctx context.Context, item []byte) error {
 	if err := req.UnmarshalVT(item); err != nil {
 		return errors.Join(exchange.ErrMalformed, err)
 	}
-	tag, in := req.Tag, int64(len(item))
+	tag := req.Tag
+	in := int64(len(item))
 	// It is counted first, so that a stream that winds up either waits for it or never takes it.
-	if c.requests.Add(1); c.open.Err() != nil {
+	c.requests.Add(1)
+	if c.open.Err() != nil {
 		c.requests.Add(-1)
 		<-ctx.Done()
 		return ctx.Err()

@@ -91,7 +91,8 @@ func TestTheCallerDecidesWhatIsTraced(t *testing.T) {
 func TestWithoutAnEndpointNothingIsInTheWay(t *testing.T) {
 	tracer, err := New(Config{}, "", nil)
 	require.NoError(t, err)
-	backend, handler := answering{}, http.NewServeMux()
+	backend := answering{}
+	handler := http.NewServeMux()
 	require.Equal(t, backend, tracer.Backend(backend))
 	require.Same(t, handler, tracer.Handler(handler))
 	tracer.Close()
@@ -110,7 +111,8 @@ func BenchmarkSubmit(b *testing.B) {
 	for _, c := range []Config{{}, {server.URL, 0.01}, {server.URL, 1}} {
 		tracer, err := New(c, "", slog.Default())
 		require.NoError(b, err)
-		backend, req := tracer.Backend(answering{&api.Response{Key: 7}}), start("r1")
+		backend := tracer.Backend(answering{&api.Response{Key: 7}})
+		req := start("r1")
 		b.Run(fmt.Sprint("ratio=", c.Ratio), func(b *testing.B) {
 			for b.Loop() {
 				backend.Submit(b.Context(), req, ignore)

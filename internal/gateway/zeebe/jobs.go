@@ -33,7 +33,8 @@ func (s *server) ActivateJobs(in *zeebepb.Poll, rpc grpc.ServerStreamingServer[z
 	})
 	for err == nil && len(jobs) > 0 {
 		n := fitInMessage(jobs)
-		err, jobs = rpc.Send(&zeebepb.Jobs{Jobs: jobs[:n]}), jobs[n:]
+		err = rpc.Send(&zeebepb.Jobs{Jobs: jobs[:n]})
+		jobs = jobs[n:]
 	}
 	return err
 }

@@ -27,7 +27,8 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 	if err := checkTenants(in.Tenants...); err != nil {
 		return err
 	}
-	ctx, w := rpc.Context(), window{server: s, lease: time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond}
+	ctx := rpc.Context()
+	w := window{server: s, lease: time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond}
 	for w.awaitRoom(ctx) {
 		jobs, err := s.activate(ctx, &api.ActivateJobs{
 			Type: in.Type, Worker: in.Worker, Timeout: in.Timeout, MaxJobs: streamBatch,
@@ -67,7 +68,8 @@ type sample struct {
 }
 
 func (w *window) add(job *zeebepb.Job) {
-	if w.sent++; w.sent%streamBatch == 0 {
+	w.sent++
+	if w.sent%streamBatch == 0 {
 		w.samples = append(w.samples, sample{job: job.Key, instance: job.InstanceKey, retries: job.Retries, leasedUntil: time.Now().Add(w.lease)})
 	}
 }

@@ -65,7 +65,9 @@ func TestScripts(t *testing.T) {
 	reached := map[string]bool{}
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-			ctx, engine, caller := t.Context(), new(gatewaytest.Script), api.Caller{Role: api.RoleAdmin}
+			ctx := t.Context()
+			engine := new(gatewaytest.Script)
+			caller := api.Caller{Role: api.RoleAdmin}
 			var id, code, role string
 			if d.MaybeScanArgs(t, "id", &id) {
 				ctx = metadata.AppendToOutgoingContext(ctx, "Idempotency-Key", id)

@@ -27,7 +27,8 @@ func (p *parser) binding(n *node, idAttr string) Binding {
 	case "deployment":
 		b.Type = SameDeployment
 	case "versionTag":
-		b.Type, b.Tag = ByVersionTag, p.fixed(n, "version tag", n.attr("versionTag"))
+		b.Type = ByVersionTag
+		b.Tag = p.fixed(n, "version tag", n.attr("versionTag"))
 	default:
 		p.refuse(n, "the binding type %.40q is not known: choose latest, deployment or versionTag", kind)
 	}

@@ -9,10 +9,12 @@ type Call struct {
 }
 
 func (p *parser) callActivity(e *Element, n *node) {
-	e.Kind, e.Call = CallActivity, new(Call)
+	e.Kind = CallActivity
+	e.Call = new(Call)
 	if called := n.extension("calledElement"); called != nil {
 		e.Call.Process = p.binding(called, "processId")
-		e.Call.AllDown, e.Call.AllUp = called.flag("propagateAllParentVariables", true), called.flag("propagateAllChildVariables", true)
+		e.Call.AllDown = called.flag("propagateAllParentVariables", true)
+		e.Call.AllUp = called.flag("propagateAllChildVariables", true)
 	} else {
 		p.refuse(n, `the activity calls no process: add <zeebe:calledElement processId="..."/>`)
 	}

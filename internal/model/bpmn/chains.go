@@ -72,7 +72,8 @@ func markBackwards(goal Goals, moments []moment, causes map[moment][]moment) {
 		if seen[m] {
 			continue
 		}
-		seen[m], moments = true, append(moments, causes[m]...)
+		seen[m] = true
+		moments = append(moments, causes[m]...)
 		switch e := m.element; m {
 		case entering(e):
 			e.EntryLeads |= goal

@@ -116,19 +116,25 @@ func (p *parser) gateway(e *Element, n *node, kind Kind) {
 
 func (p *parser) task(e *Element, n *node) {
 	allowed := []string{"ioMapping"}
-	switch tag, script := n.Name.Local, n.extension("script"); {
+	tag := n.Name.Local
+	script := n.extension("script")
+	switch {
 	case tag == "receiveTask":
-		e.Kind, e.Trigger = ReceiveTask, p.correlatedMessage(n)
+		e.Kind = ReceiveTask
+		e.Trigger = p.correlatedMessage(n)
 	case tag == "task", tag == "manualTask":
 		e.Kind = PassThrough
 	case tag == "businessRuleTask" && n.extension("calledDecision") != nil:
-		e.Kind, e.Decision = DecisionTask, p.calledDecision(n.extension("calledDecision"))
+		e.Kind = DecisionTask
+		e.Decision = p.calledDecision(n.extension("calledDecision"))
 		allowed = append(allowed, "calledDecision", "taskHeaders")
 	case tag == "scriptTask" && script != nil:
-		e.Kind, e.Script = ScriptTask, p.script(script)
+		e.Kind = ScriptTask
+		e.Script = p.script(script)
 		allowed = append(allowed, "script", "taskHeaders")
 	default:
-		e.Kind, e.Job = JobTask, p.job(n)
+		e.Kind = JobTask
+		e.Job = p.job(n)
 		allowed = append(allowed, "taskDefinition", "taskHeaders")
 	}
 	p.allowExtensions(n, allowed...)
@@ -188,7 +194,9 @@ func (p *parser) headers(n *node) (doc []byte) {
 
 func (p *parser) mappings(e *Element, n *node) {
 	for mapping := range n.extension("ioMapping").in(zeebeSpace) {
-		switch tag, source := mapping.Name.Local, mapping.attr("source"); {
+		tag := mapping.Name.Local
+		source := mapping.attr("source")
+		switch {
 		case tag == "output":
 			e.Outputs = append(e.Outputs, p.mapping(mapping, source))
 		case tag != "input":

@@ -21,12 +21,14 @@ func (p *parser) event(e *Element, n *node) {
 	case linkOf(n) != nil:
 		e.Kind = PassThrough
 	case tag == "intermediateCatchEvent":
-		e.Kind, e.Trigger = CatchEvent, p.awaited(n, definition)
+		e.Kind = CatchEvent
+		e.Trigger = p.awaited(n, definition)
 		if e.Trigger != nil && e.Trigger.Kind == Cycle {
 			p.refuse(n, "an intermediate timer fires only once: give it a duration or a date")
 		}
 	case tag == "boundaryEvent" && definition.is("compensateEventDefinition"):
-		e.Kind, e.Trigger = BoundaryEvent, &Trigger{Kind: Compensation}
+		e.Kind = BoundaryEvent
+		e.Trigger = &Trigger{Kind: Compensation}
 	case tag == "boundaryEvent":
 		e.Kind = BoundaryEvent
 		p.interruption(e, n, definition, "cancelActivity")
@@ -68,11 +70,13 @@ func (p *parser) throwEvent(e *Element, definition *node, kind Kind) {
 	case definition.is("terminateEventDefinition") && kind == EndEvent:
 		e.Kind = TerminateEnd
 	case definition.is("errorEventDefinition") && kind == EndEvent, definition.is("escalationEventDefinition"):
-		e.Kind, e.Trigger = Throw, p.thrown(definition)
+		e.Kind = Throw
+		e.Trigger = p.thrown(definition)
 	case definition.is("compensateEventDefinition"):
 		e.Kind = Compensate
 	case definition.is("messageEventDefinition"):
-		e.Kind, e.Job = JobTask, p.job(definition.parent)
+		e.Kind = JobTask
+		e.Job = p.job(definition.parent)
 	case definition.is("signalEventDefinition"):
 		e.Kind = SignalThrow
 		_, e.Trigger = p.referredTrigger(definition, "signal")

@@ -41,8 +41,10 @@ func (p *parser) process(n *node) *Process {
 }
 
 func (g *graph) add(e *Element, n *node, scope *Element) *Element {
-	e.Index, e.Scope = len(g.Elements), scope
-	g.Elements, g.nodes = append(g.Elements, e), append(g.nodes, n)
+	e.Index = len(g.Elements)
+	e.Scope = scope
+	g.Elements = append(g.Elements, e)
+	g.nodes = append(g.nodes, n)
 	if scope != nil && scope.Kind != MultiInstance {
 		g.elements[e.ID] = e
 	}
@@ -81,7 +83,8 @@ func (g *graph) place(e *Element, n *node, scope *Element) {
 }
 
 func (g *graph) connect(n *node) {
-	id, target := g.identify(n), g.referred(n, "targetRef")
+	id := g.identify(n)
+	target := g.referred(n, "targetRef")
 	g.allowExtensions(n)
 	source := g.referred(n, "sourceRef")
 	if source == nil || target == nil {
@@ -118,7 +121,8 @@ func (g *graph) hasNoFlows(e *Element, event, linkEvent string) string {
 
 func (g *graph) join(id string, source, target *Element) *Flow {
 	flow := g.newFlow(target)
-	flow.ID, flow.Source = id, source
+	flow.ID = id
+	flow.Source = source
 	source.Outgoing = append(source.Outgoing, flow)
 	target.Incoming = append(target.Incoming, flow)
 	return flow
@@ -172,7 +176,8 @@ func (g *graph) link(e *Element, n *node) {
 	case InclusiveGateway:
 		g.checkChoices(e, n)
 		if len(e.Incoming) > 1 {
-			e.Entry, e.Scope.Joins = g.newFlow(e), append(e.Scope.Joins, e)
+			e.Entry = g.newFlow(e)
+			e.Scope.Joins = append(e.Scope.Joins, e)
 		}
 	case EventGateway:
 		g.addRace(e, n)

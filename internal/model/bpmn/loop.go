@@ -37,11 +37,14 @@ func (p *parser) loop(n *node, activity *Element) *Loop {
 	if item := strings.TrimSpace(settings.attr("inputElement")); item != "" {
 		loop.Item = p.fixed(settings, "input element", item)
 	}
-	results, result := strings.TrimSpace(settings.attr("outputCollection")), strings.TrimSpace(settings.attr("outputElement"))
+	results := strings.TrimSpace(settings.attr("outputCollection"))
+	result := strings.TrimSpace(settings.attr("outputElement"))
 	if results != "" || result != "" {
-		loop.Results, loop.Result = p.fixed(settings, "output collection", results), p.expression(settings, "output element", result)
+		loop.Results = p.fixed(settings, "output collection", results)
+		loop.Result = p.expression(settings, "output element", result)
 	}
-	loop.ItemsPath, loop.ResultPath = pathOf(loop.Items), pathOf(loop.Result)
+	loop.ItemsPath = pathOf(loop.Items)
+	loop.ResultPath = pathOf(loop.Result)
 	return loop
 }
 

@@ -14,14 +14,18 @@ func (p *parser) startEvent(e *Element, definition *node) {
 	case definition == nil:
 		e.Kind = StartEvent
 	case definition.is("messageEventDefinition"):
-		e.Kind, e.Trigger = StartEvent, p.namedStart(definition, "message", Message)
+		e.Kind = StartEvent
+		e.Trigger = p.namedStart(definition, "message", Message)
 	case definition.is("signalEventDefinition"):
-		e.Kind, e.Trigger = StartEvent, p.namedStart(definition, "signal", Signal)
+		e.Kind = StartEvent
+		e.Trigger = p.namedStart(definition, "signal", Signal)
 	case definition.is("timerEventDefinition"):
-		if e.Trigger = p.timer(definition); e.Trigger == nil {
+		e.Trigger = p.timer(definition)
+		if e.Trigger == nil {
 			return
 		}
-		if e.Kind = StartEvent; e.Trigger.Time.Expression != nil && !isTime(e.Trigger.Kind, constant(e.Trigger.Time.Expression)) {
+		e.Kind = StartEvent
+		if e.Trigger.Time.Expression != nil && !isTime(e.Trigger.Kind, constant(e.Trigger.Time.Expression)) {
 			p.refuse(definition, "the timer of a start event must give its date, duration or cycle without any variables: enter a fixed one")
 		}
 	default:

@@ -53,9 +53,11 @@ func (g *graph) addInnerStart(e *Element, n *node) {
 
 // coded reads the definition of an error or escalation event, which may lack a code.
 func (p *parser) coded(definition *node) *Trigger {
-	tag, kind := "error", Error
+	tag := "error"
+	kind := Error
 	if definition.is("escalationEventDefinition") {
-		tag, kind = "escalation", Escalation
+		tag = "escalation"
+		kind = Escalation
 	}
 	if definition.attr(tag+"Ref") == "" {
 		return &Trigger{Kind: kind}

@@ -25,7 +25,9 @@ type UserTask struct {
 }
 
 func (p *parser) userTask(e *Element, n *node) {
-	assignment, schedule, form := n.extension("assignmentDefinition"), n.extension("taskSchedule"), n.extension("formDefinition")
+	assignment := n.extension("assignmentDefinition")
+	schedule := n.extension("taskSchedule")
+	form := n.extension("formDefinition")
 	task := &UserTask{
 		Name: n.attr("name"), Headers: p.headers(n.extension("taskHeaders")), Assignee: p.optional(assignment, "assignee"),
 		CandidateUsers: p.optional(assignment, "candidateUsers"), CandidateGroups: p.optional(assignment, "candidateGroups"),
@@ -36,8 +38,11 @@ func (p *parser) userTask(e *Element, n *node) {
 	if form != nil && form.attr("formId") != "" {
 		task.Form = p.binding(form, "formId")
 	}
-	if e.Kind, e.UserTask = HumanTask, task; n.extension("userTask") == nil {
-		e.Kind, e.Job = JobTask, &Job{Type: Text{Static: userTaskJobType}, Retries: Text{Static: "1"}, Headers: task.Headers}
+	e.Kind = HumanTask
+	e.UserTask = task
+	if n.extension("userTask") == nil {
+		e.Kind = JobTask
+		e.Job = &Job{Type: Text{Static: userTaskJobType}, Retries: Text{Static: "1"}, Headers: task.Headers}
 	}
 	p.allowExtensions(n, "ioMapping", "taskHeaders", "userTask", "assignmentDefinition", "taskSchedule", "formDefinition", "priorityDefinition")
 	p.mappings(e, n)

@@ -50,9 +50,11 @@ func readXML(document []byte) (root *node, line int, err error) {
 		case xml.StartElement:
 			child := &node{StartElement: token, line: line, parent: open}
 			open.children = append(open.children, child)
-			open, depth = child, depth+1
+			open = child
+			depth = depth + 1
 		case xml.EndElement:
-			open, depth = open.parent, depth-1
+			open = open.parent
+			depth = depth - 1
 		case xml.CharData:
 			open.text = append(open.text, token...)
 		}

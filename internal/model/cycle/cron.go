@@ -103,18 +103,22 @@ func (p *cronParser) number(f field, text string) int {
 func (p *cronParser) set(f field, text string) (s set) {
 	for item := range strings.SplitSeq(text, ",") {
 		span, every, stepped := strings.Cut(item, "/")
-		first, final, step := f.least, f.most, 1
+		first := f.least
+		final := f.most
+		step := 1
 		if stepped {
 			step = p.number(field{f.name + "'s step", 1, 60, nil}, every)
 		}
 		switch from, to, ranged := strings.Cut(span, "-"); {
 		case ranged:
-			first, final = p.number(f, from), p.number(f, to)
+			first = p.number(f, from)
+			final = p.number(f, to)
 			if f.most == sunday && first == sunday {
 				first = 0 // SUN-TUE begins the week with it.
 			}
 		case span != "*" && span != "?":
-			if first = p.number(f, span); !stepped {
+			first = p.number(f, span)
+			if !stepped {
 				final = first
 			}
 		}
@@ -163,7 +167,8 @@ func (d date) isWorkingDayNearest(day int) bool {
 // weekdayRule also reads FRIL (the month's last Friday) and FRI#2 (its second).
 func (p *cronParser) weekdayRule(text string) dayRule {
 	if name, nth, ok := strings.Cut(text, "#"); ok {
-		weekday, week := p.number(weekdayField, name), p.number(field{"week", 1, 5, nil}, nth)
+		weekday := p.number(weekdayField, name)
+		week := p.number(field{"week", 1, 5, nil}, nth)
 		return func(d date) bool { return d.weekday == weekday && (d.day+6)/7 == week }
 	}
 	if name, ok := strings.CutSuffix(text, "L"); ok {
@@ -203,7 +208,8 @@ func (c *cron) matches(day time.Time) bool {
 func (c *cron) clockFrom(hour, minute, second int) (time.Duration, bool) {
 	for h := c.hours.from(hour); h < 24; h = c.hours.from(h + 1) {
 		if h > hour {
-			minute, second = 0, 0
+			minute = 0
+			second = 0
 		}
 		for m := c.minutes.from(minute); m < 60; m = c.minutes.from(m + 1) {
 			if m > minute {

@@ -54,11 +54,13 @@ func parseInterval(text string) (c Cycle, err error) {
 		return fmt.Errorf("the cycle %q %s: write it like R5/PT10M, R/P1D or R3/2030-01-31T09:00:00Z/P1M", text, what)
 	}
 	// A zone such as Europe/Berlin has a slash of its own.
-	first, final := strings.IndexByte(text, '/'), strings.LastIndexByte(text, '/')
+	first := strings.IndexByte(text, '/')
+	final := strings.LastIndexByte(text, '/')
 	if first < 0 {
 		return Cycle{}, wrong("has no duration")
 	}
-	c.text, c.repetitions = text[first:], endless
+	c.text = text[first:]
+	c.repetitions = endless
 	if count := text[1:first]; count != "" && count != "-1" {
 		n, err := strconv.ParseUint(count, 10, 31)
 		if err != nil {
@@ -74,7 +76,8 @@ func parseInterval(text string) (c Cycle, err error) {
 		instant := start.Instant()
 		c.start = &instant
 	}
-	if c.period, err = feel.ParsePeriod(text[final+1:]); err != nil || !c.period.AtLeast(time.Millisecond) {
+	c.period, err = feel.ParsePeriod(text[final+1:])
+	if err != nil || !c.period.AtLeast(time.Millisecond) {
 		return Cycle{}, wrong("does not end in an ISO 8601 duration of a millisecond or more")
 	}
 	return c, nil

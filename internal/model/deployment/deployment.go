@@ -37,7 +37,8 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 		default:
 			err = p.processes(r, source)
 		}
-		sources, p.problems = append(sources, source), append(p.problems, err)
+		sources = append(sources, source)
+		p.problems = append(p.problems, err)
 	}
 	p.checkNeeds()
 	if n := len(p.definedIn); n > maxDefined {

@@ -91,19 +91,23 @@ func (e *evaluation) decide(d *Decision) (feel.Value, error) {
 		if err != nil {
 			return nil, err
 		}
-		names, results = append(names, required.ID), append(results, result)
+		names = append(names, required.ID)
+		results = append(results, result)
 		if required.variable != "" {
-			names, results = append(names, required.variable), append(results, result)
+			names = append(names, required.variable)
+			results = append(results, result)
 		}
 	}
 
 	f := &finding{decision: d}
-	e.found[d], e.trail = f, append(e.trail, f)
+	e.found[d] = f
+	e.trail = append(e.trail, f)
 	visible, err := e.Context(names, results)
 	if err != nil {
 		return nil, err
 	}
-	if e.Bind(visible); d.table != nil {
+	e.Bind(visible)
+	if d.table != nil {
 		f.value, err = e.consult(d.table, f)
 	} else {
 		f.value, err = e.Eval(d.literal)

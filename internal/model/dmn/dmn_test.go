@@ -28,7 +28,8 @@ func TestScripts(t *testing.T) {
 			files := map[string][]byte{"sketch": dmntest.Sketch("file", d.Input), "file": []byte(d.Input), "example": models.CustomsCheck}
 			if xml := files[d.Cmd]; xml != nil {
 				var err error
-				if graph, err = Parse("m.dmn", xml); err != nil {
+				graph, err = Parse("m.dmn", xml)
+				if err != nil {
 					return err.Error()
 				}
 				return "ok"
@@ -132,7 +133,8 @@ func FuzzEvaluate(f *testing.F) {
 			return
 		}
 		for _, d := range graph.Decisions {
-			first, second := d.Evaluate(variables.IndexOf(doc), testNow), d.Evaluate(variables.IndexOf(doc), testNow)
+			first := d.Evaluate(variables.IndexOf(doc), testNow)
+			second := d.Evaluate(variables.IndexOf(doc), testNow)
 			require.NotEqual(t, first.Failure == nil, first.Output == nil)
 			require.Equal(t, first.Steps, second.Steps)
 			require.Equal(t, first.Explain(named), second.Explain(named))

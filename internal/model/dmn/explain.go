@@ -32,7 +32,8 @@ func (o Outcome) Explain(deployed func(id string) *api.Decision) *api.Evaluation
 	}
 	if o.Failure != nil {
 		evaluation.Output = jsonNull
-		evaluation.FailedDecisionId, evaluation.FailureMessage = o.trail[len(o.trail)-1].decision.ID, o.Failure.Error()
+		evaluation.FailedDecisionId = o.trail[len(o.trail)-1].decision.ID
+		evaluation.FailureMessage = o.Failure.Error()
 	}
 	return evaluation
 }
@@ -40,7 +41,8 @@ func (o Outcome) Explain(deployed func(id string) *api.Decision) *api.Evaluation
 type explainer struct{ room int }
 
 func (x *explainer) finding(f *finding, deployed *api.Decision) *api.EvaluatedDecision {
-	d, t := &api.EvaluatedDecision{Decision: deployed, Type: "LITERAL_EXPRESSION", Output: x.json(f.value)}, f.decision.table
+	d := &api.EvaluatedDecision{Decision: deployed, Type: "LITERAL_EXPRESSION", Output: x.json(f.value)}
+	t := f.decision.table
 	if t == nil {
 		return d
 	}
@@ -49,7 +51,8 @@ func (x *explainer) finding(f *finding, deployed *api.Decision) *api.EvaluatedDe
 		d.Inputs = append(d.Inputs, x.column(t.inputs[i].id, t.inputs[i].label, value))
 	}
 	for _, m := range f.matches {
-		if x.room -= len(m.rule.id) + 1; x.room < 0 {
+		x.room -= len(m.rule.id) + 1
+		if x.room < 0 {
 			break
 		}
 		matched := &api.MatchedRule{Id: m.rule.id, Index: int32(m.rule.number)}
@@ -71,7 +74,8 @@ func (x *explainer) json(value feel.Value) []byte {
 		return jsonNull
 	}
 	json, err := feel.AppendJSON(nil, value)
-	if x.room -= len(json); err != nil || x.room < 0 {
+	x.room -= len(json)
+	if err != nil || x.room < 0 {
 		return jsonNull
 	}
 	return json

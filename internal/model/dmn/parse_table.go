@@ -50,7 +50,8 @@ func choices[T any](byName map[string]T) string {
 }
 
 func (p *parser) outputs(e tableElement, ranked bool) (outputs []output) {
-	names, hasPriorities := map[string]bool{}, false
+	names := map[string]bool{}
+	hasPriorities := false
 	for i, o := range e.Outputs {
 		if len(e.Outputs) > 1 && (o.Name == "" || names[o.Name]) {
 			p.refuse(o.element, "output %d needs a name of its own, since the table has several: give it one", i+1)

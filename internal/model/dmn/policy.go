@@ -55,7 +55,8 @@ func (e *evaluation) conclude(t *table, matches []match) (_ feel.Value, err erro
 		}
 	}
 	if t.policy.ranked {
-		if matches, err = e.rank(t, matches); err != nil {
+		matches, err = e.rank(t, matches)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -64,7 +65,8 @@ func (e *evaluation) conclude(t *table, matches []match) (_ feel.Value, err erro
 	}
 	rows := make(feel.List, len(matches))
 	for i, m := range matches {
-		if rows[i], err = e.row(t, m.values); err != nil {
+		rows[i], err = e.row(t, m.values)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -54,7 +54,8 @@ func (e *evaluation) consult(t *table, f *finding) (feel.Value, error) {
 			return nil, fmt.Errorf("rule %d: %w", r.number, err)
 		}
 		if m != nil {
-			if f.matches = append(f.matches, *m); t.policy.stopsAtFirst {
+			f.matches = append(f.matches, *m)
+			if t.policy.stopsAtFirst {
 				break
 			}
 		}
@@ -83,7 +84,8 @@ func (e *evaluation) evalAll(expressions []*feel.Expression) (values feel.List, 
 		if expression == nil {
 			expression = null
 		}
-		if values[i], err = e.Eval(expression); err != nil {
+		values[i], err = e.Eval(expression)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -92,9 +94,11 @@ func (e *evaluation) evalAll(expressions []*feel.Expression) (values feel.List, 
 
 // fallBack gives the default outputs, or null if there are none, under every hit policy.
 func (e *evaluation) fallBack(t *table) (feel.Value, error) {
-	fallbacks, hasDefaults := make([]*feel.Expression, len(t.outputs)), false
+	fallbacks := make([]*feel.Expression, len(t.outputs))
+	hasDefaults := false
 	for i, out := range t.outputs {
-		fallbacks[i], hasDefaults = out.fallback, hasDefaults || out.fallback != nil
+		fallbacks[i] = out.fallback
+		hasDefaults = hasDefaults || out.fallback != nil
 	}
 	if !hasDefaults {
 		return nil, nil

@@ -92,7 +92,8 @@ func (n *numbering) Token() (xml.Token, error) {
 	token, err := n.decoder.Token()
 	switch t := token.(type) {
 	case xml.StartElement:
-		if n.depth++; n.depth > maxXMLDepth {
+		n.depth++
+		if n.depth > maxXMLDepth {
 			return nil, fmt.Errorf("elements nest more than %d levels deep", maxXMLDepth)
 		}
 		t.Attr = append(t.Attr,

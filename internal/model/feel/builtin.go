@@ -156,7 +156,8 @@ func allOf[T any](m *machine, items List) ([]T, bool) {
 	for i, item := range items {
 		m.touch(item)
 		var ok bool
-		if converted[i], ok = item.(T); !ok {
+		converted[i], ok = item.(T)
+		if !ok {
 			return nil, false
 		}
 	}

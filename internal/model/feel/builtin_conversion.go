@@ -148,7 +148,8 @@ func combineDateTime(_ *machine, date, timeOrZone Value) Value {
 func monthsBetween(_ *machine, from, to Value) Value {
 	start, startOK := calendarDay(from)
 	end, endOK := calendarDay(to)
-	a, b := start.midnight, end.midnight
+	a := start.midnight
+	b := end.midnight
 	months := (b.Year()-a.Year())*12 + int(b.Month()-a.Month())
 	switch {
 	case months > 0 && b.Day() < a.Day():

@@ -79,7 +79,8 @@ func (m *machine) concatenate(values []Value) List {
 	lists := make([]List, len(values))
 	for i, v := range values {
 		var ok bool
-		if lists[i], ok = v.(List); !ok {
+		lists[i], ok = v.(List)
+		if !ok {
 			lists[i] = List{v}
 		}
 	}
@@ -125,7 +126,8 @@ func (m *machine) tally(list List) (distinct List, counts []int) {
 			continue
 		}
 		buckets[key] = append(bucket, len(distinct))
-		distinct, counts = append(distinct, item), append(counts, 1)
+		distinct = append(distinct, item)
+		counts = append(counts, 1)
 	}
 	return distinct, counts
 }
@@ -185,13 +187,16 @@ func mergeSort[S ~[]T, T any](items S, precedes func(a, b T) bool) S {
 	if len(items) < 2 {
 		return items
 	}
-	left, right := mergeSort(items[:len(items)/2], precedes), mergeSort(items[len(items)/2:], precedes)
+	left := mergeSort(items[:len(items)/2], precedes)
+	right := mergeSort(items[len(items)/2:], precedes)
 	merged := make(S, 0, len(items))
 	for len(left) > 0 && len(right) > 0 {
 		if precedes(right[0], left[0]) {
-			merged, right = append(merged, right[0]), right[1:]
+			merged = append(merged, right[0])
+			right = right[1:]
 		} else {
-			merged, left = append(merged, left[0]), left[1:]
+			merged = append(merged, left[0])
+			left = left[1:]
 		}
 	}
 	return append(append(merged, left...), right...)

@@ -115,10 +115,12 @@ func takesNumbers(run func(*machine, []Number) Value) implementation {
 }
 
 func (m *machine) fold(numbers []Number, combine func(Number, Number) (Number, bool)) (Number, bool) {
-	result, ok := numbers[0], true
+	result := numbers[0]
+	ok := true
 	for _, n := range numbers[1:] {
 		m.spend(1 + result.padding())
-		if result, ok = combine(result, n); !ok {
+		result, ok = combine(result, n)
+		if !ok {
 			break
 		}
 	}

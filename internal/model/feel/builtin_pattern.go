@@ -35,10 +35,12 @@ func extract(m *machine, s string, p *pattern, _ []Value) Value {
 }
 
 func split(m *machine, s string, p *pattern, _ []Value) Value {
-	parts, from := List{}, 0
+	parts := List{}
+	from := 0
 	for _, match := range m.findAll(p, s) {
 		if match[1] > 0 {
-			parts, from = append(parts, s[from:match[0]]), match[1]
+			parts = append(parts, s[from:match[0]])
+			from = match[1]
 		}
 	}
 	return append(parts, s[from:])
@@ -53,7 +55,8 @@ func replace(m *machine, s string, p *pattern, rest []Value) Value {
 	from := 0
 	for _, match := range m.findAll(p, s) {
 		m.spend(len(template))
-		if pieces, ok = expand(append(pieces, s[from:match[0]]), template, s, match); !ok {
+		pieces, ok = expand(append(pieces, s[from:match[0]]), template, s, match)
+		if !ok {
 			return nil
 		}
 		from = match[1]
@@ -70,20 +73,26 @@ func expand(pieces []string, template, s string, match []int) ([]string, bool) {
 		if i < 0 {
 			return append(pieces, template), true
 		}
-		mark, rest := template[i], template[i+1:]
+		mark := template[i]
+		rest := template[i+1:]
 		pieces = append(pieces, template[:i])
 		if mark == '\\' && rest != "" {
-			pieces, template = append(pieces, rest[:1]), rest[1:]
+			pieces = append(pieces, rest[:1])
+			template = rest[1:]
 			continue
 		}
-		group, digits := 0, 0
+		group := 0
+		digits := 0
 		for digits < len(rest) && isDigit(rest[digits]) && group*10+int(rest[digits]-'0') < groups {
-			group, digits = group*10+int(rest[digits]-'0'), digits+1
+			group = group*10 + int(rest[digits]-'0')
+			digits = digits + 1
 		}
 		if digits == 0 {
 			return nil, false
 		}
-		if start, end := match[2*group], match[2*group+1]; start >= 0 {
+		start := match[2*group]
+		end := match[2*group+1]
+		if start >= 0 {
 			pieces = append(pieces, s[start:end])
 		}
 		template = rest[digits:]

@@ -41,7 +41,8 @@ func takesDraw(run func(m *machine, drawn []byte) Value) implementation {
 
 // uuid is of version 7, as Camunda's is: it begins with the time.
 func uuid(m *machine, b []byte) Value {
-	b[0], b[2] = 0x70|b[0]&0x0F, 0x80|b[2]&0x3F
+	b[0] = 0x70 | b[0]&0x0F
+	b[2] = 0x80 | b[2]&0x3F
 	millis := uint64(m.now.UnixMilli())
 	s := fmt.Sprintf("%08x-%04x-%x-%x-%x", uint32(millis>>16), uint16(millis), b[:2], b[2:4], b[4:10])
 	m.reserve(len(s))

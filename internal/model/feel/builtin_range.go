@@ -82,7 +82,8 @@ func boundsOf(v Value) (start, end bound, isRange bool) {
 	if !isRange {
 		return bound{value: v}, bound{value: v}, false
 	}
-	start, end = bound{value: r.start}, bound{value: r.end}
+	start = bound{value: r.start}
+	end = bound{value: r.end}
 	if !r.startIncluded {
 		start.side = +1
 	}

@@ -23,7 +23,8 @@ type local struct {
 
 func (c *compiler) compile(n node) code {
 	// The parser limits chains one at a time, and one chain can be the first link of another.
-	if c.height++; c.height > maxNesting {
+	c.height++
+	if c.height > maxNesting {
 		panic(refuse(0, "the expression nests more than %d deep: name its parts in a context", maxNesting))
 	}
 	c.nodes++
@@ -96,13 +97,15 @@ func (c *compiler) name(name string) code {
 }
 
 func (c *compiler) binary(n binaryNode) code {
-	left, right := c.compile(n.left), c.compile(n.right)
+	left := c.compile(n.left)
+	right := c.compile(n.right)
 	if n.operator == "and" || n.operator == "or" {
 		return logical(left, right, n.operator == "or")
 	}
 	operate := operators[n.operator]
 	return func(m *machine, f *frame) Value {
-		a, b := left(m, f), right(m, f)
+		a := left(m, f)
+		b := right(m, f)
 		m.touch(a)
 		m.touch(b)
 		return operate(m, a, b)
@@ -118,7 +121,9 @@ func logical(left, right code, decisive bool) code {
 }
 
 func (c *compiler) between(n betweenNode) code {
-	value, low, high := c.compile(n.value), c.compile(n.low), c.compile(n.high)
+	value := c.compile(n.value)
+	low := c.compile(n.low)
+	high := c.compile(n.high)
 	return func(m *machine, f *frame) Value {
 		v := value(m, f)
 		return m.within(v, Range{low(m, f), high(m, f), true, true})
@@ -132,7 +137,8 @@ func (c *compiler) in(n inNode) code {
 		tests[i] = c.unaryTest(test)
 	}
 	return func(m *machine, f *frame) Value {
-		input, v := value(m, f), verdict{decisive: true}
+		input := value(m, f)
+		v := verdict{decisive: true}
 		for _, test := range tests {
 			if v.settledBy(test(m, f, input)) {
 				break
@@ -173,7 +179,9 @@ func (c *compiler) instanceOf(n instanceNode) code {
 }
 
 func (c *compiler) conditional(n ifNode) code {
-	condition, then, otherwise := c.compile(n.condition), c.compile(n.then), c.compile(n.otherwise)
+	condition := c.compile(n.condition)
+	then := c.compile(n.then)
+	otherwise := c.compile(n.otherwise)
 	return func(m *machine, f *frame) Value {
 		if condition(m, f) == true {
 			return then(m, f)
@@ -216,7 +224,8 @@ func (c *compiler) context(n contextNode) code {
 }
 
 func (c *compiler) interval(n rangeNode) code {
-	start, end := c.compile(n.start), c.compile(n.end)
+	start := c.compile(n.start)
+	end := c.compile(n.end)
 	return func(m *machine, f *frame) Value {
 		r := Range{start(m, f), end(m, f), n.startIncluded, n.endIncluded}
 		_, ordered := m.compare(r.start, r.end)

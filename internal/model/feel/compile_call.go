@@ -86,7 +86,8 @@ func (c *compiler) literalCall(n callNode) code {
 		for i, argument := range arguments {
 			if named {
 				m.spend(len(fn.parameters) * (1 + len(n.arguments[i].name)/bytesPerStep))
-				if i = slices.Index(fn.parameters, n.arguments[i].name); i < 0 {
+				i = slices.Index(fn.parameters, n.arguments[i].name)
+				if i < 0 {
 					return nil
 				}
 			}

@@ -42,7 +42,8 @@ func (c *compiler) iterators(iterators []iterator) walk {
 	}
 	inner := c.iterators(iterators[1:])
 	return func(m *machine, f *frame, visit func(*frame) bool) bool {
-		more, iterable := true, true
+		more := true
+		iterable := true
 		return outer(m, f, func(f *frame) bool {
 			iterable = inner(m, f, func(f *frame) bool {
 				more = visit(f)
@@ -99,7 +100,8 @@ func (m *machine) wholeNumber(v Value) (int64, bool) {
 
 // filter compiles list[x], which is an index if x is a number without the help of an item.
 func (c *compiler) filter(n filterNode) code {
-	target, condition := c.compile(n.target), c.repeated(n.condition)
+	target := c.compile(n.target)
+	condition := c.repeated(n.condition)
 	binary, isBinary := n.condition.(binaryNode)
 	mayBeIndex := !isBinary || precedence[binary.operator] > comparisonLevel
 	return func(m *machine, f *frame) Value {

@@ -99,9 +99,11 @@ func zoneSuffix(t time.Time, kind zoneKind) string {
 	case offsetOf(t) == 0:
 		return "Z"
 	}
-	sign, seconds := "+", offsetOf(t)
+	sign := "+"
+	seconds := offsetOf(t)
 	if seconds < 0 {
-		sign, seconds = "-", -seconds
+		sign = "-"
+		seconds = -seconds
 	}
 	layout := "15:04"
 	if seconds%60 != 0 {

@@ -32,12 +32,15 @@ func (d DayTimeDuration) Period() Period { return Period{exact: d} }
 func (d YearMonthDuration) Period() Period { return Period{months: d.months} }
 
 func newDayTime(seconds, nanos int64) (DayTimeDuration, bool) {
-	seconds, nanos = seconds+nanos/nanosPerSecond, nanos%nanosPerSecond
+	seconds = seconds + nanos/nanosPerSecond
+	nanos = nanos % nanosPerSecond
 	switch {
 	case seconds > 0 && nanos < 0:
-		seconds, nanos = seconds-1, nanos+nanosPerSecond
+		seconds = seconds - 1
+		nanos = nanos + nanosPerSecond
 	case seconds < 0 && nanos > 0:
-		seconds, nanos = seconds+1, nanos-nanosPerSecond
+		seconds = seconds + 1
+		nanos = nanos - nanosPerSecond
 	}
 	return DayTimeDuration{seconds, nanos}, -maxSeconds <= seconds && seconds <= maxSeconds
 }

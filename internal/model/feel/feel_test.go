@@ -81,7 +81,8 @@ func outcome(source string, scope Scope) string {
 func testOutcome(input, tests string, scope Scope) string {
 	value, inputErr := Compile(input)
 	cell, err := CompileTests(tests)
-	if err = errors.Join(inputErr, err); err != nil {
+	err = errors.Join(inputErr, err)
+	if err != nil {
 		return "refused: " + err.Error()
 	}
 	series := NewSeries(scope, testNow)

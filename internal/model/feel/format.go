@@ -9,7 +9,8 @@ func AppendJSON(dst []byte, v Value) (out []byte, err error) {
 	defer catchAbort(&err)
 	m := unmetered()
 	w := writer{m: &m, out: dst, json: true}
-	if w.value(v); w.unwritable != "" {
+	w.value(v)
+	if w.unwritable != "" {
 		return dst, fmt.Errorf("a %s cannot be stored as JSON: return plain data instead", w.unwritable)
 	}
 	return w.out, nil

@@ -12,7 +12,8 @@ func (m *machine) decodeJSON(raw []byte) (Value, bool) {
 	m.reserve(len(raw))
 	d := jsonDecoder{m: m, rest: raw}
 	v, ok := d.value()
-	if d.skipSpace(); !ok || len(d.rest) > 0 {
+	d.skipSpace()
+	if !ok || len(d.rest) > 0 {
 		return nil, false
 	}
 	return v, true
@@ -30,7 +31,8 @@ func (d *jsonDecoder) skipSpace() {
 }
 
 func (d *jsonDecoder) accept(mark byte) bool {
-	if d.skipSpace(); len(d.rest) == 0 || d.rest[0] != mark {
+	d.skipSpace()
+	if len(d.rest) == 0 || d.rest[0] != mark {
 		return false
 	}
 	d.rest = d.rest[1:]
@@ -144,7 +146,8 @@ func unescape(s, literal string) (_ string, allKnown bool) {
 	allKnown = true
 	for {
 		before, after, _ := strings.Cut(s, `\`)
-		if b.WriteString(before); after == "" {
+		b.WriteString(before)
+		if after == "" {
 			return b.String(), allKnown
 		}
 		if r, rest, ok := cutUnicodeEscape(s[len(before):]); ok {

@@ -61,7 +61,8 @@ func skipBlanks(source string, offset int) int {
 		case strings.HasPrefix(rest, "//"):
 			_, rest, _ = strings.Cut(rest, "\n")
 		case strings.HasPrefix(rest, "/*"):
-			if _, rest, closed = strings.Cut(rest[2:], "*/"); !closed {
+			_, rest, closed = strings.Cut(rest[2:], "*/")
+			if !closed {
 				panic(refuse(offset, "the comment never ends: add */"))
 			}
 		default:

@@ -66,8 +66,11 @@ var machines = sync.Pool{New: func() any { return new(machine) }}
 
 func acquireMachine(scope Scope, now time.Time, variables int) *machine {
 	m := machines.Get().(*machine)
-	m.scope, m.now = scope, now
-	m.steps, m.text, m.depth = maxSteps, maxTextBytes, 0
+	m.scope = scope
+	m.now = now
+	m.steps = maxSteps
+	m.text = maxTextBytes
+	m.depth = 0
 	m.prepare(variables)
 	return m
 }
@@ -83,7 +86,8 @@ func (m *machine) prepare(variables int) {
 func (m *machine) release() {
 	clear(m.variables)
 	m.dropArguments(0)
-	m.scope, m.patterns = nil, nil
+	m.scope = nil
+	m.patterns = nil
 	machines.Put(m)
 }
 
@@ -116,19 +120,22 @@ func catchAbort(err *error) {
 }
 
 func (m *machine) spend(steps int) {
-	if m.steps -= int64(steps); m.steps < 0 {
+	m.steps -= int64(steps)
+	if m.steps < 0 {
 		panic(abort{errSteps})
 	}
 }
 
 func (m *machine) reserve(bytes int) {
-	if m.text -= int64(bytes); m.text < 0 {
+	m.text -= int64(bytes)
+	if m.text < 0 {
 		panic(abort{errText})
 	}
 }
 
 func (m *machine) descend() {
-	if m.depth++; m.depth > maxDepth {
+	m.depth++
+	if m.depth > maxDepth {
 		panic(abort{errDepth})
 	}
 }
@@ -190,7 +197,8 @@ func (m *machine) lookup(f *frame, name string, slot int) Value {
 	}
 	v := &m.variables[slot]
 	if !v.loaded && m.scope != nil {
-		v.value, v.loaded = m.load(name), true
+		v.value = m.load(name)
+		v.loaded = true
 	}
 	return v.value
 }

@@ -40,7 +40,8 @@ func (n *Number) checked(_ apd.Condition, err error) (Number, bool) {
 		return Number{}, false
 	}
 	if n.d.IsZero() {
-		n.d.Negative, n.d.Exponent = false, min(max(n.d.Exponent, -precision), 0)
+		n.d.Negative = false
+		n.d.Exponent = min(max(n.d.Exponent, -precision), 0)
 	}
 	return *n, true
 }
@@ -97,7 +98,8 @@ func (n Number) round(scale int, mode apd.Rounder) (r Number, ok bool) {
 	if rest.Sign() != 0 && mode.ShouldAddOne(&r.d.Coeff, n.d.Negative, rest.Lsh(&rest, 1).Cmp(&unit)) {
 		r.d.Coeff.Add(&r.d.Coeff, apd.NewBigInt(1))
 	}
-	r.d.Negative, r.d.Exponent = n.d.Negative, int32(-scale)
+	r.d.Negative = n.d.Negative
+	r.d.Exponent = int32(-scale)
 	return r.checked(decimal128.Round(&r.d, &r.d))
 }
 

@@ -32,7 +32,8 @@ func askOracle(t *testing.T, questions []string, args ...string) []string {
 
 	var problems strings.Builder
 	java := exec.Command("java", append([]string{"-Duser.timezone=UTC", "-cp", string(classpath), "testdata/oracle/Oracle.java"}, args...)...)
-	java.Stdin, java.Stderr = strings.NewReader(strings.Join(questions, "\n")), &problems
+	java.Stdin = strings.NewReader(strings.Join(questions, "\n"))
+	java.Stderr = &problems
 	output, err = java.Output()
 	require.NoError(t, err, "%s", &problems)
 	return strings.Split(strings.TrimSuffix(string(output), "\n"), "\n")
@@ -67,7 +68,8 @@ func TestAnswersAgreeWithTheOracle(t *testing.T) {
 	answers := askOracle(t, questions, testNow.UTC().Format(time.RFC3339), "{"+strings.Join(scope, ",")+"}")
 	require.Len(t, answers, len(questions))
 
-	known, agreed := loadKnownDifferences(t), 0
+	known := loadKnownDifferences(t)
+	agreed := 0
 	for i, question := range questions {
 		d := disagreement{question, verdictOnly(outcome(question, testScope)), theirAnswer(answers[i])}
 		if d.isNone() {
@@ -129,7 +131,8 @@ func loadKnownDifferences(t *testing.T) (known []*knownDifference) {
 	content, err := os.ReadFile("testdata/oracle/differences")
 	require.NoError(t, err)
 	for line := range strings.Lines(string(content)) {
-		if line = strings.TrimSuffix(line, "\n"); line != "" && line[0] != '#' {
+		line = strings.TrimSuffix(line, "\n")
+		if line != "" && line[0] != '#' {
 			known = append(known, &knownDifference{pattern: regexp.MustCompile(line)})
 		}
 	}

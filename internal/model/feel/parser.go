@@ -56,7 +56,8 @@ func (p *parser) unexpected(wanted string) refusal {
 // nest accounts for one more level of the tree. Links of a chain such as a+b+c count too: the
 // parser loops over them, but the compiler and the closures recurse.
 func (p *parser) nest() {
-	if p.nesting++; p.nesting > maxNesting {
+	p.nesting++
+	if p.nesting > maxNesting {
 		panic(refuse(p.peek(0).offset, "the expression nests more than %d deep: name its parts in a context", maxNesting))
 	}
 }

@@ -77,7 +77,8 @@ func (p *parser) call(callee node, offset int) node {
 	call := callNode{offset: offset, callee: callee}
 	p.expect("(")
 	p.separated(")", func() {
-		offset, name := p.peek(0).offset, p.argumentName()
+		offset := p.peek(0).offset
+		name := p.argumentName()
 		if len(call.arguments) > 0 && (name == "") != (call.arguments[0].name == "") {
 			panic(refuse(offset, "named and positional arguments are mixed: name all of them or none"))
 		}
@@ -171,7 +172,8 @@ func (p *parser) loop(keyword, bodyKeyword string) node {
 		p.nest()
 		it := iterator{name: p.name()}
 		p.expect("in")
-		if it.source = p.expression(); p.accept("..") {
+		it.source = p.expression()
+		if p.accept("..") {
 			it.end = p.expression()
 		}
 		n.iterators = append(n.iterators, it)

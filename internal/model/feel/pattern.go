@@ -112,7 +112,8 @@ func (m *machine) find(p *pattern, s string, from int) []int {
 	program := p.first
 	if from > 0 {
 		_, width := utf8.DecodeLastRuneInString(s[:from])
-		program, from = p.later, from-width
+		program = p.later
+		from = from - width
 	}
 	match := program.FindReaderSubmatchIndex(&meteredReader{m: m, rest: s[from:], size: p.size})
 	if match == nil {
@@ -134,7 +135,8 @@ func (m *machine) findAll(p *pattern, s string) (matches [][]int) {
 			break
 		}
 		matches = append(matches, match)
-		if from = match[1]; match[0] == from {
+		from = match[1]
+		if match[0] == from {
 			_, width := utf8.DecodeRuneInString(s[from:])
 			from += max(width, 1)
 		}

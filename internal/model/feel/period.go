@@ -84,7 +84,9 @@ func parsePeriod(s string) (p Period, units unitSet) {
 	}
 	for next, end := 0, timeMark; s != ""; {
 		if s[0] == 'T' && end == timeMark {
-			s, next, end = s[1:], timeMark+1, len(designators)
+			s = s[1:]
+			next = timeMark + 1
+			end = len(designators)
 		}
 		whole, billionths, rest := cutAmount(s, negative)
 		if rest == "" {
@@ -99,7 +101,8 @@ func parsePeriod(s string) (p Period, units unitSet) {
 		} else {
 			units |= fixedUnits
 		}
-		s, next = rest[1:], unit+1
+		s = rest[1:]
+		next = unit + 1
 	}
 	return p, units
 }

@@ -38,7 +38,8 @@ func (m *machine) power(base, exponent Number) (Number, bool) {
 }
 
 func (m *machine) wholePower(e *apd.ErrDecimal, base *apd.Decimal, n int64) *apd.Decimal {
-	result, square := apd.New(1, 0), new(apd.Decimal).Set(base)
+	result := apd.New(1, 0)
+	square := new(apd.Decimal).Set(base)
 	for rest := n; rest != 0; rest /= 2 {
 		m.spend(2 * divisionSteps)
 		if rest != n {
@@ -59,7 +60,8 @@ func (m *machine) wholePower(e *apd.ErrDecimal, base *apd.Decimal, n int64) *apd
 func (m *machine) exponential(e *apd.ErrDecimal, x *apd.Decimal) *apd.Decimal {
 	const divisor, terms, largest = 1 << 20, 24, 15_000
 	m.spend(seriesSteps)
-	sum, term := apd.New(1, 0), apd.New(1, 0)
+	sum := apd.New(1, 0)
+	term := apd.New(1, 0)
 	if x.NumDigits()+int64(x.Exponent) < -2*precision {
 		return sum
 	}

@@ -82,7 +82,8 @@ func atWallClock(wall time.Time, zone *time.Location) time.Time {
 		return wall
 	}
 	using := func(offset int) time.Time { return wall.Add(-time.Duration(offset) * time.Second).In(zone) }
-	before, after := offsetOf(using(secondsPerDay)), offsetOf(using(-secondsPerDay))
+	before := offsetOf(using(secondsPerDay))
+	after := offsetOf(using(-secondsPerDay))
 	if offsetOf(using(before)) != before && offsetOf(using(after)) == after {
 		return using(after)
 	}

@@ -68,7 +68,8 @@ func keepLast(doc []byte) (unique []byte) {
 		left[string(name)]++
 	}
 	for name, value := range All(doc) {
-		if left[string(name)]--; left[string(name)] == 0 {
+		left[string(name)]--
+		if left[string(name)] == 0 {
 			unique = Append(unique, name, value)
 		}
 	}
@@ -113,7 +114,8 @@ func (c *checker) container(depth int, closer byte) bool {
 		return true
 	}
 	for {
-		if c.space(); closer == '}' && !(c.string() && c.punctuation(':')) {
+		c.space()
+		if closer == '}' && !(c.string() && c.punctuation(':')) {
 			return false
 		}
 		if !c.value(depth + 1) {

@@ -39,13 +39,15 @@ func unescape(text []byte) []byte {
 	for len(text) > 0 {
 		r, n := escapeAt(text)
 		if n == 0 {
-			plain, text = append(plain, text[0]), text[1:]
+			plain = append(plain, text[0])
+			text = text[1:]
 			continue
 		}
 		text = text[n:]
 		if utf16.IsSurrogate(r) {
 			low, n := escapeAt(text)
-			if r = utf16.DecodeRune(r, low); r != utf8.RuneError {
+			r = utf16.DecodeRune(r, low)
+			if r != utf8.RuneError {
 				text = text[n:]
 			}
 		}

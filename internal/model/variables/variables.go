@@ -41,7 +41,8 @@ func Take(doc []byte, name string) (rest, value []byte) {
 	if !bytes.Contains(doc, []byte(name)) && bytes.IndexByte(doc, '\\') < 0 {
 		return doc, nil
 	}
-	if value = Get(doc, name); value == nil {
+	value = Get(doc, name)
+	if value == nil {
 		return doc, nil
 	}
 	return without(doc, name), value

@@ -62,8 +62,10 @@ func TestUsualDocumentNeedsNoAllocation(t *testing.T) {
 func TestPlainTextEndsAtTheSameByteWhereverThatLies(t *testing.T) {
 	for at := range 20 {
 		for b := range 256 {
-			text, want := []byte(strings.Repeat("é ~", 5)), 20
-			if text[at] = byte(b); b < ' ' || b == '"' || b == '\\' {
+			text := []byte(strings.Repeat("é ~", 5))
+			want := 20
+			text[at] = byte(b)
+			if b < ' ' || b == '"' || b == '\\' {
 				want = at
 			}
 			require.Equal(t, want, plainLength(text), "byte %#x at %d", b, at)
@@ -128,7 +130,8 @@ func FuzzNormalize(f *testing.F) {
 		if doc == nil {
 			return
 		}
-		want, got := decode(t, raw), map[string]any{}
+		want := decode(t, raw)
+		got := map[string]any{}
 		for name, value := range All(doc) {
 			require.NotContains(t, got, string(name))
 			got[string(name)] = decode(t, value)

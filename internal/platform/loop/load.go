@@ -45,10 +45,12 @@ func (g *gauge) end(now time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.busy.Add(-1)
-	g.busyFor, g.busySince = g.busyFor+now-g.busySince, now
+	g.busyFor = g.busyFor + now - g.busySince
+	g.busySince = now
 	if window := now - g.opened; window >= loadWindow {
 		g.share += (float64(g.busyFor)/float64(window) - g.share) / 3
-		g.busyFor, g.opened = 0, now
+		g.busyFor = 0
+		g.opened = now
 		along := min(1, max(0, (g.share-g.light)/(g.heavy-g.light)))
 		g.beat.Store(int64(along * float64(longBeat-shortBeat)))
 	}

@@ -67,7 +67,8 @@ func (p *Pacer) Press(pressure float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if now := p.system.Now(); pressure >= p.pressure || now-p.pressedAt >= pressureLife {
-		p.pressure, p.pressedAt = pressure, now
+		p.pressure = pressure
+		p.pressedAt = now
 	}
 }
 

@@ -27,7 +27,8 @@ func (p *precedence) enter() {
 func (p *precedence) leave() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.running--; len(p.waiting) > 0 && p.running < runtime.NumCPU() {
+	p.running--
+	if len(p.waiting) > 0 && p.running < runtime.NumCPU() {
 		p.admit(0)
 	}
 }
@@ -42,7 +43,8 @@ func (p *precedence) admit(waiter int) {
 func (p *precedence) queue() {
 	turn := make(chan struct{})
 	p.mu.Lock()
-	if p.waiting = append(p.waiting, turn); p.running < runtime.NumCPU() {
+	p.waiting = append(p.waiting, turn)
+	if p.running < runtime.NumCPU() {
 		p.admit(len(p.waiting) - 1)
 	}
 	p.mu.Unlock()

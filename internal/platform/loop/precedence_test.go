@@ -8,7 +8,8 @@ import (
 )
 
 func TestACoreThatComesFreeGoesToWhoWaitedLongest(t *testing.T) {
-	first, second := make(chan struct{}), make(chan struct{})
+	first := make(chan struct{})
+	second := make(chan struct{})
 	p := precedence{running: runtime.NumCPU() + 1, waiting: []chan struct{}{first, second}}
 	p.leave()
 	require.Len(t, p.waiting, 2, "every core is still taken")

@@ -110,6 +110,7 @@ func (l *goroutine) take(spent []func()) []func() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	batch := l.queue
-	l.queue, l.awake = spent[:0], len(batch) > 0
+	l.queue = spent[:0]
+	l.awake = len(batch) > 0
 	return batch
 }

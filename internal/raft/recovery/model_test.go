@@ -150,13 +150,15 @@ func (w *world) deliver(from, to int, report Report) {
 }
 
 func (w *world) linked(i, j int) bool {
-	a, b := &w.nodes[i].machine, &w.nodes[j].machine
+	a := &w.nodes[i].machine
+	b := &w.nodes[j].machine
 	return a.MayRun() && b.MayRun() && !a.Fences(nodeID(j)) && !b.Fences(nodeID(i))
 }
 
 // elect has a candidate win a term with one other vote, and append an entry. It reports whether that was possible.
 func (w *world) elect(i, j int) (bool, error) {
-	candidate, voter := &w.nodes[i], &w.nodes[j]
+	candidate := &w.nodes[i]
+	voter := &w.nodes[j]
 	term := candidate.disk.term + 1
 	last := candidate.disk.log.last()
 	if term < voter.disk.term || term == voter.disk.term && voter.disk.voted {
@@ -188,7 +190,8 @@ func (w *world) elect(i, j int) (bool, error) {
 
 // replicate copies a leader's log to a follower, which commits it if it ends in the leader's term.
 func (w *world) replicate(i, j int) (bool, error) {
-	leader, follower := &w.nodes[i], &w.nodes[j]
+	leader := &w.nodes[i]
+	follower := &w.nodes[j]
 	if !leader.leading || !w.linked(i, j) || follower.disk.term > leader.disk.term {
 		return false, nil
 	}

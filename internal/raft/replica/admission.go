@@ -65,7 +65,8 @@ func (r *run) notePace() {
 	if r.leader != 0 && (r.applied >= r.committed || r.mark != 0 && now-r.markAt < currentDelay) {
 		r.caughtUp = true
 	}
-	r.mark, r.markAt = r.committed, now
+	r.mark = r.committed
+	r.markAt = now
 	if r.leading {
 		r.mark = r.appended
 	}
@@ -159,7 +160,8 @@ func (d *diskWatch) wrote(took, now time.Duration) {
 		d.crawlsUntil = now + crawlsFor
 	}
 	d.wasSlow = took > slowSync
-	d.Syncs, d.SyncTime = d.Syncs+1, d.SyncTime+took
+	d.Syncs = d.Syncs + 1
+	d.SyncTime = d.SyncTime + took
 }
 
 func (h *Host) watchFreeSpace() {

@@ -159,7 +159,8 @@ func (a *applier) open(between func() error) {
 
 func (a *applier) openMachine() {
 	var err error
-	if err = a.loadNote(); err == nil {
+	err = a.loadNote()
+	if err == nil {
 		a.machine, err = a.group.Open(a)
 	}
 	if err != nil {
@@ -172,10 +173,14 @@ func (a *applier) openMachine() {
 	loop.Every(a, upkeepEvery, a.upkeep)
 	a.loadDecision()
 	covered := a.findCovered()
-	at, decided := a.applied, a.decision
+	at := a.applied
+	decided := a.decision
 	a.tell(func(g *group) {
-		g.durable, g.decision = at, decided
-		g.covered, g.coveredTo, g.coverNoted = covered, max(g.coveredTo, at.Index), covered != 0
+		g.durable = at
+		g.decision = decided
+		g.covered = covered
+		g.coveredTo = max(g.coveredTo, at.Index)
+		g.coverNoted = covered != 0
 		g.then(g.square)
 	})
 }
@@ -194,7 +199,8 @@ func (a *applier) apply(entries []committedEntry, done func()) {
 	handed := a.host.Runtime.Now()
 	a.Post(func() {
 		for _, e := range entries {
-			if a.inTurn(handed, func() { a.applyCommitted(e) }); a.closed {
+			a.inTurn(handed, func() { a.applyCommitted(e) })
+			if a.closed {
 				return
 			}
 		}
@@ -305,7 +311,8 @@ func (h *Host) Digest(id uint64, done func(applied, digest uint64, err error)) {
 	}
 	a := g.applier
 	a.Post(func() {
-		applied, compute := a.applied.Index, a.store.Digest()
+		applied := a.applied.Index
+		compute := a.store.Digest()
 		h.background.Post(func() {
 			digest, err := compute()
 			done(applied, digest, err)

@@ -46,7 +46,8 @@ func (h *Host) rearrange() {
 		} else if !slices.ContainsFunc(h.leaving, func(g *group) bool { return g.ID == config.ID }) {
 			g = h.newGroup(config)
 			g.recovery = g.newRecovery()
-			h.byID[g.ID], h.groups = g, append(h.groups, g)
+			h.byID[g.ID] = g
+			h.groups = append(h.groups, g)
 			g.open(nil)
 		}
 	}
@@ -76,7 +77,8 @@ func (h *Host) newGroup(config GroupConfig) *group {
 		readiness:    readiness{founding: config.Origin.Fresh},
 	}
 	if n := len(h.spareLoops) - 1; n >= 0 {
-		g.applyLoop, h.spareLoops = h.spareLoops[n], h.spareLoops[:n]
+		g.applyLoop = h.spareLoops[n]
+		h.spareLoops = h.spareLoops[:n]
 	} else {
 		g.applyLoop = h.Runtime.NewLoop(loop.Apply)
 	}
@@ -93,7 +95,8 @@ func (h *Host) remove(g *group) {
 		g.run.stop()
 	}
 	g.transfers.abandon(g)
-	g.removed, h.leaving = true, append(h.leaving, g)
+	h.leaving = append(h.leaving, g)
+	g.removed = true
 	delete(h.byID, g.ID)
 	h.groups = slices.DeleteFunc(h.groups, func(other *group) bool { return other == g })
 	g.log.Blank()

@@ -44,7 +44,8 @@ func (r *run) receivePatch(p *patch) {
 	if len(r.patches) == maxPatches {
 		r.patches = slices.Delete(r.patches, 0, 1)
 	}
-	r.patches, r.expectedBy = append(r.patches, p), r.host.Runtime.Now()+patchPatience
+	r.patches = append(r.patches, p)
+	r.expectedBy = r.host.Runtime.Now() + patchPatience
 	r.workOffBacklog()
 }
 
@@ -98,12 +99,14 @@ func (r *run) takeWaiting(n int) (work []committedEntry, done func()) {
 	work = make([]committedEntry, n)
 	var responses []*raftpb.Message
 	for i, e := range r.waiting[:n] {
-		if work[i] = e.committedEntry; e.response != nil {
+		work[i] = e.committedEntry
+		if e.response != nil {
 			responses = append(responses, e.response)
 		}
 	}
 	last := work[n-1].GetIndex()
-	r.handed, r.waiting = last, slices.Delete(r.waiting, 0, n)
+	r.handed = last
+	r.waiting = slices.Delete(r.waiting, 0, n)
 	return work, func() {
 		r.applied = last
 		r.notePace()

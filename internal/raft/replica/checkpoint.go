@@ -6,7 +6,9 @@ import "github.com/millrace-io/millrace/internal/storage/store"
 // to replay. So it is put off instead, by up to a quarter, and a node's checkpoints take turns.
 
 func (a *applier) checkpointIfFull() {
-	switch dirty, full := a.store.DirtyBytes(), int(a.host.checkpointBytes.Load()); {
+	dirty := a.store.DirtyBytes()
+	full := int(a.host.checkpointBytes.Load())
+	switch {
 	case dirty > (backedUpFactor-1)*full:
 		a.checkpointInHaste()
 	case dirty > full+full/4, dirty > full && a.host.checkpointsQueued.Load() == 0:
@@ -34,7 +36,8 @@ func (a *applier) checkpoint() {
 	if a.checkpointing || a.decision.sealed || a.applied == a.store.Durable() && a.store.DirtyBytes() == 0 {
 		return
 	}
-	a.checkpointing, a.checkpointDue = true, a.host.Runtime.Now()+a.checkpointSpan
+	a.checkpointing = true
+	a.checkpointDue = a.host.Runtime.Now() + a.checkpointSpan
 	a.writeCheckpoint(a.store.Freeze(a.applied), a.applied)
 }
 

@@ -63,7 +63,9 @@ func (r *run) owesPart() bool {
 }
 
 func (r *run) tickCut() {
-	id, now, a := r.noted.GetBackup(), r.host.Runtime.Now(), r.applier
+	id := r.noted.GetBackup()
+	now := r.host.Runtime.Now()
+	a := r.applier
 	switch {
 	case id == 0 || r.noted.Ended || r.noting.ended == id:
 	case r.outcome.GetBackup() == id:
@@ -71,7 +73,8 @@ func (r *run) tickCut() {
 			r.noting.ended = id
 		}
 	case r.noting.asked != id:
-		r.noting.asked, r.wroteAt = id, now
+		r.noting.asked = id
+		r.wroteAt = now
 		a.Post(func() { a.beginPart(id) })
 	case now-r.wroteAt > stuckWriteAfter:
 		a.endPart(id, fmt.Errorf("its writing has been stuck for %s", stuckWriteAfter))
@@ -114,7 +117,8 @@ func (a *applier) releaseCapture() {
 		a.capture = nil
 		c.released.Store(true)
 		a.host.archive.Post(func() {
-			if c.rows.Close(); c.file != nil {
+			c.rows.Close()
+			if c.file != nil {
 				c.file.Abort()
 			}
 		})
@@ -122,7 +126,9 @@ func (a *applier) releaseCapture() {
 }
 
 func (a *applier) beginPart(id uint64) {
-	switch c, create := a.capture, a.group.CreatePart; {
+	c := a.capture
+	create := a.group.CreatePart
+	switch {
 	case a.noted.Backup != id || a.noted.Ended:
 	case c == nil:
 		a.endPart(id, errNoCapture)
@@ -130,7 +136,8 @@ func (a *applier) beginPart(id uint64) {
 		c.begun = true
 		a.host.archive.Post(func() {
 			var err error
-			if c.file, err = create(id); err != nil {
+			c.file, err = create(id)
+			if err != nil {
 				a.endPart(id, err)
 			} else {
 				a.writePart(c)
@@ -151,7 +158,8 @@ func (a *applier) writePart(c *capture) {
 		err = c.file.Add(chunk)
 	}
 	if err == nil && last {
-		err, c.file = c.file.Finish(), nil
+		err = c.file.Finish()
+		c.file = nil
 	}
 	if err != nil || last {
 		a.endPart(c.backup, err)
@@ -170,7 +178,8 @@ func (a *applier) endPart(id uint64, err error) {
 		if id < g.outcome.GetBackup() {
 			return
 		}
-		if g.outcome = (&record.ControlEntry{Backup: id, Ended: true}); err != nil {
+		g.outcome = (&record.ControlEntry{Backup: id, Ended: true})
+		if err != nil {
 			g.logger.Error("cannot write this shard's part of a backup", "backup", id, "error", err)
 			g.outcome.Failure = fmt.Sprintf("node %d: %v", g.host.Self, err)
 		}

@@ -68,13 +68,15 @@ func (r *run) preferred() bool { return r.Replicas[0] == r.host.Self }
 
 func (r *run) beginElections() {
 	r.traits = map[uint64]traits{}
-	if r.hearLeader(); r.preferred() {
+	r.hearLeader()
+	if r.preferred() {
 		r.stand()
 	}
 }
 
 func (r *run) hearLeader() {
-	r.silence, r.attempts = 0, 0
+	r.silence = 0
+	r.attempts = 0
 	r.standAt = standTicks + slices.Index(r.Replicas, r.host.Self)
 }
 
@@ -82,7 +84,8 @@ func (r *run) hearLeader() {
 // been heard by then, and if not, nobody else is about to stand. But a successor
 // that this replica has just voted for needs time to win.
 func (r *run) deposed() {
-	r.silence, r.standAt = forgetTicks, forgetTicks+1
+	r.silence = forgetTicks
+	r.standAt = forgetTicks + 1
 	if vote := r.raft.BasicStatus().GetVote(); vote != 0 && vote != r.host.Self {
 		r.standAt = r.silence + ballotTicks
 	}
@@ -101,7 +104,8 @@ func (r *run) tick() {
 	r.workOffBacklog()
 	r.notePace()
 	r.applier.rank.Store(r.rank())
-	if r.fitTicks++; !r.fit() {
+	r.fitTicks++
+	if !r.fit() {
 		r.fitTicks = 0
 	}
 	if r.leading {
@@ -110,19 +114,22 @@ func (r *run) tick() {
 		r.raft.Tick()
 		r.tickIntake()
 		r.watchStall()
-		if r.handOverIn--; r.fitTicks == 0 && r.handOverIn <= 0 {
+		r.handOverIn--
+		if r.fitTicks == 0 && r.handOverIn <= 0 {
 			r.handOver()
 		}
 		return
 	}
 
-	if r.silence++; r.silence >= forgetTicks && r.leader != 0 {
+	r.silence++
+	if r.silence >= forgetTicks && r.leader != 0 {
 		_ = r.raft.ForgetLeader()
 	}
 	if r.silence >= r.standAt {
 		r.stand()
 	}
-	if r.wellTicks++; r.fitTicks == 0 || r.silence > 3 || r.trouble() != "" {
+	r.wellTicks++
+	if r.fitTicks == 0 || r.silence > 3 || r.trouble() != "" {
 		r.wellTicks = 0
 	}
 	if r.preferred() && r.wellTicks >= reclaimTicks {
@@ -134,10 +141,12 @@ func (r *run) tick() {
 // handOver passes the lead to the fit follower that has most of the log, if that
 // is no less than this replica has on disk itself.
 func (r *run) handOver() {
-	best, most := uint64(0), r.last().Index
+	best := uint64(0)
+	most := r.last().Index
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if r.traits[id]&fitToLead != 0 && p.Match >= most && !r.host.Mesh.Suspect(id) {
-			best, most = id, p.Match
+			best = id
+			most = p.Match
 		}
 	})
 	if best != 0 {

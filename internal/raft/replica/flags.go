@@ -35,15 +35,20 @@ func (a *applier) note(f flag, set bool, then func()) {
 }
 
 func (a *applier) setFlag(f flag, set bool) error {
-	fs, path := a.host.Store.FS, a.group.dir+string(f)
+	fs := a.host.Store.FS
+	path := a.group.dir + string(f)
 	var err error
 	if set {
 		var file vfs.File
-		if file, err = fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+		file, err = fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err == nil {
 			err = file.Close()
 		}
-	} else if err = fs.Remove(path); oserror.IsNotExist(err) {
-		return nil
+	} else {
+		err = fs.Remove(path)
+		if oserror.IsNotExist(err) {
+			return nil
+		}
 	}
 	if err != nil {
 		return err

@@ -74,8 +74,12 @@ func (g *group) open(between func() error) {
 	}
 	g.transfers.abandon(g)
 	previous := g.applier
-	g.applier, g.run, g.squared, g.vitals = newApplier(g), nil, false, vitals{}
-	g.decision, g.hollowness = decision{}, hollowness{coveredTo: g.coveredTo}
+	g.applier = newApplier(g)
+	g.run = nil
+	g.squared = false
+	g.vitals = vitals{}
+	g.decision = decision{}
+	g.hollowness = hollowness{coveredTo: g.coveredTo}
 	g.noted = nil
 	next := g.applier
 	g.applyLoop.Post(func() {

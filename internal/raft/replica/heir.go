@@ -75,12 +75,14 @@ func (g *group) bequeath() {
 	if !g.decision.sealed {
 		return
 	}
-	h, a := g.host, g.applier
+	h := g.host
+	a := g.applier
 	for _, heir := range g.heirs(g.decision.move) {
 		if !heir.unborn() || !heir.squared || heir.forking || heir.forked {
 			continue
 		}
-		heir.forking, g.forks = true, g.forks+1
+		heir.forking = true
+		g.forks = g.forks + 1
 		blank := heir.applier
 		g.applyLoop.Post(func() {
 			var fork *store.Import
@@ -109,7 +111,8 @@ func (g *group) inherit(parent *group, fork *store.Import, blank *applier) {
 	}
 	g.applyLoop.Post(func() {
 		h.Loop.Post(func() {
-			g.forking, parent.forks = false, parent.forks-1
+			g.forking = false
+			parent.forks = parent.forks - 1
 			h.rearrange()
 		})
 	})
@@ -136,12 +139,14 @@ func (g *group) replayHeld() {
 
 func (g *group) tickHeir() {
 	if len(g.held) > 0 {
-		if g.waited++; g.waited > holdTicks {
+		g.waited++
+		if g.waited > holdTicks {
 			g.replayHeld()
 		}
 	}
 	if g.Origin.Pending && g.ID == g.Origin.Move && g.run != nil && g.run.serving {
-		if g.led++; g.led > lingerTicks {
+		g.led++
+		if g.led > lingerTicks {
 			g.host.Established(g.Origin.Move)
 		}
 	}

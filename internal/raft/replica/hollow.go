@@ -78,8 +78,10 @@ func (g *group) stranded() bool {
 // watchStall runs on the leader.
 func (r *run) watchStall() {
 	commit := r.raft.BasicStatus().GetCommit()
-	if r.stalled++; commit != r.lastCommit || commit == r.appended {
-		r.stalled, r.lastCommit = 0, commit
+	r.stalled++
+	if commit != r.lastCommit || commit == r.appended {
+		r.stalled = 0
+		r.lastCommit = commit
 	}
 	if r.stalled < stallTicks || r.hollow || r.coverChanging || r.durable.Index == 0 {
 		return
@@ -96,8 +98,13 @@ func (r *run) permitSkip(node uint64) {
 	switch g := r.group; {
 	case g.host.Mesh.Suspect(node) || g.covered != 0 && g.covered != node:
 	case !g.coverNoted:
-		g.covered, g.coveredTo, g.coverChanging = node, g.durable.Index, true
-		g.applier.note(flagCovers(node), true, func() { g.coverNoted, g.coverChanging = true, false })
+		g.covered = node
+		g.coveredTo = g.durable.Index
+		g.coverChanging = true
+		g.applier.note(flagCovers(node), true, func() {
+			g.coverNoted = true
+			g.coverChanging = false
+		})
 	default:
 		g.coveredTo = g.durable.Index
 		snapshot, _ := storage{g.log, g}.Snapshot()
@@ -108,8 +115,10 @@ func (r *run) permitSkip(node uint64) {
 
 // skip takes up an offer, if that permits it and this replica can.
 func (r *run) skip(offer *raftpb.Message) bool {
-	g, at := r.group, offer.GetSnapshot().GetMetadata()
-	if r.drain(); !slices.Equal(offer.GetSnapshot().GetData(), skipPermit) || offer.GetTerm() != r.term || at.GetIndex() <= r.appended || !g.maySkip() {
+	g := r.group
+	at := offer.GetSnapshot().GetMetadata()
+	r.drain()
+	if !slices.Equal(offer.GetSnapshot().GetData(), skipPermit) || offer.GetTerm() != r.term || at.GetIndex() <= r.appended || !g.maySkip() {
 		return false
 	}
 	g.logger.Warn("needed for a majority; going on with the log before the snapshot has come", "index", at.GetIndex())
@@ -120,7 +129,8 @@ func (r *run) skip(offer *raftpb.Message) bool {
 }
 
 func (g *group) tickHollow() {
-	h, t := g.host, &g.transfers
+	h := g.host
+	t := &g.transfers
 	if g.coverNoted && !g.coverChanging {
 		h.Mesh.Send(g.covered, mesh.Probe, mesh.Piggyback, &wire.Probe{Group: g.ID})
 	}
@@ -138,6 +148,10 @@ func (g *group) tickHollow() {
 func (g *group) hearOfStore(node, stored uint64) {
 	if node == g.covered && stored >= g.coveredTo && g.coverNoted && !g.coverChanging {
 		g.coverChanging = true
-		g.applier.note(flagCovers(node), false, func() { g.covered, g.coverNoted, g.coverChanging = 0, false, false })
+		g.applier.note(flagCovers(node), false, func() {
+			g.covered = 0
+			g.coverNoted = false
+			g.coverChanging = false
+		})
 	}
 }

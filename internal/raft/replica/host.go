@@ -179,7 +179,8 @@ func (h *Host) sharedWith(node, id uint64) *group {
 // caller has come first. So once the log has answered an attempt, no earlier attempt
 // can still take effect, and the answer is final even if it is a refusal.
 func (h *Host) Serve(call *wire.Call, reply Reply) {
-	g, write := h.byID[call.Group], call.Kind == wire.Call_WRITE || call.Kind == wire.Call_START
+	g := h.byID[call.Group]
+	write := call.Kind == wire.Call_WRITE || call.Kind == wire.Call_START
 	if g != nil && write {
 		if call.Id <= g.latestWrites[call.Caller] {
 			reply(&wire.Reply{Status: wire.Reply_NOT_YET})
@@ -253,7 +254,10 @@ func (h *Host) Status() []Status {
 		s.Scrubbed = g.scrub.verified
 		s.Wait = g.wait()
 		if r := g.run; r != nil {
-			s.Term, s.Leading, s.Delay, s.Applied = r.term, r.serving, r.delay(), r.applied
+			s.Term = r.term
+			s.Leading = r.serving
+			s.Delay = r.delay()
+			s.Applied = r.applied
 		}
 		all = append(all, s)
 	}
@@ -288,7 +292,8 @@ func (h *Host) turn() {
 	}
 	h.turnPosted = false
 	if !h.writing && h.Log.Pending() {
-		h.writing, h.disk.writeBegan = true, h.Runtime.Now()
+		h.writing = true
+		h.disk.writeBegan = h.Runtime.Now()
 		h.afterBatch, h.afterNext = h.afterNext, h.afterBatch
 		batch := h.Log.Take()
 		h.syncLoop.Post(func() { h.write(batch) })
@@ -311,7 +316,8 @@ func (h *Host) write(batch *wal.Batch) {
 			h.afterBatch[i]()
 		}
 		clear(h.afterBatch)
-		h.writing, h.afterBatch = false, h.afterBatch[:0]
+		h.writing = false
+		h.afterBatch = h.afterBatch[:0]
 		h.wake()
 	})
 }

@@ -103,7 +103,8 @@ func (r *run) enqueueRead(call *wire.Call, reply Reply) {
 }
 
 func (r *run) enqueue(command []byte, reply Reply) {
-	r.commands, r.replies = append(r.commands, command), append(r.replies, reply)
+	r.commands = append(r.commands, command)
+	r.replies = append(r.replies, reply)
 	r.queuedSize += len(command)
 	r.host.wake()
 }
@@ -129,9 +130,11 @@ func (r *run) cutIfDue() {
 
 // cut sends the entries and the heartbeat that confirms the reads together, in one packet.
 func (r *run) cut() {
-	if r.propose(); len(r.reads) > 0 && !r.ripensSoon {
+	r.propose()
+	if len(r.reads) > 0 && !r.ripensSoon {
 		r.lastBatch++
-		r.readBatches, r.reads = append(r.readBatches, readBatch{id: r.lastBatch, queries: r.reads}), nil
+		r.readBatches = append(r.readBatches, readBatch{id: r.lastBatch, queries: r.reads})
+		r.reads = nil
 		r.raft.ReadIndex(binary.AppendUvarint(binary.AppendUvarint(nil, r.term), r.lastBatch))
 	}
 	r.drain()
@@ -147,21 +150,27 @@ func (r *run) propose() {
 		if r.raft.Propose(encodeEntry(at, [][]byte{r.opening}, len(r.opening))) != nil {
 			return
 		}
-		r.opening, r.appended = nil, r.appended+1
+		r.opening = nil
+		r.appended = r.appended + 1
 	}
 	for r.ripening > 0 {
-		n, size := 1, len(r.commands[0])
+		n := 1
+		size := len(r.commands[0])
 		for ; n < r.ripening && size+len(r.commands[n]) <= maxEntryBytes; n++ {
 			size += len(r.commands[n])
 		}
 		if r.raft.Propose(encodeEntry(at, r.commands[:n], size)) != nil {
 			return // The lead is being handed over.
 		}
-		r.appended, r.ripening = r.appended+1, r.ripening-n
+		r.appended = r.appended + 1
+		r.ripening = r.ripening - n
 		r.proposed = append(r.proposed, proposal{r.appended, r.replies[:n]})
-		r.commands, r.replies, r.queuedSize = r.commands[n:], r.replies[n:], r.queuedSize-size
+		r.commands = r.commands[n:]
+		r.replies = r.replies[n:]
+		r.queuedSize = r.queuedSize - size
 	}
-	r.commands, r.replies = append(make([][]byte, 0, 64), r.commands...), append(make([]Reply, 0, 64), r.replies...)
+	r.commands = append(make([][]byte, 0, 64), r.commands...)
+	r.replies = append(make([]Reply, 0, 64), r.replies...)
 	r.stuck = 0
 	r.notePace()
 }
@@ -178,14 +187,18 @@ func (r *run) ripen() (Stamp, bool) {
 		return at, false
 	}
 	if r.ripening == 0 || at.Latest < r.sentBy {
-		r.ripening, r.sentBy = len(r.commands), at.Latest
+		r.ripening = len(r.commands)
+		r.sentBy = at.Latest
 	}
 	doubt := r.sentBy - at.Earliest
 	if doubt > sharpStamp && !r.ripenPosted {
 		wait := time.Duration(doubt-1) * time.Millisecond
-		r.ripenPosted, r.ripensSoon = true, wait < r.host.Mesh.BatchInterval()/2
+		r.ripenPosted = true
+		r.ripensSoon = wait < r.host.Mesh.BatchInterval()/2
 		r.host.Loop.After(wait, func() {
-			if r.ripenPosted, r.ripensSoon = false, false; r.leading {
+			r.ripenPosted = false
+			r.ripensSoon = false
+			if r.leading {
 				r.drain()
 				r.cut()
 				r.host.wake()
@@ -214,7 +227,8 @@ func (r *run) tickIntake() {
 		r.timeless++
 	}
 	if len(r.commands) > 0 {
-		if r.stuck++; r.stuck > stuckTicks {
+		r.stuck++
+		if r.stuck > stuckTicks {
 			r.failQueued()
 		}
 	}
@@ -227,7 +241,8 @@ func (r *run) takeReplies(entry *raftpb.Entry) []Reply {
 		return nil
 	}
 	replies := r.proposed[0].replies
-	r.proposed[0], r.proposed = proposal{}, r.proposed[1:]
+	r.proposed[0] = proposal{}
+	r.proposed = r.proposed[1:]
 	return replies
 }
 
@@ -245,13 +260,18 @@ func (r *run) confirmReads(confirmed raft.ReadState) {
 func (r *run) releaseReads() {
 	for len(r.readBatches) > 0 && r.readBatches[0].index != 0 && r.readBatches[0].index <= r.handed {
 		r.applier.query(r.readBatches[0].queries)
-		r.readBatches[0], r.readBatches = readBatch{}, r.readBatches[1:]
+		r.readBatches[0] = readBatch{}
+		r.readBatches = r.readBatches[1:]
 	}
 }
 
 func (r *run) failQueued() {
 	fail(r.replies, wire.Reply_NOT_LEADER)
-	r.commands, r.replies, r.queuedSize, r.stuck, r.ripening = nil, nil, 0, 0, 0
+	r.commands = nil
+	r.replies = nil
+	r.queuedSize = 0
+	r.stuck = 0
+	r.ripening = 0
 }
 
 func (r *run) failCalls() {

@@ -83,7 +83,8 @@ func decodeEntry(data []byte, commands [][]byte) (Stamp, [][]byte, error) {
 	doubt, m := binary.Varint(data[1+n:])
 	for data = data[1+n+m:]; len(data) > 0; {
 		length, n := binary.Uvarint(data)
-		commands, data = append(commands, data[n:][:length]), data[n+int(length):]
+		commands = append(commands, data[n:][:length])
+		data = data[n+int(length):]
 	}
 	return Stamp{earliest, earliest + doubt}, commands, nil
 }

@@ -83,7 +83,8 @@ func (a *applier) decide(entry []byte) {
 		a.machine.Seal()
 	}
 	a.tell(func(g *group) {
-		if g.decision = d; d.sealed {
+		g.decision = d
+		if d.sealed {
 			g.logger.Info("sealed for a move", "move", d.move)
 		}
 		g.bequeath()
@@ -114,11 +115,13 @@ func (g *group) update(config GroupConfig) {
 	if config.Move.ID != g.Move.ID {
 		g.moving = moving{}
 	}
-	g.Move, g.Origin.Pending = config.Move, config.Origin.Pending
+	g.Move = config.Move
+	g.Origin.Pending = config.Origin.Pending
 }
 
 func (g *group) tickMove() {
-	h, r := g.host, g.run
+	h := g.host
+	r := g.run
 	g.tickHeir()
 	switch {
 	case g.decision.sealed:
@@ -152,7 +155,9 @@ func (g *group) reportStage() {
 }
 
 func (g *group) sendStanding(to uint64, s *wire.MoveProgress) {
-	if s.Group, s.Move = g.ID, g.Move.ID; to == g.host.Self {
+	s.Group = g.ID
+	s.Move = g.Move.ID
+	if to == g.host.Self {
 		g.receiveStanding(to, s)
 	} else {
 		g.host.Mesh.Send(to, mesh.MoveProgress, mesh.Batched, s)
@@ -181,7 +186,8 @@ func (g *group) stage() wire.MoveProgress_Stage {
 }
 
 func (g *group) receiveStanding(from uint64, s *wire.MoveProgress) {
-	now, r := g.host.Runtime.Now(), g.run
+	now := g.host.Runtime.Now()
+	r := g.run
 	switch {
 	case s.Move != g.Move.ID:
 	case s.CheckpointNow:
@@ -203,9 +209,13 @@ func (g *group) receiveStanding(from uint64, s *wire.MoveProgress) {
 
 // watchMove runs on the leader.
 func (r *run) watchMove() {
-	now, m := r.host.Runtime.Now(), &r.moving
+	now := r.host.Runtime.Now()
+	m := &r.moving
 	if m.term != r.term {
-		m.term, m.since, m.proposed, m.standings = r.term, now, false, map[uint64]standing{}
+		m.term = r.term
+		m.since = now
+		m.proposed = false
+		m.standings = map[uint64]standing{}
 	}
 	least := wire.MoveProgress_READY
 	var stalled []uint64

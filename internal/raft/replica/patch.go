@@ -66,12 +66,14 @@ func (p *patch) decode(payload []byte) bool {
 		if n <= 0 {
 			return false
 		}
-		*field, payload = value, payload[n:]
+		*field = value
+		payload = payload[n:]
 	}
 	if news > uint64(len(payload)) {
 		return false
 	}
-	p.news, p.rows = payload[:news], payload[news:]
+	p.news = payload[:news]
+	p.rows = payload[news:]
 	return true
 }
 
@@ -132,9 +134,13 @@ func (a *applier) sendPendingPatch() {
 // takePatch returns one for no entries if theirs is not worth sending, which tells a follower
 // not to wait. In a burst it is the leader's time that is short, and sending would take some.
 func (a *applier) takePatch() *patch {
-	p, news := &patch{group: a.group.ID, after: a.applied.Index, index: a.applied.Index}, a.patcher.TakeIndexDelta()
+	p := &patch{group: a.group.ID, after: a.applied.Index, index: a.applied.Index}
+	news := a.patcher.TakeIndexDelta()
 	if rows, ok := a.store.TakeWriteSet(); ok && !a.host.bursting() {
-		p.after, p.term, p.rows, p.news = a.patchedTo, a.applied.Term, rows, news
+		p.after = a.patchedTo
+		p.term = a.applied.Term
+		p.rows = rows
+		p.news = news
 	}
 	a.patchedTo = a.applied.Index
 	return p

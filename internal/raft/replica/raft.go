@@ -77,7 +77,8 @@ func (r *run) turn() {
 // drain does all that Raft asks for now.
 func (r *run) drain() {
 	for r.raft.HasReady() {
-		ready, handed := r.raft.Ready(), r.handed
+		ready := r.raft.Ready()
+		handed := r.handed
 		r.observe()
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
@@ -112,10 +113,12 @@ func (r *run) observe() {
 	if status.GetTerm() != r.term {
 		r.pace.forget()
 	}
-	r.term, r.leader = status.GetTerm(), status.Lead
+	r.term = status.GetTerm()
+	r.leader = status.Lead
 	if leading && !r.leading {
 		r.logger.Info("leading", "term", r.term)
-		r.leading, r.intake = true, intake{opening: r.Preamble}
+		r.leading = true
+		r.intake = intake{opening: r.Preamble}
 		r.briskAt = r.host.Runtime.Now() // Its entries waited for patches, not for the core.
 	}
 }
@@ -124,7 +127,8 @@ func (r *run) stepDown() {
 	if r.serving {
 		r.applier.follow()
 	}
-	r.leading, r.serving = false, false
+	r.leading = false
+	r.serving = false
 	r.failCalls()
 }
 
@@ -165,7 +169,8 @@ func (r *run) apply(m *raftpb.Message) {
 	for _, entry := range m.Entries {
 		e := committedEntry{Entry: entry, replies: r.takeReplies(entry)}
 		if r.leading && !r.serving && entry.GetTerm() == r.term {
-			r.serving, e.lead = true, true
+			r.serving = true
+			e.lead = true
 			r.stamp()
 		}
 		r.waiting = append(r.waiting, waitingEntry{committedEntry: e, until: r.expectedBy})
@@ -209,9 +214,11 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 		if n <= 0 || n == len(payload) {
 			return
 		}
-		*field, payload = value, payload[n:]
+		*field = value
+		payload = payload[n:]
 	}
-	g, msg := h.sharedWith(from, id), new(raftpb.Message)
+	g := h.sharedWith(from, id)
+	msg := new(raftpb.Message)
 	if g == nil || g.hold(from, whole) || g.run == nil || proto.Unmarshal(payload[1:], msg) != nil || msg.GetFrom() != from {
 		return
 	}

@@ -78,8 +78,10 @@ func (g *group) soleReplicaMayDecide() bool {
 
 // saveRecovery stages what the machine wants stored, and starts Raft once that is durable.
 func (g *group) saveRecovery() {
-	h, m := g.host, &g.recovery
-	before, after := recovery.Decode(g.log.Recovery()), m.Durable()
+	h := g.host
+	m := &g.recovery
+	before := recovery.Decode(g.log.Recovery())
+	after := m.Durable()
 	if before.Fenced != after.Fenced {
 		g.logger.Warn("changing the replica that is fenced off for its long absence", "from", before.Fenced, "to", after.Fenced)
 	}

@@ -31,11 +31,13 @@ func (g *group) tickSeed() {
 		return
 	}
 	g.logger.Info("reading its rows from the backup")
-	s, open := &seeding{blank: g.applier}, g.Origin.OpenPart
+	s := &seeding{blank: g.applier}
+	open := g.Origin.OpenPart
 	g.seeding = s
 	h.background.Post(func() {
 		var err error
-		if s.file, err = open(); err == nil {
+		s.file, err = open()
+		if err == nil {
 			s.staged, err = store.NewImport(g.dir, h.Store)
 		}
 		g.readSeed(s, err)
@@ -46,7 +48,8 @@ func (g *group) tickSeed() {
 func (g *group) readSeed(s *seeding, err error) {
 	if err == nil {
 		var chunk []byte
-		if chunk, err = s.file.Next(); err == nil {
+		chunk, err = s.file.Next()
+		if err == nil {
 			err = s.staged.Add(chunk)
 		}
 	}
@@ -56,7 +59,8 @@ func (g *group) readSeed(s *seeding, err error) {
 	}
 	if err == io.EOF {
 		s.file.Close()
-		s.file, err = nil, s.staged.Finish(seeded)
+		s.file = nil
+		err = s.staged.Finish(seeded)
 	}
 	if err != nil {
 		s.abort()
@@ -75,7 +79,8 @@ func (s *seeding) abort() {
 }
 
 func (g *group) endSeed(s *seeding, err error) {
-	if g.seeding = nil; err != nil {
+	g.seeding = nil
+	if err != nil {
 		g.logger.Error("cannot restore this replica; trying again, unless another has been restored", "error", err)
 		g.reseedAt = g.host.Runtime.Now() + reseedAfter
 	} else if g.applier == s.blank && !g.removed {

@@ -93,7 +93,8 @@ func (t *transfers) stopSending(g *group, which func(*sending) bool) {
 			return false
 		}
 		g.host.background.Post(func() {
-			if s.stopped = true; s.export != nil {
+			s.stopped = true
+			if s.export != nil {
 				s.export.Close()
 			}
 		})
@@ -173,7 +174,9 @@ func (t *transfers) fetch(g *group, from uint64) {
 }
 
 func (f *fetching) askNext(g *group) {
-	f.busy, f.next, f.answeredAt = false, f.next+1, g.host.Runtime.Now()
+	f.busy = false
+	f.next = f.next + 1
+	f.answeredAt = g.host.Runtime.Now()
 	f.ask(g)
 }
 
@@ -226,7 +229,8 @@ func (g *group) beginSending(s *sending) {
 			return
 		}
 		a.host.background.Post(func() {
-			if s.export = export; s.stopped {
+			s.export = export
+			if s.stopped {
 				export.Close()
 			} else {
 				a.readChunk(s, 0)
@@ -244,7 +248,8 @@ func (a *applier) readChunk(s *sending, number uint64) {
 			g.recover(err)
 			return
 		}
-		s.busy, s.askedAt = false, g.host.Runtime.Now()
+		s.busy = false
+		s.askedAt = g.host.Runtime.Now()
 		s.latest = &wire.Chunk{
 			Group: g.ID, Transfer: s.id, Number: number, Answer: true, Data: data, Last: last, Index: at.Index, Term: at.Term,
 		}
@@ -254,7 +259,8 @@ func (a *applier) readChunk(s *sending, number uint64) {
 
 func (g *group) stageChunk(f *fetching, c *wire.Chunk) {
 	f.busy = true
-	h, a := g.host, g.applier
+	h := g.host
+	a := g.applier
 	h.background.Post(func() {
 		var err error
 		if f.staged == nil {
@@ -290,7 +296,8 @@ func (g *group) staged(f *fetching, c *wire.Chunk, err error) {
 		g.transfers.stopFetching(g)
 	default:
 		g.logger.Info("installing a snapshot", "index", c.Index)
-		g.transfers.fetched, g.transfers.installed = nil, true
+		g.transfers.fetched = nil
+		g.transfers.installed = true
 		g.install(f.staged)
 	}
 }

@@ -62,19 +62,23 @@ func (g *group) beginTail() {
 	if g.tail.source == 0 {
 		g.tail.source = g.Replicas[g.host.Self%uint64(len(g.Replicas))] // So that each replica sends one snapshot.
 	}
-	g.squared, g.tail = true, tail{source: g.tail.source, applied: g.durable.Index, currentAt: -time.Hour}
+	g.squared = true
+	g.tail = tail{source: g.tail.source, applied: g.durable.Index, currentAt: -time.Hour}
 	g.askTail()
 }
 
 func (g *group) askTail() {
 	t := &g.tail
-	if t.asking, t.askedAt = !g.decision.sealed, g.host.Runtime.Now(); t.asking && g.transfers.fetched == nil {
+	t.asking = !g.decision.sealed
+	t.askedAt = g.host.Runtime.Now()
+	if t.asking && g.transfers.fetched == nil {
 		g.host.Mesh.Send(t.source, mesh.LogStream, mesh.Immediate, &wire.LogStream{Group: g.ID, After: t.applied})
 	}
 }
 
 func (g *group) tickTail() {
-	now, t := g.host.Runtime.Now(), &g.tail
+	now := g.host.Runtime.Now()
+	t := &g.tail
 	g.transfers.tick(g, t.source)
 	if g.transfers.fetched != nil && !g.host.Mesh.Suspect(t.source) {
 		t.askedAt = now
@@ -103,7 +107,8 @@ func (g *group) receiveTail(from uint64, m *wire.LogStream) {
 }
 
 func (g *group) applyTail(from uint64, m *wire.LogStream) {
-	t, a := &g.tail, g.applier
+	t := &g.tail
+	a := g.applier
 	work := make([]committedEntry, len(m.Entries))
 	for i, e := range m.Entries {
 		work[i].Entry = &raftpb.Entry{Index: new(m.After + 1 + uint64(i)), Term: &e.Term, Data: e.Data}
@@ -113,10 +118,12 @@ func (g *group) applyTail(from uint64, m *wire.LogStream) {
 		return // It asks again once it is reopened.
 	}
 	a.apply(work, func() {
-		if t.applied += uint64(len(work)); len(work) > 0 {
+		t.applied += uint64(len(work))
+		if len(work) > 0 {
 			t.grewAt = g.host.Runtime.Now()
 		}
-		switch t.source = from; {
+		t.source = from
+		switch {
 		case m.More:
 			g.askTail()
 			return
@@ -145,7 +152,8 @@ func (r *run) answerTail(to, after uint64) {
 			answer.Entries = append(answer.Entries, &wire.Entry{Term: e.GetTerm(), Data: e.Data})
 		}
 		// A snapshot is quicker than a long log, and a blank apprentice needs one anyway if the group is an heir.
-		answer.Released, answer.More = err != nil || after == 0 && r.durable.Index > 0, after+uint64(len(entries)) < end
+		answer.Released = err != nil || after == 0 && r.durable.Index > 0
+		answer.More = after+uint64(len(entries)) < end
 	}
 	if answer.Released {
 		answer.Entries = nil

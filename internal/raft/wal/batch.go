@@ -68,7 +68,8 @@ func (b *Batch) Write() error {
 			b.log.options.Logger.Warn("an old Raft log segment stays until the next start", "error", err)
 		}
 	}
-	b.written, b.dropped = true, nil
+	b.written = true
+	b.dropped = nil
 	return nil
 }
 

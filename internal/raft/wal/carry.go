@@ -18,7 +18,8 @@ func (l *Log) carryForward() {
 		if g.changed() || !g.needsBefore(longAgo) || g.slots[len(g.slots)-1].position >= longAgo {
 			continue
 		}
-		from, size := max(g.released, g.base.index), int64(0)
+		from := max(g.released, g.base.index)
+		size := int64(0)
 		for _, s := range g.slots[from-g.base.index:] {
 			size += int64(s.size)
 		}
@@ -26,7 +27,8 @@ func (l *Log) carryForward() {
 			continue
 		}
 		if entries, err := g.Entries(from+1, g.last()+1, math.MaxUint64); err == nil {
-			g.staged.entries, l.carriedTo = entries, l.end+size
+			g.staged.entries = entries
+			l.carriedTo = l.end + size
 		}
 	}
 }

@@ -140,7 +140,8 @@ func (r storedRecord) end() int { return r.offset + recordHeaderBytes + len(r.bo
 // parse returns the file's records up to the first bad one. There is at least one,
 // since a segment gets its name only after its first record is durable.
 func (s *segment) parse(file []byte) (records []storedRecord, err error) {
-	if s.salt, err = parseSegmentHeader(file); err != nil {
+	s.salt, err = parseSegmentHeader(file)
+	if err != nil {
 		return nil, err
 	}
 	for offset := segmentHeaderBytes; ; offset = records[len(records)-1].end() {

@@ -93,7 +93,8 @@ func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	var size uint64
 	for index := lo; index < hi; index++ {
 		i := int(index - g.base.index - 1)
-		if size += uint64(g.slots[i].size); size > maxSize && index > lo {
+		size += uint64(g.slots[i].size)
+		if size > maxSize && index > lo {
 			break
 		}
 		entry, err := g.entry(i)
@@ -148,7 +149,8 @@ func (g *Group) Append(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	kept, first := g.staged.entries, entries[0].GetIndex()
+	kept := g.staged.entries
+	first := entries[0].GetIndex()
 	for len(kept) > 0 && kept[len(kept)-1].GetIndex() >= first {
 		kept = kept[:len(kept)-1]
 	}
@@ -159,12 +161,14 @@ func (g *Group) Append(entries []*raftpb.Entry) {
 // SetHardState stages a hard state. Raft can learn a commit index again, so a
 // change to that alone waits for a batch that something else needs.
 func (g *Group) SetHardState(term, vote, commit uint64) {
-	before, after := g.staged.hard, hardState{term, vote, commit}
+	before := g.staged.hard
+	after := hardState{term, vote, commit}
 	if term != before.term || vote != before.vote {
 		g.log.pending = true
 	}
 	if after != before {
-		g.staged.hard, g.staged.hardChanged = after, true
+		g.staged.hard = after
+		g.staged.hardChanged = true
 	}
 }
 
@@ -172,7 +176,8 @@ func (g *Group) SetHardState(term, vote, commit uint64) {
 // as after a snapshot, and index is committed. Reset(0, 0) blanks the log. The term
 // and vote stay.
 func (g *Group) Reset(index, term uint64) {
-	g.staged.reset, g.staged.entries = &entryID{index, term}, nil
+	g.staged.reset = &entryID{index, term}
+	g.staged.entries = nil
 	g.staged.hard.commit = index
 	g.Keep(index)
 	g.err = nil
@@ -212,7 +217,8 @@ func (g *Group) Replacing() bool {
 // SetVerified stages what Proven will report.
 func (g *Group) SetVerified(proven bool) {
 	if proven != g.staged.proven {
-		g.staged.proven, g.log.pending = proven, true
+		g.staged.proven = proven
+		g.log.pending = true
 	}
 }
 
@@ -275,7 +281,9 @@ func (g *Group) takeChange() *change {
 	c.promises = len(s.entries) > 0 || s.reset != nil || s.hard.term != g.hard.term || s.hard.vote != g.hard.vote
 	floor := g.base.index
 	if s.reset != nil {
-		c.reset, c.after, floor = true, *s.reset, s.reset.index
+		c.reset = true
+		c.after = *s.reset
+		floor = s.reset.index
 	}
 	for len(c.entries) > 0 && c.entries[0].GetIndex() <= floor {
 		c.entries = c.entries[1:]
@@ -296,7 +304,9 @@ func (g *Group) apply(c *change) {
 	// A change can follow an entry that is not held when that entry's segment was
 	// deleted. It names the entry's term for that reason.
 	if c.reset || c.after.index < g.base.index || c.after.index > g.last() {
-		g.base, g.slots, g.cached = c.after, nil, nil
+		g.base = c.after
+		g.slots = nil
+		g.cached = nil
 	}
 	replaced := int(g.last() - c.after.index)
 	g.slots = append(g.slots[:len(g.slots)-replaced], c.slots...)

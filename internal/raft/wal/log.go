@@ -126,7 +126,8 @@ func (l *Log) Take() *Batch {
 		panic("wal: Take called before the previous batch was finished")
 	}
 	b := &Batch{log: l, previous: l.chain, start: l.end}
-	if b.segment, b.opensSegment = l.segmentFor(l.stagedBytes()); b.opensSegment {
+	b.segment, b.opensSegment = l.segmentFor(l.stagedBytes())
+	if b.opensSegment {
 		l.carryForward()
 	}
 	for _, g := range l.groups {
@@ -141,7 +142,8 @@ func (l *Log) Take() *Batch {
 	if len(l.segments) > 0 {
 		b.oldest = l.segments[0].number
 	}
-	l.pending, l.outstanding = false, b
+	l.pending = false
+	l.outstanding = b
 	return b
 }
 
@@ -209,7 +211,9 @@ func (l *Log) Finish(b *Batch) {
 	if b.opensSegment {
 		l.segments = append(l.segments, b.segment)
 	}
-	l.end, l.chain, l.outstanding = b.end, b.chain, nil
+	l.end = b.end
+	l.chain = b.chain
+	l.outstanding = nil
 	for _, c := range b.changes {
 		l.Group(c.group).apply(c)
 	}

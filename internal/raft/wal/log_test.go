@@ -60,7 +60,9 @@ func TestCommitIndexRidesAlongAndIsClamped(t *testing.T) {
 
 func TestOnlyUnreleasedEntriesPinTheLog(t *testing.T) {
 	r := newRig(t)
-	idle, busy, late := r.Group(1), r.Group(2), r.Group(3)
+	idle := r.Group(1)
+	busy := r.Group(2)
+	late := r.Group(3)
 	idle.SetHardState(7, 3, 1)
 	r.grow(1, 1)
 	r.grow(2, 40)
@@ -176,7 +178,8 @@ func TestRealFilesWithConcurrentWriter(t *testing.T) {
 	g := l.Group(1)
 	g.SetVerified(true)
 	for index := uint64(1); index <= 200; index++ {
-		b, written := l.Take(), make(chan error)
+		b := l.Take()
+		written := make(chan error)
 		go func() { written <- b.Write() }()
 		g.Append([]*raftpb.Entry{testEntry(index, 1, 3000)})
 		g.Release(g.last())

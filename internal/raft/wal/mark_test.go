@@ -27,7 +27,8 @@ func (r *rig) killBeforeMark() {
 		return nil
 	}
 	require.ErrorContains(r.t, r.Take().Write(), "neither written nor removed")
-	r.onDisk, r.onMemory = nil, nil
+	r.onDisk = nil
+	r.onMemory = nil
 }
 
 func TestMarkVouchesForTheSameDisk(t *testing.T) {

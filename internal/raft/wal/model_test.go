@@ -109,7 +109,8 @@ func (tr *trial) stage(g *Group, m *groupModel) {
 	case step < 40:
 		tr.appendAfter(g, m, m.last())
 	case step < 50:
-		m.hard.term, m.hard.vote = m.hard.term+1, tr.between(0, 3)
+		m.hard.term = m.hard.term + 1
+		m.hard.vote = tr.between(0, 3)
 		g.SetHardState(m.hard.term, m.hard.vote, m.hard.commit)
 		tr.appendAfter(g, m, tr.between(m.hard.commit, m.last()))
 	case step < 70:
@@ -130,7 +131,9 @@ func (tr *trial) stage(g *Group, m *groupModel) {
 		if !tr.oneIn(3) {
 			m.base = entryID{tr.between(1, m.last()+5), m.hard.term}
 		}
-		m.entries, m.hard.commit, m.released = nil, m.base.index, 0
+		m.entries = nil
+		m.hard.commit = m.base.index
+		m.released = 0
 		g.Reset(m.base.index, m.base.term)
 	}
 }
@@ -172,13 +175,17 @@ func (tr *trial) runBatch() {
 func (tr *trial) interrupt(f func() error) error {
 	left := tr.random.IntN(1 << tr.random.IntN(6))
 	tr.onDisk = func(errorfs.Op) error {
-		if left--; left < 0 {
+		left--
+		if left < 0 {
 			return errorfs.ErrInjected
 		}
 		return nil
 	}
 	tr.onMemory = tr.onDisk
-	defer func() { tr.onDisk, tr.onMemory = nil, nil }()
+	defer func() {
+		tr.onDisk = nil
+		tr.onMemory = nil
+	}()
 	return f()
 }
 
@@ -200,7 +207,9 @@ func (tr *trial) crash(taken logModel, written bool) {
 		require.NoError(tr.t, before.differsFrom(tr.t, tr.Log))
 	}
 	for id := range tr.finished {
-		was, asked, is := before[id].proven, taken[id].proven, tr.Group(uint64(id)).Verified()
+		was := before[id].proven
+		asked := taken[id].proven
+		is := tr.Group(uint64(id)).Verified()
 		switch {
 		case rebooted:
 			require.False(tr.t, is)

@@ -178,7 +178,9 @@ func (r *replay) addSegment(number uint64) error {
 		if !r.applyChanges(next.body, s.start+int64(next.offset+recordHeaderBytes)) {
 			return fmt.Errorf("%w: the record at byte %d of segment %d is malformed", errDamaged, next.offset, number)
 		}
-		r.last, r.chain, r.end = next, next.chain, s.start+int64(next.end())
+		r.last = next
+		r.chain = next.chain
+		r.end = s.start + int64(next.end())
 	}
 	return nil
 }
@@ -191,7 +193,8 @@ func (r *replay) applyChanges(body []byte, position int64) (ok bool) {
 			return false
 		}
 		r.Group(c.group).apply(&c)
-		body, position = body[size:], position+int64(size)
+		body = body[size:]
+		position = position + int64(size)
 	}
 	return true
 }

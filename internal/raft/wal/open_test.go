@@ -26,7 +26,9 @@ func TestEveryBadByteIsNoticed(t *testing.T) {
 		r.Group(1).Append([]*raftpb.Entry{testEntry(index+1, 1, 10)})
 		r.commit()
 	}
-	segments, sound, chain := r.segments, r.backup(), r.chain
+	segments := r.segments
+	sound := r.backup()
+	chain := r.chain
 	require.Len(t, segments, 2)
 
 	for _, s := range segments {

@@ -50,7 +50,8 @@ func failing(kinds ...errorfs.OpKind) errorfs.InjectorFunc {
 // tryRestart opens the log without closing it, as after a kill.
 func (r *rig) tryRestart() (err error) {
 	r.settings.Nonce++
-	r.settings.FS, r.settings.MarkFS = hooked(r.disk, &r.onDisk), hooked(r.memory, &r.onMemory)
+	r.settings.FS = hooked(r.disk, &r.onDisk)
+	r.settings.MarkFS = hooked(r.memory, &r.onMemory)
 	r.Log, err = Open(r.settings)
 	return err
 }

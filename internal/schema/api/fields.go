@@ -88,6 +88,7 @@ func ofDefinition(fields map[string]Datatype) map[string]Datatype {
 }
 
 func ofInstance(fields map[string]Datatype) map[string]Datatype {
-	fields[FieldInstanceKey], fields[FieldBusinessID] = Key, Text
+	fields[FieldInstanceKey] = Key
+	fields[FieldBusinessID] = Text
 	return ofDefinition(fields)
 }

@@ -14,7 +14,8 @@ const lastBlock = 1<<blockBits - 1
 func TestEveryMemberOfABlockLeadsBackToItsHead(t *testing.T) {
 	for _, slot := range []uint32{0, 1, Slots - 1} {
 		for _, block := range []uint64{1, 12345, lastBlock} {
-			head, members := New(slot, block), 0
+			head := New(slot, block)
+			members := 0
 			for key, ok := head, true; ok; key, ok = Next(key) {
 				members++
 				require.True(t, Valid(key))
@@ -28,7 +29,8 @@ func TestEveryMemberOfABlockLeadsBackToItsHead(t *testing.T) {
 }
 
 func TestRangesTileTheValidKeys(t *testing.T) {
-	low, high := Range{0, 99}, Range{100, Slots - 1}
+	low := Range{0, 99}
+	high := Range{100, Slots - 1}
 	first, lowLast := low.Keys()
 	highFirst, last := high.Keys()
 	require.Equal(t, lowLast+1, highFirst)

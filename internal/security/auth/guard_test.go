@@ -36,7 +36,8 @@ func TestAPITokens(t *testing.T) {
 		require.NoError(t, err)
 		return token
 	}
-	writer, lapsed := add(api.RoleWrite, time.Now().Add(time.Hour)), add(api.RoleAdmin, time.Now().Add(-time.Second))
+	writer := add(api.RoleWrite, time.Now().Add(time.Hour))
+	lapsed := add(api.RoleAdmin, time.Now().Add(-time.Second))
 	judge := newGuard(t, Config{Tokens: file})
 	text, err := os.ReadFile(file)
 	require.NoError(t, err)
@@ -71,7 +72,8 @@ func TestBadSettingsAreRefused(t *testing.T) {
 }
 
 func TestOIDCTokens(t *testing.T) {
-	provider, impostor := authtest.Start(t, time.Hour), authtest.Start(t, time.Hour)
+	provider := authtest.Start(t, time.Hour)
+	impostor := authtest.Start(t, time.Hour)
 	judge := newGuard(t, Config{Issuer: provider.URL, Audience: authtest.Audience, RolesClaim: "realm.roles"})
 	admin := claims{"roles": []string{"millrace:admin", "millrace:read"}}
 	unsigned := base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + strings.Split(provider.Sign(claims{"realm": admin}), ".")[1] + "."

@@ -65,7 +65,8 @@ func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(ho
 
 // RoundTrip carries the requests to the issuer.
 func (p *provider) RoundTrip(req *http.Request) (resp *http.Response, err error) {
-	if err = p.pace.Wait(req.Context()); err == nil {
+	err = p.pace.Wait(req.Context())
+	if err == nil {
 		resp, err = http.DefaultTransport.RoundTrip(req)
 	}
 	p.silent.Store(err != nil || resp.StatusCode >= http.StatusBadRequest)

@@ -68,11 +68,13 @@ func parseToken(fields []string) (hash digest, g grant, err error) {
 	if len(fields) != 4 {
 		return hash, g, errors.New("a line must be NAME ROLE EXPIRY HASH, as `millrace token` writes it")
 	}
-	if g.role, err = ParseRole(fields[1]); err != nil {
+	g.role, err = ParseRole(fields[1])
+	if err != nil {
 		return hash, g, err
 	}
 	if fields[2] != never {
-		if g.until, err = time.Parse(time.RFC3339, fields[2]); err != nil {
+		g.until, err = time.Parse(time.RFC3339, fields[2])
+		if err != nil {
 			return hash, g, fmt.Errorf("the expiry must be %q or a time such as 2030-01-31T00:00:00Z", never)
 		}
 	}

@@ -43,7 +43,8 @@ type Authority struct {
 
 // OpenAuthority reads the authority in dir, after making one if there is none.
 func OpenAuthority(dir string) (*Authority, error) {
-	file, keyFile := filepath.Join(dir, AuthorityFile), filepath.Join(dir, AuthorityKeyFile)
+	file := filepath.Join(dir, AuthorityFile)
+	keyFile := filepath.Join(dir, AuthorityKeyFile)
 	if _, err := os.Stat(file); errors.Is(err, fs.ErrNotExist) {
 		template := &x509.Certificate{
 			Subject: pkix.Name{CommonName: "Millrace cluster " + rand.Text()[:8]}, KeyUsage: x509.KeyUsageCertSign,
@@ -90,7 +91,8 @@ func create(template *x509.Certificate, life time.Duration, signer *tls.Certific
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(life)
+	template.NotBefore = time.Now().Add(-backdating)
+	template.NotAfter = time.Now().Add(life)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
 	if err != nil {
 		return err

@@ -53,7 +53,8 @@ func (f Flags) Login() (l Login, err error) {
 		l.tls = new(tls.Config)
 	}
 	if f.CA != "" {
-		if l.tls.RootCAs, err = certs.Pool(f.CA); err != nil {
+		l.tls.RootCAs, err = certs.Pool(f.CA)
+		if err != nil {
 			return l, fmt.Errorf("--ca: %w", err)
 		}
 	}

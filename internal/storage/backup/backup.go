@@ -103,7 +103,8 @@ func (b *Backup) findParts() error {
 	for _, name := range names {
 		var part keys.Range
 		if _, err := fmt.Sscanf(name, partLayout, &part.First, &part.Last); err == nil && name == partName(part) && part.First == next {
-			b.Parts, next = append(b.Parts, part), part.Last+1
+			b.Parts = append(b.Parts, part)
+			next = part.Last + 1
 		}
 	}
 	if next != keys.Slots {

@@ -36,7 +36,8 @@ func verify(f Folder) error {
 }
 
 func TestABackupIsWholeOnlyWithEveryPart(t *testing.T) {
-	f, other := write(t, 1), write(t, 2)
+	f := write(t, 1)
+	other := write(t, 2)
 	b, err := Open(f.FS, f.Dir)
 	require.NoError(t, err)
 	require.NoError(t, b.Verify())

@@ -47,7 +47,8 @@ func create(fs vfs.FS, dir, name, label string, node uint64) (w *Writer, err err
 	if err := folder.Make(fs, dir); err != nil {
 		return nil, err
 	}
-	if w.file, err = fs.Create(w.draft, vfs.WriteCategoryUnspecified); err != nil {
+	w.file, err = fs.Create(w.draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return nil, err
 	}
 	if err := errors.Join(w.write(append([]byte(magic), format)), w.Add([]byte(label))); err != nil {
@@ -98,11 +99,13 @@ type Reader struct {
 
 func open(fs vfs.FS, path string) (r *Reader, label string, err error) {
 	r = &Reader{path: path}
-	if r.file, err = fs.Open(path); err != nil {
+	r.file, err = fs.Open(path)
+	if err != nil {
 		return nil, "", err
 	}
 	var first []byte
-	if err = r.checkFormat(); err == nil {
+	err = r.checkFormat()
+	if err == nil {
 		first, err = r.Next()
 	}
 	if err != nil {

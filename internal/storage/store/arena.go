@@ -94,7 +94,8 @@ func (c cell) value() []byte {
 }
 
 func (c cell) setValue(value []byte) {
-	if c[flagsAt] &^= tombstone; value == nil {
+	c[flagsAt] &^= tombstone
+	if value == nil {
 		c[flagsAt] |= tombstone
 	}
 	binary.LittleEndian.PutUint32(c[8:], uint32(len(value)))

@@ -80,7 +80,8 @@ func (s *shipments) step(n int) {
 	if n%perCommit == 0 {
 		s.commit(n)
 	}
-	if n -= s.gap; n < residents {
+	n -= s.gap
+	if n < residents {
 		return
 	}
 	s.Delete(s.byAge(jobs, n))
@@ -90,7 +91,8 @@ func (s *shipments) step(n int) {
 	s.Insert(s.byAge(timers, n), nil)
 	s.extend(n, 300)
 
-	if n -= s.gap; n < residents {
+	n -= s.gap
+	if n < residents {
 		return
 	}
 	s.Delete(s.byAge(timers, n))

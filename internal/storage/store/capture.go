@@ -36,13 +36,15 @@ type merger struct {
 
 func (m *merger) row() (key, value []byte, err error) {
 	for ; ; m.next() {
-		if key, value, err = m.least(); key == nil || err != nil {
+		key, value, err = m.least()
+		if key == nil || err != nil {
 			return nil, nil, err
 		}
 		if !m.fromMemory && (hides(m.layers, key) || m.confined.hides(key, value)) {
 			continue
 		}
-		if value = m.edit(key, present(value)); value != nil {
+		value = m.edit(key, present(value))
+		if value != nil {
 			return key, value, nil
 		}
 	}
@@ -53,10 +55,12 @@ func (m *merger) least() (key, value []byte, err error) {
 		m.sortTable(m.sortedTables)
 		m.sortedTables++
 	}
-	if key, value, err = m.disk.row(Local - 1); err != nil {
+	key, value, err = m.disk.row(Local - 1)
+	if err != nil {
 		return nil, nil, err
 	}
-	if m.fromMemory = len(m.memory) > 0 && (key == nil || bytes.Compare(m.memory[0].key(), key) < 0); m.fromMemory {
+	m.fromMemory = len(m.memory) > 0 && (key == nil || bytes.Compare(m.memory[0].key(), key) < 0)
+	if m.fromMemory {
 		return m.memory[0].key(), m.memory[0].value(), nil
 	}
 	return key, value, nil

@@ -32,13 +32,16 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 		panic(fmt.Sprintf("store: freezing at %v before finishing %v", at, s.checkpoint.at))
 	}
 	s.checkpoint = &Checkpoint{disk: s.disk, rows: s.active, at: at}
-	s.frozen, s.active = s.active, new(layer)
+	s.frozen = s.active
+	s.active = new(layer)
 	s.recent = new(layer)
 	for number, t := range &s.frozen.tables {
-		if s.lastRows[number] = 0; t == nil {
+		s.lastRows[number] = 0
+		if t == nil {
 			continue
 		}
-		if s.lastRows[number] = t.rows; t.order != nil {
+		s.lastRows[number] = t.rows
+		if t.order != nil {
 			t.order.settle() // Nothing may change once another goroutine reads it.
 		}
 	}
@@ -57,8 +60,12 @@ func (s *Store) Finish(c *Checkpoint) {
 	s.closeReaders() // The readers see the disk as it was before.
 	s.sieve.expire()
 	clear(s.diskGaps)
-	s.recent, s.recentFor = s.frozen, recentCalls
-	s.durable, s.frozen, s.checkpoint, c.rows = c.at, new(layer), nil, nil
+	s.recent = s.frozen
+	s.recentFor = recentCalls
+	s.durable = c.at
+	s.frozen = new(layer)
+	s.checkpoint = nil
+	c.rows = nil
 }
 
 // Write makes the checkpoint durable, wholly or not at all. It may run on
@@ -129,7 +136,8 @@ func (t *table) deserveFile(rows []entry) bool {
 	size := 0
 	for _, e := range rows {
 		c := t.cell(e.row)
-		if size += len(c.key()) + len(c.value()); size >= ownFileBytes {
+		size += len(c.key()) + len(c.value())
+		if size >= ownFileBytes {
 			return true
 		}
 	}

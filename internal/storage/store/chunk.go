@@ -24,7 +24,8 @@ const chunkHeaderBytes = 10 + positionBytes
 
 // seal writes the header into the room left for it before the rows.
 func (h chunkHeader) seal(chunk []byte) {
-	chunk[4], chunk[5] = formatVersion, 0
+	chunk[4] = formatVersion
+	chunk[5] = 0
 	if h.last {
 		chunk[5] = 1
 	}
@@ -52,7 +53,8 @@ func openChunk(chunk []byte) (h chunkHeader, rows []byte, err error) {
 func eachRow(rows, previous []byte, visit func(key, value []byte)) (lastKey []byte, err error) {
 	for len(rows) > 0 {
 		var key, value []byte
-		if key, rows = cutField(rows); key != nil {
+		key, rows = cutField(rows)
+		if key != nil {
 			value, rows = cutField(rows)
 		}
 		switch {

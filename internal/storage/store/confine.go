@@ -50,12 +50,14 @@ func (s *Store) Purge(rows int) (more bool) {
 	defer it.Close()
 	var next []byte
 	for it.SeekGE(c.purgeFrom); it.Valid() && it.Key()[0] < Local; it.Next() {
-		if rows--; rows < 0 {
+		rows--
+		if rows < 0 {
 			next = bytes.Clone(it.Key())
 			break
 		}
 		value, err := it.ValueAndErr()
-		if s.check(err); c.hides(it.Key(), value) {
+		s.check(err)
+		if c.hides(it.Key(), value) {
 			s.set(it.Key(), nil, 0) // Not for a patch, since each replica purges by itself.
 		}
 	}

@@ -47,7 +47,8 @@ func checkFormat(files vfs.FS, dir string) (exists bool, err error) {
 		return false, err
 	}
 	text, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return false, err
 	}
 	var version, sum int
@@ -95,7 +96,8 @@ func writeFormat(files vfs.FS, dir string) error {
 		return err
 	}
 	_, err = file.Write([]byte(formatText(formatVersion)))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err != nil {
 		return err
 	}
 	return rename(files, path+".new", path)
@@ -106,7 +108,8 @@ func writeFormat(files vfs.FS, dir string) error {
 func settle(files vfs.FS, dir string) error {
 	_, err := files.Stat(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = rename(files, dir+replacedSuffix, dir); errors.Is(err, fs.ErrNotExist) {
+		err = rename(files, dir+replacedSuffix, dir)
+		if errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
 	}

@@ -95,7 +95,8 @@ func (d *disk) open(cache *Cache) error {
 	o.Experimental.CompactionScheduler = &d.compactions
 	o.Experimental.SpanPolicyFunc = d.spanOf
 	if cache != nil {
-		o.Cache, o.FileCache = cache.blocks, cache.files
+		o.Cache = cache.blocks
+		o.FileCache = cache.files
 	}
 	d.watch(o)
 	d.db, err = pebble.Open(d.dir, o)
@@ -185,7 +186,8 @@ func (d *disk) close() error {
 // ingest adds the parts and the position that they lead to in one durable step.
 func (d *disk) ingest(p *parts, at Position) error {
 	p.add(positionKey, appendPosition(nil, at))
-	if p.cut(); p.err != nil {
+	p.cut()
+	if p.err != nil {
 		return p.err
 	}
 	d.ingesting.Lock()
@@ -228,7 +230,8 @@ type view struct {
 func (d *disk) view() (*view, error) {
 	v := &view{disk: d}
 	err := d.use(func() (err error) {
-		if v.it, err = d.db.NewIter(nil); err == nil {
+		v.it, err = d.db.NewIter(nil)
+		if err == nil {
 			d.views.Store(v, nil)
 		}
 		return err
@@ -253,7 +256,8 @@ func (v *view) position() (Position, error) {
 // row returns the row at the iterator, or a nil key if it is past the given
 // table. It fails once the disk is closing, which cuts long reads short.
 func (v *view) row(last byte) (key, value []byte, err error) {
-	if err = v.it.Error(); err == nil && v.it.Valid() && v.it.Key()[0] <= last {
+	err = v.it.Error()
+	if err == nil && v.it.Valid() && v.it.Key()[0] <= last {
 		key = v.it.Key()
 		value, err = v.it.ValueAndErr()
 	}

@@ -156,7 +156,8 @@ func TestFullDiskAtEveryWriteOfACheckpoint(t *testing.T) {
 		c := s.Freeze(Position{2, 1})
 		full.room.Store(room)
 		err := c.Write()
-		if full.free(); err == nil {
+		full.free()
+		if err == nil {
 			break
 		}
 		require.ErrorIs(t, err, syscall.ENOSPC)
@@ -187,7 +188,8 @@ func TestFullDiskAtEveryWriteOfOpen(t *testing.T) {
 			fs := start.CrashClone(vfs.CrashCloneCfg{})
 			s, err := Open(testDir, Options{FS: beforeEachOp(fs, full.hook)})
 			require.NotErrorIs(t, err, ErrCorrupt)
-			if full.free(); err == nil {
+			full.free()
+			if err == nil {
 				opened = true
 				require.NoError(t, s.Close())
 			}
@@ -417,7 +419,8 @@ func (f lateSyncFile) Sync() error {
 
 func TestACheckpointFoundAfterAKillSurvivesALossOfPower(t *testing.T) {
 	states := []rows{{}, generation("old", 20, 10), generation("new", 20, 10)}
-	fs, killed := vfs.NewCrashableMem(), new(atomic.Bool)
+	fs := vfs.NewCrashableMem()
+	killed := new(atomic.Bool)
 	s := open(t, lateSync{fs, killed})
 	states[1].putInto(s)
 	checkpoint(t, s)

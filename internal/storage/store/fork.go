@@ -31,7 +31,8 @@ func (s *Store) flush(at Position) error {
 	for !s.flushed || s.checkpoint != nil || s.durable != at {
 		c := s.checkpoint
 		if c == nil {
-			c, s.flushed = s.Freeze(at), true
+			c = s.Freeze(at)
+			s.flushed = true
 		}
 		if err := c.Write(); err != nil {
 			return err

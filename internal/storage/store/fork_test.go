@@ -21,7 +21,8 @@ func fork(t *testing.T, s *Store, at Position) *Store {
 }
 
 func TestAForkHasTheRowsOnDiskInACheckpointAndInMemory(t *testing.T) {
-	s, want := open(t, vfs.NewMem()), rows{}
+	s := open(t, vfs.NewMem())
+	want := rows{}
 	write := func(n int) {
 		want[string(numbered(1, n))] = "row"
 		s.Put(numbered(1, n), []byte("row"))
@@ -47,7 +48,8 @@ func TestAStoreThatWasOnlyOpenedCanBeForked(t *testing.T) {
 }
 
 func TestAConfinedStoreActsAlikeBeforeAndAfterItsPurge(t *testing.T) {
-	all, tables := rows{}, []byte{1, Ordered | 1, Local | 1}
+	all := rows{}
+	tables := []byte{1, Ordered | 1, Local | 1}
 	for n := range 300 {
 		all[string(numbered(tables[n%3], n))] = "row"
 	}

@@ -78,7 +78,9 @@ func (i *Import) Add(chunk []byte) error {
 			return err
 		}
 		lastKey, err := eachRow(rows, i.lastKey, i.addRow)
-		i.chunks, i.at, i.lastKey = i.chunks+1, h.at, bytes.Clone(lastKey)
+		i.chunks = i.chunks + 1
+		i.at = h.at
+		i.lastKey = bytes.Clone(lastKey)
 		if h.last {
 			i.stage = received
 		}
@@ -104,7 +106,8 @@ func (i *Import) Finish(at Position) error {
 		if err != nil {
 			return err
 		}
-		if err = errors.Join(d.ingest(i.parts, at), d.close()); err != nil {
+		err = errors.Join(d.ingest(i.parts, at), d.close())
+		if err != nil {
 			i.parts.err = err // A second attempt could not know what the first did.
 			return err
 		}

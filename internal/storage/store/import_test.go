@@ -52,7 +52,8 @@ func TestFullDiskAtEveryWriteOfAnImport(t *testing.T) {
 }
 
 func TestImportBesideAnOpenStoreOnARealDisk(t *testing.T) {
-	dir, want := t.TempDir()+"/shard", generation("new", 300, 4000)
+	dir := t.TempDir() + "/shard"
+	want := generation("new", 300, 4000)
 	old, err := Open(dir, Options{})
 	require.NoError(t, err)
 	_, err = Open(dir, Options{})

@@ -117,7 +117,9 @@ func TestStoreAgreesWithAMap(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := &walk{T: t, rng: rand.New(rand.NewPCG(seed, 0)), keys: 8 << (seed % 8), fs: vfs.NewCrashableMem()}
-			w.store, w.model, w.history = open(t, crashSafe{w.fs}), rows{}, map[Position]rows{{}: {}}
+			w.store = open(t, crashSafe{w.fs})
+			w.model = rows{}
+			w.history = map[Position]rows{{}: {}}
 			for range 12_000 {
 				w.step()
 			}
@@ -195,9 +197,12 @@ func (w *walk) get(key []byte) {
 
 // scan sometimes deletes what it saw, as the consumer of a queue does.
 func (w *walk) scan() {
-	from, to := w.key(), w.key()
-	if to[0] = from[0]; w.rng.IntN(3) == 0 {
-		from, to = from[:1], nil
+	from := w.key()
+	to := w.key()
+	to[0] = from[0]
+	if w.rng.IntN(3) == 0 {
+		from = from[:1]
+		to = nil
 	}
 	limit := 2 << w.rng.IntN(8)
 	var got []string
@@ -225,13 +230,16 @@ func (w *walk) advanceCheckpoint() {
 	}
 	at := Position{uint64(len(w.history)), 7}
 	w.history[at] = maps.Clone(w.model)
-	c, written := w.store.Freeze(at), make(chan error, 1)
-	w.checkpoint, w.written = c, written
+	c := w.store.Freeze(at)
+	written := make(chan error, 1)
+	w.checkpoint = c
+	w.written = written
 	go func() { written <- c.Write() }()
 }
 
 func (w *walk) digest() {
-	want, digest := digestOf(w.T, w.model), w.store.Digest()
+	want := digestOf(w.T, w.model)
+	digest := w.store.Digest()
 	w.deferred = append(w.deferred, func() {
 		got, err := digest()
 		require.NoError(w, err)
@@ -240,7 +248,8 @@ func (w *walk) digest() {
 }
 
 func (w *walk) capture() {
-	dropped, want := string(w.key()), maps.Clone(w.model)
+	dropped := string(w.key())
+	want := maps.Clone(w.model)
 	maps.DeleteFunc(want, func(key, _ string) bool { return key[0]&Local != 0 || key == dropped })
 	e, err := w.store.Capture(Position{1, 1}, func(key, value []byte) []byte {
 		if string(key) == dropped {
@@ -281,7 +290,8 @@ func (w *walk) crash() {
 	w.runDeferred()
 	promised := w.store.Durable()
 	require.NoError(w, w.store.Close())
-	w.store, w.checkpoint = open(w, crashSafe{w.fs}), nil
+	w.store = open(w, crashSafe{w.fs})
+	w.checkpoint = nil
 	require.GreaterOrEqual(w, w.store.Durable().Index, promised.Index)
 	w.model = maps.Clone(w.history[w.store.Durable()])
 	require.Equal(w, w.model, contents(w.store))
@@ -292,7 +302,8 @@ func chunksOf(t testing.TB, e *Export, maxBytes int) (chunks [][]byte) {
 	for {
 		chunk, last, err := e.Next(maxBytes)
 		require.NoError(t, err)
-		if chunks = append(chunks, chunk); last {
+		chunks = append(chunks, chunk)
+		if last {
 			return chunks
 		}
 	}

@@ -158,8 +158,10 @@ func (c *orderCursor) seek(key []byte) []byte {
 }
 
 func (c *orderCursor) next() []byte {
-	if c.at++; c.at == len(c.pages[c.page].entries) {
-		c.page, c.at = c.page+1, 0
+	c.at++
+	if c.at == len(c.pages[c.page].entries) {
+		c.page = c.page + 1
+		c.at = 0
 	}
 	return c.key()
 }

@@ -118,18 +118,21 @@ func (t *table) probe(key []byte, hash uint32) (uint32, cell) {
 // set stores a value, or a tombstone for nil. The fresh flag counts only if the
 // layer knew nothing of the key: after a tombstone the row may well exist below.
 func (t *table) set(key, value []byte, flags byte) {
-	hash, arena := hashKey(key), &t.layer.arena
+	hash := hashKey(key)
+	arena := &t.layer.arena
 	at, old := t.probe(key, hash)
 	if old == nil {
 		t.slots[at] = slot{hash, arena.add(key, value, flags)}
 		t.list(t.slots[at].row, value)
-		if t.count(1); value == nil {
+		t.count(1)
+		if value == nil {
 			t.tombstones++
 		}
 		return
 	}
 
-	id, listed := t.slots[at].row, old.value() != nil
+	id := t.slots[at].row
+	listed := old.value() != nil
 	fits := headerBytes+len(key)+len(value) <= old.size()
 	if listed && t.order != nil && (value == nil || !fits) {
 		t.order.remove(old)
@@ -159,7 +162,8 @@ func (t *table) list(id rowID, value []byte) {
 
 func (t *table) count(rows int) {
 	t.layer.rows += rows
-	if t.rows += rows; 2*t.rows > len(t.slots) {
+	t.rows += rows
+	if 2*t.rows > len(t.slots) {
 		t.doubleSlots()
 	}
 }
@@ -170,7 +174,8 @@ func (t *table) vacate(hole uint32) {
 	mask := uint32(len(t.slots) - 1)
 	for at := (hole + 1) & mask; t.slots[at].row != 0; at = (at + 1) & mask {
 		if (at-t.slots[at].hash)&mask >= (at-hole)&mask {
-			t.slots[hole], hole = t.slots[at], at
+			t.slots[hole] = t.slots[at]
+			hole = at
 		}
 	}
 	t.slots[hole] = slot{}

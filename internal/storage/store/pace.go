@@ -65,7 +65,8 @@ type pacedFile struct {
 
 func (f *pacedFile) Write(p []byte) (int, error) {
 	f.pace()
-	if f.pending = append(f.pending, p...); len(f.pending) < writeBytes {
+	f.pending = append(f.pending, p...)
+	if len(f.pending) < writeBytes {
 		return len(p), nil
 	}
 	return len(p), f.flush()
@@ -81,7 +82,8 @@ func (f *pacedFile) Sync() error     { return f.flushAnd(f.File.Sync) }
 func (f *pacedFile) SyncData() error { return f.flushAnd(f.File.SyncData) }
 
 func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
-	if err = f.flush(); err == nil {
+	err = f.flush()
+	if err == nil {
 		fullSync, err = f.File.SyncTo(length)
 	}
 	return fullSync, err

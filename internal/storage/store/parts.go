@@ -81,7 +81,8 @@ func (p *parts) cut() {
 	if err := p.writer.Close(); p.err == nil {
 		p.err = err
 	}
-	p.writer, p.bytes = nil, 0
+	p.writer = nil
+	p.bytes = 0
 }
 
 // remove deletes whatever Pebble has not taken. If even that fails, the next

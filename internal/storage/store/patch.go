@@ -68,7 +68,8 @@ func (row patchRow) produces(value []byte) bool {
 
 // Record begins or ends the recording of writes for TakeWriteSet.
 func (s *Store) Record(on bool) {
-	if s.recorder = nil; on {
+	s.recorder = nil
+	if on {
 		s.recorder = new(recorder)
 	}
 }
@@ -97,7 +98,8 @@ func (s *Store) record(key, value []byte, flags byte) {
 }
 
 func sharedPrefix(a, b []byte) int {
-	n, end := 0, min(len(a), len(b))
+	n := 0
+	end := min(len(a), len(b))
 	for n+8 <= end && binary.LittleEndian.Uint64(a[n:]) == binary.LittleEndian.Uint64(b[n:]) {
 		n += 8
 	}
@@ -112,8 +114,10 @@ func (r *recorder) add(row patchRow, value []byte) {
 	latest := &r.latest[xxhash.Sum64(row.key)%uint64(len(r.latest))]
 	if at := int(*latest) - 1; at >= 0 {
 		if before, size := readRow(r.data[at:]); bytes.Equal(before.key, row.key) {
-			r.data[at], r.size = actionNone, r.size-size
-			if row = row.after(before); row.action == actionNone {
+			r.data[at] = actionNone
+			r.size = r.size - size
+			row = row.after(before)
+			if row.action == actionNone {
 				*latest = 0
 				return
 			}
@@ -125,12 +129,14 @@ func (r *recorder) add(row patchRow, value []byte) {
 		r.data = binary.LittleEndian.AppendUint32(r.data, checksumOf(value))
 	}
 	r.data = appendField(appendField(r.data, row.key), value[row.kept:])
-	*latest, r.size = uint32(from+1), r.size+len(r.data)-from
+	*latest = uint32(from + 1)
+	r.size = r.size + len(r.data) - from
 }
 
 // after returns the one write that stands for an earlier one and this.
 func (row patchRow) after(before patchRow) patchRow {
-	switch row.kept = min(row.kept, before.kept); {
+	row.kept = min(row.kept, before.kept)
+	switch {
 	case before.action == actionInsert && row.action == actionDelete:
 		row.action = actionNone
 	case before.action == actionInsert:
@@ -144,7 +150,8 @@ func (row patchRow) after(before patchRow) patchRow {
 // TakeWriteSet returns the writes since it or Record was last called, unless they are too large to be worth sending.
 func (s *Store) TakeWriteSet() (patch []byte, ok bool) {
 	r := s.recorder
-	if ok = len(r.data) <= maxRecorded && r.size <= r.calls*maxBytesPerWrite; ok {
+	ok = len(r.data) <= maxRecorded && r.size <= r.calls*maxBytesPerWrite
+	if ok {
 		patch = make([]byte, 0, r.size)
 		for data := r.data; len(data) > 0; {
 			row, size := readRow(data)
@@ -155,7 +162,9 @@ func (s *Store) TakeWriteSet() (patch []byte, ok bool) {
 		}
 	}
 	clear(r.latest[:])
-	r.data, r.size, r.calls = r.data[:0], 0, 0
+	r.data = r.data[:0]
+	r.size = 0
+	r.calls = 0
 	return patch, ok
 }
 
@@ -167,7 +176,8 @@ func (s *Store) ApplyWriteSet(patch []byte) (differs []byte) {
 	for rows := make([]patchRow, 0, fetchedTogether); len(patch) > 0; rows = rows[:0] {
 		for len(patch) > 0 && len(rows) < fetchedTogether {
 			row, size := readRow(patch)
-			rows, patch = append(rows, row), patch[size:]
+			rows = append(rows, row)
+			patch = patch[size:]
 		}
 		s.fetched += s.active.fetch(rows)
 		for _, row := range rows {
@@ -206,7 +216,9 @@ func (l *layer) fetch(rows []patchRow) (sum byte) {
 	var found [fetchedTogether]slot
 	var hashes [fetchedTogether]uint32
 	for i, row := range rows {
-		if places[i], hashes[i] = &found[i], hashKey(row.key); l.tables[row.key[0]] != nil {
+		places[i] = &found[i]
+		hashes[i] = hashKey(row.key)
+		if l.tables[row.key[0]] != nil {
 			slots := l.tables[row.key[0]].slots
 			places[i] = &slots[hashes[i]&uint32(len(slots)-1)]
 		}

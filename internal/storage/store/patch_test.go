@@ -41,7 +41,8 @@ func TestPatchesGiveAnotherStoreTheSameRows(t *testing.T) {
 	// The many keys share places in the recorder's table.
 	for _, keys := range []int{3, 50, 2000} {
 		rng := rand.New(rand.NewPCG(uint64(keys), 0))
-		leader, follower := recording(t), open(t, vfs.NewMem())
+		leader := recording(t)
+		follower := open(t, vfs.NewMem())
 		follower.strict = true
 		for range 60 {
 			for range rng.IntN(4 * keys) {
@@ -57,7 +58,8 @@ func TestPatchesGiveAnotherStoreTheSameRows(t *testing.T) {
 }
 
 func TestAPatchHasOnlyWhatChanged(t *testing.T) {
-	s, journal := open(t, vfs.NewMem()), make([]byte, 1000)
+	s := open(t, vfs.NewMem())
+	journal := make([]byte, 1000)
 	s.Put(numbered(plain, 1), journal)
 	s.Record(true)
 	s.Insert(numbered(queue, 1), journal[:100])
@@ -91,7 +93,8 @@ func TestLargeRowsMakeNoPatch(t *testing.T) {
 }
 
 func TestAPatchIsRefusedByAStoreWhoseRowDiffers(t *testing.T) {
-	key, journal := numbered(plain, 1), bytes.Repeat([]byte("step"), 100)
+	key := numbered(plain, 1)
+	journal := bytes.Repeat([]byte("step"), 100)
 	leader := open(t, vfs.NewMem())
 	leader.Put(key, journal)
 	leader.Record(true)

@@ -88,7 +88,8 @@ func (r *run) advance(from, to []byte) {
 	case end != nil && bytes.Compare(end, to) >= 0:
 		r.key = nil
 	case end != nil:
-		r.key, r.unsought = end, true
+		r.key = end
+		r.unsought = true
 	case from != nil:
 		r.arrive(start, r.seek(from), to, true)
 	default:

@@ -38,7 +38,8 @@ func (s *scheduler) resume() {
 func (s *scheduler) offer() {
 	for s.refused && s.db != nil && !s.running && !s.paused {
 		db := s.db
-		s.running, s.refused = true, false
+		s.running = true
+		s.refused = false
 		s.offers.Add(1)
 		s.mu.Unlock() // Pebble holds its own lock when it calls TrySchedule.
 		accepted := db.Schedule(s)

@@ -88,7 +88,8 @@ func (s *sieve) mayHave(key []byte) bool {
 	if !s.listed && s.list() != nil {
 		return true
 	}
-	prefix, fingerprint := prefixOf(key), fingerprintOf(key)
+	prefix := prefixOf(key)
+	fingerprint := fingerprintOf(key)
 	lines := make([]*line, 0, maxLines)
 	for _, shelf := range s.shelves(key[0]) {
 		switch f := shelf.fileFor(key, prefix); {
@@ -150,7 +151,8 @@ func (s *sieve) empty() {
 	for _, f := range s.files {
 		s.room.Add(int64(len(f.filter)))
 	}
-	s.listed, s.files = false, nil
+	s.listed = false
+	s.files = nil
 	clear(s.tables[:])
 }
 
@@ -166,7 +168,8 @@ func (s *sieve) shelves(table byte) []shelf {
 		}
 		at := slices.IndexFunc(shelves, func(s shelf) bool { return bytes.Compare(s[len(s)-1].last, f.first) < 0 })
 		if at < 0 {
-			at, shelves = len(shelves), append(shelves, nil)
+			at = len(shelves)
+			shelves = append(shelves, nil)
 		}
 		shelves[at] = append(shelves[at], shelved{prefixOf(f.last), f})
 	}

@@ -20,7 +20,8 @@ func (t *table) sorted(keep func(cell) bool, pace func()) []entry {
 			entries = append(entries, entry{row: s.row})
 		}
 	}
-	s, kept := sorter{table: t, pace: pace}, 0
+	s := sorter{table: t, pace: pace}
+	kept := 0
 	for some := range slices.Chunk(entries, fetchedRows) {
 		t.layer.arena.fetch(some)
 		for _, e := range some {
@@ -45,7 +46,8 @@ type sorter struct {
 }
 
 func (s *sorter) step(steps int) {
-	if s.steps += steps; s.steps >= stepsPerPace {
+	s.steps += steps
+	if s.steps >= stepsPerPace {
 		s.steps = 0
 		s.pace()
 	}
@@ -82,7 +84,8 @@ func (s *sorter) deal(entries []entry, word, shift int) (ends [1 << pileBits]int
 	}
 	at := 0
 	for p, count := range ends {
-		ends[p], at = at, at+count
+		ends[p] = at
+		at = at + count
 	}
 	for i := range entries {
 		p := pile(&entries[i])

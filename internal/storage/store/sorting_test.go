@@ -12,7 +12,8 @@ import (
 func TestRowsAreSortedHoweverLongTheirKeysAreAlike(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for alike := range 30 {
-		table, keys := new(layer).newTable(plain, 0), map[string]bool{}
+		table := new(layer).newTable(plain, 0)
+		keys := map[string]bool{}
 		for range 3000 {
 			key := append([]byte{plain}, make([]byte, alike)...)
 			for range rng.IntN(12) {

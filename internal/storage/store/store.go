@@ -138,7 +138,8 @@ func Open(dir string, opts Options) (*Store, error) {
 		diskGaps:   map[byte]*gaps{},
 		frozenGaps: map[byte]*gaps{},
 	}
-	if s.durable, err = d.position(); err == nil {
+	s.durable, err = d.position()
+	if err == nil {
 		err = removeFiles(opts.FS, dir, withSuffix(partSuffix)) // of a checkpoint cut short by a crash
 	}
 	if err != nil {
@@ -179,13 +180,15 @@ func (s *Store) read(key []byte) []byte {
 		s.readers[key[0]] = it
 	}
 	// Pebble would keep the key, and so move every caller's to the heap.
-	if s.seek = append(s.seek[:0], key...); !it.SeekPrefixGE(s.seek) {
+	s.seek = append(s.seek[:0], key...)
+	if !it.SeekPrefixGE(s.seek) {
 		s.check(it.Error())
 		s.sieve.missed(key)
 		return nil
 	}
 	stored, err := it.ValueAndErr()
-	if s.check(err); s.confined.hides(it.Key(), stored) {
+	s.check(err)
+	if s.confined.hides(it.Key(), stored) {
 		return nil
 	}
 	value := make([]byte, len(stored))
@@ -263,7 +266,8 @@ func (s *Store) DirtyBytes() int { return s.active.bytes() + s.frozen.bytes() }
 // Idle lets go of the files that Get holds open, so that those which a
 // compaction has replaced can be deleted. Call it about once a second.
 func (s *Store) Idle() {
-	if s.recentFor--; s.recentFor == 0 {
+	s.recentFor--
+	if s.recentFor == 0 {
 		s.recent = new(layer)
 	}
 	s.closeReaders()
@@ -307,6 +311,8 @@ func (s *Store) Health() Health {
 func (s *Store) Close() error {
 	s.closeReaders()
 	s.sieve.empty()
-	s.active, s.frozen, s.recent = new(layer), new(layer), new(layer)
+	s.active = new(layer)
+	s.frozen = new(layer)
+	s.recent = new(layer)
 	return s.disk.close()
 }

@@ -70,7 +70,8 @@ func TestQueueScansCrossDeadRowsOnce(t *testing.T) {
 		s.Insert(numbered(queue, 1e9), nil)
 		checkpoint(t, s)
 		for i := range 3000 {
-			if s.Delete(numbered(queue, i)); i == 1500 {
+			s.Delete(numbered(queue, i))
+			if i == 1500 {
 				checkpoint(t, s)
 			}
 		}
@@ -140,7 +141,8 @@ func TestCloseWithWorkOutstanding(t *testing.T) {
 		m.putInto(s)
 		e, err := s.Export()
 		require.NoError(t, err)
-		c, digest := s.Freeze(Position{2, 1}), s.Digest()
+		c := s.Freeze(Position{2, 1})
+		digest := s.Digest()
 		var errs [3]error
 		var wg sync.WaitGroup
 		late := round == 0
@@ -205,7 +207,8 @@ func TestALargeStoreCompactsItsTablesIntoFilesOfTheirOwn(t *testing.T) {
 }
 
 func TestCellsOfOneClassHaveOneSize(t *testing.T) {
-	sizes, value := map[int]int{}, make([]byte, 8<<20)
+	sizes := map[int]int{}
+	value := make([]byte, 8<<20)
 	for n := 0; n < len(value); n += 1 + n/100 {
 		size := cellSize(nil, value[:n])
 		if known, ok := sizes[classOf(size)]; ok {

@@ -86,7 +86,8 @@ var partOptions = sync.OnceValue(func() sstable.WriterOptions {
 // unhurried keeps Pebble from noticing a file's tombstones. It would carry them to the
 // bottom level at once, and rewrite up to forty times their bytes there.
 func unhurried(o sstable.WriterOptions) sstable.WriterOptions {
-	o.NumDeletionsThreshold, o.DeletionSizeRatioThreshold = math.MaxInt, math.MaxFloat32
+	o.NumDeletionsThreshold = math.MaxInt
+	o.DeletionSizeRatioThreshold = math.MaxFloat32
 	return o
 }
 

@@ -54,10 +54,12 @@ func (r *run) readJournal(key int64, events []client.Event) ([]client.Event, err
 func (r *run) follow(it item, key int64, s stage, v *vigil) (events []client.Event, got reading, err error) {
 	told := r.story(it, s)
 	for pause := 4 * firstPause; ; {
-		if events, err = r.readJournal(key, nil); err != nil {
+		events, err = r.readJournal(key, nil)
+		if err != nil {
 			return events, got, err
 		}
-		if got, err = told.read(events); err != nil {
+		got, err = told.read(events)
+		if err != nil {
 			return events, got, err
 		}
 		if got.awaited == "" {
@@ -115,7 +117,8 @@ func (r *run) audit(m *meter, c *cohort, s stage, passed func(i int, got reading
 }
 
 func (a *auditor) byJournal(i int) {
-	it, key := a.c.item(i), a.c.keys[i]
+	it := a.c.item(i)
+	key := a.c.keys[i]
 	events, got, err := a.follow(it, key, a.stage, a.vigil)
 	a.meter.add(countJournals, 1)
 	if a.stage == finished && (it.role == stranded || it.role == listening) {
@@ -144,7 +147,8 @@ func (a *auditor) byJournal(i int) {
 // byView accepts an instance whose view has the shape of a journal found right.
 // For any other it reads the journal after all.
 func (a *auditor) byView(i int) {
-	it, key := a.c.item(i), a.c.keys[i]
+	it := a.c.item(i)
+	key := a.c.keys[i]
 	view, err := a.readView(key, 0)
 	if _, known := a.shapes.Load(shape{view.State, view.JournalVersion}); err != nil || !known {
 		a.byJournal(i)

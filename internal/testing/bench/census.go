@@ -25,7 +25,8 @@ func (r *run) listInstances() (keys []int64) {
 			if len(page) == 0 {
 				return
 			}
-			pages[i], after = append(pages[i], page...), page[len(page)-1]
+			pages[i] = append(pages[i], page...)
+			after = page[len(page)-1]
 		}
 	})
 	keys = slices.Concat(pages...)

@@ -46,7 +46,8 @@ func (c *cohort) part(from, nth int) *cohort {
 func (c *cohort) tail() *cohort {
 	from := len(c.keys)
 	for found := 0; from > 0 && found < tailLength; {
-		if from--; c.keys[from] > 0 {
+		from--
+		if c.keys[from] > 0 {
 			found++
 		}
 	}
@@ -105,9 +106,11 @@ func whole(c *cohort) *cohort { return c }
 func spread(c *cohort) *cohort { return c.part(max(0, len(c.keys)-1)%sampleEvery, sampleEvery) }
 
 func (r *run) loadResidents() (forCustoms, onTimers *cohort) {
-	total, began := r.cfg.Residents*len(r.servers.all), time.Now()
+	total := r.cfg.Residents * len(r.servers.all)
+	began := time.Now()
 	timed := total * residentsOnTimers / 100
-	onTimers, forCustoms = r.newCohort(parked, r.cfg.share(timed)), r.newCohort(waiting, r.cfg.share(total-timed))
+	onTimers = r.newCohort(parked, r.cfg.share(timed))
+	forCustoms = r.newCohort(waiting, r.cfg.share(total-timed))
 	// Every generator must watch the same hundred. Their starts are safe to repeat.
 	popular := &cohort{role: waiting, step: 1, keys: make([]int64, min(muchWatched, total-timed))}
 	r.load("the much-watched residents", popular, whole)
@@ -129,7 +132,8 @@ func (r *run) finishResidents(m *meter, forCustoms, onTimers *cohort) {
 	for _, c := range []*cohort{forCustoms, onTimers} {
 		r.audit(m, c, loaded, func(int, reading) { m.add(countResidents, 1) })
 	}
-	cleared, unmeasured := forCustoms.part(0, sampleEvery), newMeter()
+	cleared := forCustoms.part(0, sampleEvery)
+	unmeasured := newMeter()
 	r.each("clearing residents", len(cleared.keys), func(i int) { r.clearCustoms(unmeasured, cleared.item(i), time.Now()) })
 	r.pending.Wait()
 	r.audit(m, cleared, finished, func(int, reading) { m.add(countResidentsEnded, 1) })

@@ -123,7 +123,8 @@ type reading struct {
 func (s story) read(events []client.Event) (r reading, err error) {
 	var due, jobSince time.Time
 	for i, e := range events {
-		if r.version = e.Version; e.Version != int64(i+1) {
+		r.version = e.Version
+		if e.Version != int64(i+1) {
 			return r, fmt.Errorf("version %d stands where %d should", e.Version, i+1)
 		}
 		if !r.ended.IsZero() {

@@ -21,7 +21,10 @@ func testWorkload() *workload {
 
 // shipmentJournal is written out by hand, not from the story that it is to test.
 func shipmentJournal(w *workload, it item) events {
-	start, booking, message, at := w.start(it), w.result(it, bookCarrier), w.clearance(it), time.UnixMilli
+	start := w.start(it)
+	booking := w.result(it, bookCarrier)
+	message := w.clearance(it)
+	at := time.UnixMilli
 	return renumber(events{
 		{Type: "INSTANCE_STARTED", Time: at(1000), RequestID: start.RequestID, Variables: raw(start.Variables)},
 		{Type: "ELEMENT_COMPLETED", Time: at(1000), ElementID: "created"},
@@ -45,7 +48,8 @@ func renumber(journal events) events {
 }
 
 func TestRightJournalIsRead(t *testing.T) {
-	w, it := testWorkload(), item{travelling, 7}
+	w := testWorkload()
+	it := item{travelling, 7}
 	journal := shipmentJournal(w, it)
 	var members map[string]string
 	require.NoError(t, json.Unmarshal(journal[0].Variables, &members))
@@ -60,14 +64,16 @@ func TestRightJournalIsRead(t *testing.T) {
 }
 
 func TestUnfinishedJournalNamesWhatItAwaits(t *testing.T) {
-	w, it := testWorkload(), item{travelling, 7}
+	w := testWorkload()
+	it := item{travelling, 7}
 	got, err := w.story(it, finished).read(shipmentJournal(w, it)[:7])
 	require.NoError(t, err)
 	require.Equal(t, "TIMER_FIRED at hold", got.awaited)
 }
 
 func TestPlantedWrongAnswersAreFound(t *testing.T) {
-	w, it := testWorkload(), item{travelling, 7}
+	w := testWorkload()
+	it := item{travelling, 7}
 	other := shipmentJournal(w, item{travelling, 8})
 	change := func(edit func(events)) func(events) events {
 		return func(j events) events { edit(j); return j }
@@ -103,7 +109,8 @@ func TestPlantedWrongAnswersAreFound(t *testing.T) {
 }
 
 func TestResidentMustStayWhereItWasLeft(t *testing.T) {
-	w, it := testWorkload(), item{waiting, 7}
+	w := testWorkload()
+	it := item{waiting, 7}
 	journal := shipmentJournal(w, it)
 	got, err := w.story(it, loaded).read(journal[:5])
 	require.NoError(t, err)
@@ -113,9 +120,11 @@ func TestResidentMustStayWhereItWasLeft(t *testing.T) {
 }
 
 func TestSubscriberMustGetItsOwnSignalOnce(t *testing.T) {
-	w, it := testWorkload(), item{listening, 7}
+	w := testWorkload()
+	it := item{listening, 7}
 	signalled := func(number int) events {
-		signal, result := w.broadcast(item{narrow, number}), w.result(it, reroute)
+		signal := w.broadcast(item{narrow, number})
+		result := w.result(it, reroute)
 		return renumber(append(shipmentJournal(w, it)[:5], events{
 			{Type: "SIGNAL_RECEIVED", ElementID: "port-closed", RequestID: signal.RequestID, Variables: raw(signal.Variables)},
 			{Type: "JOB_CREATED", ElementID: "reroute"},
@@ -123,7 +132,8 @@ func TestSubscriberMustGetItsOwnSignalOnce(t *testing.T) {
 			{Type: "SIGNAL_WAIT_OPENED", ElementID: "port-closed"},
 		}...))
 	}
-	told, right := w.story(it, finished), signalled(2)
+	told := w.story(it, finished)
+	right := signalled(2)
 	got, err := told.read(right)
 	require.NoError(t, err)
 	require.Empty(t, got.awaited)
@@ -134,7 +144,8 @@ func TestSubscriberMustGetItsOwnSignalOnce(t *testing.T) {
 }
 
 func TestStormTimerMustBeDueAtMidnight(t *testing.T) {
-	w, it := testWorkload(), item{stored, 7}
+	w := testWorkload()
+	it := item{stored, 7}
 	start := w.start(it)
 	_, err := w.story(it, loaded).read(renumber(events{
 		{Type: "INSTANCE_STARTED", RequestID: start.RequestID, Variables: raw(start.Variables)},

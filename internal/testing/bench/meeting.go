@@ -33,14 +33,16 @@ func meet(ctx context.Context, cfg Config) (*meeting, error) {
 	m := &meeting{hosting: cfg.Generator == 0}
 	arriving, stop := context.WithTimeout(ctx, patience)
 	defer stop()
-	next, expected := func() (net.Conn, error) { return dialUntil(arriving, cfg.Meet) }, 1
+	next := func() (net.Conn, error) { return dialUntil(arriving, cfg.Meet) }
+	expected := 1
 	if m.hosting {
 		listener, err := net.Listen("tcp", cfg.Meet)
 		if err != nil {
 			return nil, err
 		}
 		context.AfterFunc(arriving, func() { _ = listener.Close() })
-		next, expected = listener.Accept, cfg.Generators-1
+		next = listener.Accept
+		expected = cfg.Generators - 1
 	}
 	for range expected {
 		conn, err := next()
@@ -107,7 +109,8 @@ func (r *run) together(d time.Duration) time.Time {
 // pool adds up the generators' measurements of a trial.
 func (r *run) pool(own *meter) *meter {
 	sum := newMeter()
-	sum.Start, sum.Duration = own.Start, own.Duration
+	sum.Start = own.Start
+	sum.Duration = own.Duration
 	for _, m := range compare(r, own) {
 		sum.absorb(m)
 	}

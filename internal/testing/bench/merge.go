@@ -15,7 +15,8 @@ func Merge(parts []*Report) (*Report, error) {
 	if len(parts) != setting.Generators {
 		return nil, fmt.Errorf("run %s had %d generators, but %d reports were given", setting.Run, setting.Generators, len(parts))
 	}
-	sum, given := newMeter(), map[int]bool{}
+	sum := newMeter()
+	given := map[int]bool{}
 	var examples []string
 	for _, part := range parts {
 		own := part.Setting
@@ -29,7 +30,8 @@ func Merge(parts []*Report) (*Report, error) {
 			return nil, fmt.Errorf("the report of generator %d was given twice", part.Generator)
 		}
 		given[part.Generator] = true
-		sum.Start, sum.Duration = part.Raw.Start, part.Raw.Duration
+		sum.Start = part.Raw.Start
+		sum.Duration = part.Raw.Duration
 		sum.absorb(part.Raw)
 		examples = append(examples, part.WrongExamples...)
 	}

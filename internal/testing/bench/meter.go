@@ -143,7 +143,8 @@ func (m *meter) trend(s series, started time.Time, d time.Duration) {
 }
 
 func (m *meter) growth(s series) float64 {
-	early, late := m.Samples[s.early()], m.Samples[s.late()]
+	early := m.Samples[s.early()]
+	late := m.Samples[s.late()]
 	if early.Count == 0 || late.Count == 0 {
 		return 0
 	}

@@ -33,16 +33,21 @@ func (r *run) timeRecovery(m *meter) (started []*cohort) {
 			m.add(countUnrecovered, 1)
 			break
 		}
-		second, s := newMeter(), r.newSchedule(r.rate*recoveryShare, time.Second)
+		second := newMeter()
+		s := r.newSchedule(r.rate*recoveryShare, time.Second)
 		c := r.newCohort(travelling, s.count())
-		second.Start, started = at, append(started, c)
+		second.Start = at
+		started = append(started, c)
 		r.offerShipments(second, s, c)
 		// A second whose answers came late is not made up for with a burst.
-		if at = at.Add(time.Second); time.Since(at) > latencyLimit {
+		at = at.Add(time.Second)
+		if time.Since(at) > latencyLimit {
 			at = time.Now()
 		}
-		if calm++; !second.keptLimits(kindStart) {
-			calm, calmSince = 0, at
+		calm++
+		if !second.keptLimits(kindStart) {
+			calm = 0
+			calmSince = at
 		}
 	}
 	m.time(recoveryTime, calmSince.Sub(overloadEnd))

@@ -132,7 +132,8 @@ type OverloadFigures struct {
 func round(x float64) float64 { return math.Round(x*1000) / 1000 }
 
 func newReport(s Setting, m *meter) *Report {
-	counts, samples := m.Counts, m.Samples
+	counts := m.Counts
+	samples := m.Samples
 	// Completions that came out slower than they went in are given the longer time.
 	seconds := max(m.Duration.Seconds(), (samples[endTime].Max-samples[endTime].Min)/1000)
 	perSecond := ratio(float64(counts[countCompleted]), seconds)
@@ -187,9 +188,12 @@ func (m *meter) worstP99() (worst float64) {
 }
 
 func (r *Report) addScenarioFigures(m *meter) {
-	counts, samples := m.Counts, m.Samples
+	counts := m.Counts
+	samples := m.Samples
 	r.BurstJobsMs = round(samples[burstDone].Max - samples[burstDone].Min)
-	if journals, seen := samples[stormLate], samples[stormSeen]; journals.Count+seen.Count > 0 {
+	journals := samples[stormLate]
+	seen := samples[stormSeen]
+	if journals.Count+seen.Count > 0 {
 		r.StormFigures = &StormFigures{counts[countStormTimers], journals.Min, max(journals.Max, seen.Max), seen.Min, seen.Max}
 	}
 	if samples[signalSeen].Count > 0 {
@@ -209,7 +213,8 @@ func (r *Report) addNodes(nodes []NodeLoad) {
 	if len(nodes) == 0 {
 		return
 	}
-	r.NodeLoads, r.Busiest = nodes, &nodes[0]
+	r.NodeLoads = nodes
+	r.Busiest = &nodes[0]
 	var sum NodeLoad
 	for i, n := range nodes {
 		if n.CPU > r.Busiest.CPU {

@@ -11,7 +11,8 @@ import (
 // steadyMeter has 1,000 shipments over 10 s, every one on time.
 func steadyMeter() *meter {
 	m := newMeter()
-	m.Start, m.Duration = time.Unix(1000, 0), 10*time.Second
+	m.Start = time.Unix(1000, 0)
+	m.Duration = 10 * time.Second
 	for i := range 1000 {
 		started := m.Start.Add(time.Duration(i) * 10 * time.Millisecond)
 		addStarts(m, 1, 5*time.Millisecond)
@@ -33,14 +34,17 @@ func addStarts(m *meter, n int, latency time.Duration) {
 func TestEachLimitIsJudged(t *testing.T) {
 	require.True(t, newReport(Setting{}, steadyMeter()).WithinLimits)
 	for want, spoil := range map[string]func(*meter){
-		"p99 of start":         func(m *meter) { addStarts(m, 11, 101*time.Millisecond) },
-		"refused or timed out": func(m *meter) { m.Requests[kindStart].Refused, m.Requests[kindStart].TimedOut = 1, 1 },
-		"5001 ms late":         func(m *meter) { m.sample(timerLate, 5001) },
-		"5002 ms late":         func(m *meter) { m.sample(timerSeen, 5002) },
-		"a view lagged":        func(m *meter) { m.sample(viewLag, 5001) },
-		"a backlog grew":       func(m *meter) { m.trend(transit, m.Start.Add(9*time.Second), 100*time.Second) },
-		"to deliver":           func(m *meter) { m.sample(signalSeen, 5001) },
-		"wrong":                func(m *meter) { m.add(countWrong, 1) },
+		"p99 of start": func(m *meter) { addStarts(m, 11, 101*time.Millisecond) },
+		"refused or timed out": func(m *meter) {
+			m.Requests[kindStart].Refused = 1
+			m.Requests[kindStart].TimedOut = 1
+		},
+		"5001 ms late":   func(m *meter) { m.sample(timerLate, 5001) },
+		"5002 ms late":   func(m *meter) { m.sample(timerSeen, 5002) },
+		"a view lagged":  func(m *meter) { m.sample(viewLag, 5001) },
+		"a backlog grew": func(m *meter) { m.trend(transit, m.Start.Add(9*time.Second), 100*time.Second) },
+		"to deliver":     func(m *meter) { m.sample(signalSeen, 5001) },
+		"wrong":          func(m *meter) { m.add(countWrong, 1) },
 	} {
 		m := steadyMeter()
 		spoil(m)
@@ -66,11 +70,13 @@ func savedReport(t *testing.T, generator int, m *meter) (saved *Report) {
 }
 
 func TestMergeAddsUpMeasurementsNotPercentiles(t *testing.T) {
-	a, b := steadyMeter(), steadyMeter()
+	a := steadyMeter()
+	b := steadyMeter()
 	a.ServerCPU = time.Second
 	addStarts(b, 15, time.Second)
 	b.sample(timerSeen, 70)
-	first, second := savedReport(t, 1, a), savedReport(t, 2, b)
+	first := savedReport(t, 1, a)
+	second := savedReport(t, 2, b)
 	require.Zero(t, first.CostMicroseconds)
 	require.False(t, second.WithinLimits)
 
@@ -83,7 +89,8 @@ func TestMergeAddsUpMeasurementsNotPercentiles(t *testing.T) {
 }
 
 func TestMergeNeedsEachGeneratorOfOneRun(t *testing.T) {
-	first, foreign := savedReport(t, 1, steadyMeter()), savedReport(t, 2, steadyMeter())
+	first := savedReport(t, 1, steadyMeter())
+	foreign := savedReport(t, 2, steadyMeter())
 	foreign.Run = "B"
 	for want, parts := range map[string][]*Report{
 		"had 2 generators": {first},
@@ -99,7 +106,8 @@ func TestSearchEndsOnAHoldJustUnderTheLimit(t *testing.T) {
 	for _, c := range []struct{ probes, holds, atLeast float64 }{{7000, 7000, 6660}, {100, 100, 95}, {7000, 6000, 5000}} {
 		var lastHeld float64
 		found := findLimit(750, blindStride, func(rate float64, hold bool) bool {
-			if lastHeld = 0; hold {
+			lastHeld = 0
+			if hold {
 				lastHeld = rate
 				return rate <= c.holds
 			}

@@ -121,7 +121,8 @@ func (d *restDoor) call(ctx context.Context, path, requestID string, body object
 	default:
 		return nil
 	}
-	if failure.Detail = fmt.Sprintf("%s gave %d: %s", path, status, content); err != nil {
+	failure.Detail = fmt.Sprintf("%s gave %d: %s", path, status, content)
+	if err != nil {
 		failure.Detail = err.Error()
 	}
 	return failure
@@ -131,7 +132,8 @@ func (d *restDoor) exchange(ctx context.Context, path, requestID string, body ob
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
-		if content, err = json.Marshal(body); err != nil {
+		content, err = json.Marshal(body)
+		if err != nil {
 			return 0, nil, err
 		}
 	}

@@ -93,7 +93,8 @@ func Run(ctx context.Context, s Scenario, cfg Config) (_ *Report, err error) {
 	r.ctx, r.abort = context.WithCancelCause(ctx)
 	defer func() { err = errors.Join(err, r.close()) }()
 	if cfg.Meet != "" && cfg.Generators > 1 {
-		if r.meeting, err = meet(r.ctx, cfg); err != nil {
+		r.meeting, err = meet(r.ctx, cfg)
+		if err != nil {
 			return nil, fmt.Errorf("meet the other generators at %s: %w", cfg.Meet, err)
 		}
 		cfg.StartAt = r.together(0)
@@ -122,7 +123,8 @@ func (r *run) report(s Scenario, m *meter) *Report {
 		Nodes: len(r.servers.all), ServerCores: r.servers.cores, ResidentsPerNode: r.cfg.Residents,
 		Generator: r.cfg.Generator + 1, Generators: r.cfg.Generators,
 	}, m)
-	if report.WrongExamples = r.examples; r.meeting != nil {
+	report.WrongExamples = r.examples
+	if r.meeting != nil {
 		merged, err := Merge(compare(r, report))
 		if err != nil {
 			r.abort(err)
@@ -138,16 +140,19 @@ func (r *run) report(s Scenario, m *meter) *Report {
 }
 
 func (r *run) connect() (err error) {
-	if r.servers, err = r.openServers(); err != nil {
+	r.servers, err = r.openServers()
+	if err != nil {
 		return err
 	}
-	if r.reader, err = r.servers.login.Dial(r.servers.grpc); err != nil {
+	r.reader, err = r.servers.login.Dial(r.servers.grpc)
+	if err != nil {
 		return err
 	}
 	for i, address := range r.servers.grpc {
 		var d door = newRESTDoor(r.servers.login, r.servers.http[i])
 		if r.cfg.Protocol == Stream {
-			if d, err = r.servers.login.Dial([]string{address}, client.WithoutRetries(), client.WithAttemptTimeout(attemptTimeout)); err != nil {
+			d, err = r.servers.login.Dial([]string{address}, client.WithoutRetries(), client.WithAttemptTimeout(attemptTimeout))
+			if err != nil {
 				return err
 			}
 		}
@@ -194,7 +199,8 @@ func (r *run) wrong(about item, format string, args ...any) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.wrongCount++; r.wrongCount <= examplesKept {
+	r.wrongCount++
+	if r.wrongCount <= examplesKept {
 		example := r.trackingNumber(about) + ": " + fmt.Sprintf(format, args...)
 		r.examples = append(r.examples, example)
 		r.say("WRONG %s", example)
@@ -227,7 +233,8 @@ func (r *run) say(format string, args ...any) {
 
 // every calls tick at intervals until stop is called, which waits for it.
 func every(interval time.Duration, tick func()) (stop func()) {
-	ticker, done := time.NewTicker(interval), make(chan struct{})
+	ticker := time.NewTicker(interval)
+	done := make(chan struct{})
 	go func() {
 		for {
 			select {

@@ -34,7 +34,8 @@ type Attempt struct {
 // findLimit returns the highest rate that it finds to pass a probe and then a
 // hold, or zero if there is none. The last call of passes is that hold.
 func findLimit(first, stride float64, passes func(rate float64, hold bool) bool) float64 {
-	good, bad := 0.0, math.Inf(1)
+	good := 0.0
+	bad := math.Inf(1)
 	for rate := first; bad > good*resolution && rate >= lowestRate; {
 		if passes(rate, false) {
 			good = rate
@@ -56,9 +57,11 @@ func findLimit(first, stride float64, passes func(rate float64, hold bool) bool)
 // first trial with a wrong answer.
 func (r *run) search(plan func(float64, time.Duration) trial, hold time.Duration) (float64, *meter) {
 	last := newMeter()
-	first, stride := r.cfg.Guess, guessStride
+	first := r.cfg.Guess
+	stride := guessStride
 	if first == 0 {
-		first, stride = float64(firstRatePerNode*len(r.servers.all)), blindStride
+		first = float64(firstRatePerNode * len(r.servers.all))
+		stride = blindStride
 	}
 	rate := findLimit(first, stride, func(rate float64, isHold bool) bool {
 		if !r.allSound() {
@@ -68,7 +71,8 @@ func (r *run) search(plan func(float64, time.Duration) trial, hold time.Duration
 		if isHold {
 			duration = hold
 		}
-		last, r.rate = r.conduct(plan(rate, duration)), rate
+		last = r.conduct(plan(rate, duration))
+		r.rate = rate
 		all := newReport(Setting{}, r.pool(last))
 		r.attempts = append(r.attempts, Attempt{round(rate), duration.Seconds(), all.P99Ms, all.CostMicroseconds, all.Missed})
 		r.say("%.0f a second, p99 %.0f ms, %.0f µs each: %s", rate, all.P99Ms, all.CostMicroseconds, cmp.Or(strings.Join(all.Missed, "; "), "within the limits"))
@@ -82,7 +86,8 @@ func (r *run) search(plan func(float64, time.Duration) trial, hold time.Duration
 
 // atRateOrScore measures at the given rate, or else at the highest that holds.
 func (r *run) atRateOrScore(plan func(float64, time.Duration) trial) *meter {
-	if r.rate = r.cfg.Rate; r.rate > 0 {
+	r.rate = r.cfg.Rate
+	if r.rate > 0 {
 		return r.conduct(plan(r.rate, r.cfg.Duration))
 	}
 	_, m := r.search(plan, r.cfg.Duration)
@@ -92,7 +97,8 @@ func (r *run) atRateOrScore(plan func(float64, time.Duration) trial) *meter {
 
 // chooseRate settles on the given rate, or else a multiple of the score's.
 func (r *run) chooseRate(timesScore float64) {
-	if r.rate = r.cfg.Rate; r.rate == 0 {
+	r.rate = r.cfg.Rate
+	if r.rate == 0 {
 		rate, _ := r.search(r.shipmentTrial, holdDuration)
 		r.rate = timesScore * max(rate, lowestRate)
 	}

@@ -92,7 +92,8 @@ func (r *run) send(m *meter, req request) (int64, error) {
 }
 
 func (r *run) duplicate(m *meter, req request, other door, first int64) {
-	k, sent := kindDuplicate, time.Now()
+	k := kindDuplicate
+	sent := time.Now()
 	if req.kind == kindBurst {
 		k = kindBurst
 	}
@@ -110,7 +111,8 @@ func (r *run) duplicate(m *meter, req request, other door, first int64) {
 }
 
 func (m *meter) firstAttempt(k kind, planned time.Time, err error) {
-	outcome, latency := client.OutcomeOf(err), time.Since(planned)
+	outcome := client.OutcomeOf(err)
+	latency := time.Since(planned)
 	m.tally(k, func(t *tally) {
 		t.Sent++
 		switch outcome {

@@ -52,7 +52,8 @@ func TestStartOutcomes(t *testing.T) {
 		{"an unknown outcome is pursued through refusals", []int{504, 503}, 42, [2]int64{0, 1}, 0},
 		{"a conflict is wrong", []int{409}, 0, [2]int64{1, 0}, 1},
 	} {
-		r, m := scriptedRun(t, c.statuses...), newMeter()
+		r := scriptedRun(t, c.statuses...)
+		m := newMeter()
 		key, _ := r.send(m, r.startRequest(item{travelling, 1}, time.Now().Add(-time.Second), false))
 		r.pending.Wait()
 		figures := m.Requests[kindStart].figures()
@@ -79,7 +80,8 @@ func TestAStartInDoubtNeverEndsAsRefused(t *testing.T) {
 }
 
 func TestDuplicateMustGetTheFirstAnswer(t *testing.T) {
-	r, m := scriptedRun(t, 422, 503), newMeter()
+	r := scriptedRun(t, 422, 503)
+	m := newMeter()
 	for i, c := range []struct {
 		first      int64
 		wrongSoFar int
@@ -90,14 +92,16 @@ func TestDuplicateMustGetTheFirstAnswer(t *testing.T) {
 }
 
 func TestForeignJobIsLeftAlone(t *testing.T) {
-	r, m := scriptedRun(t), newMeter()
+	r := scriptedRun(t)
+	m := newMeter()
 	r.work(r.ctx, m, client.Job{Type: bookCarrier, BusinessID: "KP-000001"}, time.Now())
 	require.Empty(t, m.Requests)
 	require.EqualValues(t, 1, m.Counts[countForeignJobs])
 }
 
 func TestEarlyTimersAreWrong(t *testing.T) {
-	r, m := testRun(t), newMeter()
+	r := testRun(t)
+	m := newMeter()
 	r.timerFired(m, item{travelling, 1}, 0)
 	r.timerSeen(m, item{travelling, 1}, 0)
 	require.Zero(t, r.wrongCount)

@@ -79,10 +79,13 @@ func (r *run) startServers() (*servers, error) {
 	if r.cfg.Dir != "" && localcluster.NodesIn(r.cfg.Dir) > 0 {
 		return nil, fmt.Errorf("--data %s holds a cluster already: name an empty folder", r.cfg.Dir)
 	}
-	cpus, nodes := localcluster.AllowedCPUs(), r.cfg.Nodes
-	s, cfg := &servers{cores: cmp.Or(len(cpus), runtime.NumCPU())}, localcluster.Config{Nodes: nodes, Binary: r.cfg.Binary, Dir: r.cfg.Dir, Secure: r.cfg.Secure}
+	cpus := localcluster.AllowedCPUs()
+	nodes := r.cfg.Nodes
+	s := &servers{cores: cmp.Or(len(cpus), runtime.NumCPU())}
+	cfg := localcluster.Config{Nodes: nodes, Binary: r.cfg.Binary, Dir: r.cfg.Dir, Secure: r.cfg.Secure}
 	if !r.cfg.Unpinned && 0 < nodes && nodes < len(cpus) {
-		s.cores, cfg.CPUs = nodes, cpus[:nodes]
+		s.cores = nodes
+		cfg.CPUs = cpus[:nodes]
 		if err := localcluster.PinSelf(cpus[nodes:]); err != nil {
 			return nil, err
 		}
@@ -91,10 +94,13 @@ func (r *run) startServers() (*servers, error) {
 		r.say("starting %d nodes, which share %d cores with the generator", nodes, s.cores)
 	}
 	var err error
-	if s.own, err = localcluster.Start(cfg); err != nil {
+	s.own, err = localcluster.Start(cfg)
+	if err != nil {
 		return nil, err
 	}
-	s.http, s.grpc, s.all = s.own.HTTPAddresses(), s.own.GRPCAddresses(), s.own.HTTPAddresses()
+	s.http = s.own.HTTPAddresses()
+	s.grpc = s.own.GRPCAddresses()
+	s.all = s.own.HTTPAddresses()
 	s.login = s.own.Login
 	return s, r.guard(s)
 }

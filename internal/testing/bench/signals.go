@@ -89,17 +89,20 @@ func (r *run) signals() *meter { return r.atRateOrScore(r.signalTrial) }
 
 // signalTrial loads fresh subscribers for each signal that it will send.
 func (r *run) signalTrial(rate float64, duration time.Duration) trial {
-	s, each := r.newSchedule(rate, duration), r.cfg.Subscribers
+	s := r.newSchedule(rate, duration)
+	each := r.cfg.Subscribers
 	signals := r.newCohort(narrow, s.count())
 	subscribers := r.newCohort(listening, len(signals.keys)*each)
 	r.load("subscribers", subscribers, whole)
 
 	owed := subscribers.part(0, 1)
-	sent, acknowledged := make([]time.Time, len(signals.keys)), make([]time.Time, len(signals.keys))
+	sent := make([]time.Time, len(signals.keys))
+	acknowledged := make([]time.Time, len(signals.keys))
 	drive := func(m *meter) {
 		r.offer(m, s, kindBroadcast, signals, func(i int, planned time.Time) (int64, error) {
 			key, err := r.sendSignal(m, signals.item(i), planned)
-			sent[i], acknowledged[i] = planned, time.Now()
+			sent[i] = planned
+			acknowledged[i] = time.Now()
 			if err == nil && i%signalWatchGap == 0 {
 				_, _ = r.awaitSignal(key) // The audit judges it.
 				m.trend(signalSeen, planned, time.Since(planned))
@@ -123,7 +126,8 @@ func (r *run) signalTrial(rate float64, duration time.Duration) trial {
 			}
 		})
 		r.each("reading signals", len(signals.keys), func(i int) {
-			if it, key := signals.item(i), signals.keys[i]; key > 0 && r.checkSignal(m, it, key, r.audience(it)) {
+			it := signals.item(i)
+			if key := signals.keys[i]; key > 0 && r.checkSignal(m, it, key, r.audience(it)) {
 				m.completed(acknowledged[i])
 			}
 		})

@@ -42,7 +42,8 @@ func (r *run) stormTrial() trial {
 	r.chill()
 
 	t := r.shipmentTrial(r.rate, r.cfg.Duration)
-	t.start, t.burstTypes = start, []string{release}
+	t.start = start
+	t.burstTypes = []string{release}
 	t.drive = append(t.drive, func(m *meter) { r.watchStorm(m, c) })
 	t.audits = append(t.audits, func(m *meter) {
 		m.add(countStormTimers, len(c.keys))

@@ -29,7 +29,8 @@ func (r *run) newSchedule(rate float64, duration time.Duration) schedule {
 // arrivals yields each one's index and its offset from the start, the same every time.
 func (s schedule) arrivals() iter.Seq2[int, time.Duration] {
 	return func(yield func(int, time.Duration) bool) {
-		source, seconds := rand.New(rand.NewPCG(s.seed, s.stream)), 0.0
+		source := rand.New(rand.NewPCG(s.seed, s.stream))
+		seconds := 0.0
 		for i := 0; ; i++ {
 			seconds += source.ExpFloat64() / s.rate
 			if seconds >= s.duration.Seconds() || !yield(i, time.Duration(seconds*float64(time.Second))) {
@@ -110,7 +111,9 @@ func (r *run) conduct(t trial) *meter {
 		if t.start.IsZero() && r.meeting != nil {
 			t.start = r.together(notice)
 		}
-		if m.Start, m.Duration = t.start, t.duration; !t.start.IsZero() {
+		m.Start = t.start
+		m.Duration = t.duration
+		if !t.start.IsZero() {
 			r.awaitStart(t.start)
 		}
 		before := r.gauges()

@@ -59,7 +59,9 @@ func (r *run) gauge(node int) gauge {
 	g := gauge{packets: metrics["millrace_frames_sent_total"], peers: metrics["millrace_peers"]}
 	if own := r.servers.own; own != nil {
 		usage := own.Nodes[node].Usage()
-		g.cpu, g.rss, g.peakRSS = usage.CPU, usage.RSS, usage.PeakRSS
+		g.cpu = usage.CPU
+		g.rss = usage.RSS
+		g.peakRSS = usage.PeakRSS
 		return g
 	}
 	g.cpu = time.Duration(metrics["process_cpu_seconds_total"] * float64(time.Second))
@@ -84,7 +86,8 @@ func sumMetrics(page string) map[string]float64 {
 // measureLoad records what the nodes and the generator use from now, when the
 // nodes read as before, until offering ends.
 func (r *run) measureLoad(m *meter, before []gauge) {
-	began, generatorBefore := time.Now(), generatorCPU()
+	began := time.Now()
+	generatorBefore := generatorCPU()
 	peaks := make([]int64, len(r.servers.all))
 	look := func() []gauge {
 		all := r.gauges()

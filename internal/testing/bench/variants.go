@@ -34,7 +34,8 @@ func (r *run) large() *meter {
 
 // withBulk takes a start's variables.
 func (w *workload) withBulk(it item, doc []byte) []byte {
-	source, doc := it.random(w.contentSalt, stepBulk), slices.Grow(doc, extraVariables*(extraBytes+16))
+	source := it.random(w.contentSalt, stepBulk)
+	doc = slices.Grow(doc, extraVariables*(extraBytes+16))
 	value := make([]byte, 0, extraBytes+2)
 	for n := range extraVariables {
 		value = append(appendNoise(append(value[:0], '"'), source, extraBytes, noiseAlphabet), '"')

@@ -41,7 +41,8 @@ func (r *run) keepAsking(m *meter, k kind, doors []*restDoor, question func(*res
 	for planned := m.Start; planned.Sub(m.Start) < m.Duration && r.sleepUntil(planned); planned = planned.Add(questionGap) {
 		unanswered.Go(func() {
 			err := question(doors[rand.N(len(doors))])
-			if m.firstAttempt(k, planned, err); err == nil {
+			m.firstAttempt(k, planned, err)
+			if err == nil {
 				m.answered(k, planned)
 			} else if !transient(err) {
 				r.wrong(item{role: waiting}, "%s failed: %v", k, err)

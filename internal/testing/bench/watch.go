@@ -15,7 +15,8 @@ const (
 )
 
 func (r *run) mayWatch() bool {
-	now, next := time.Now(), r.nextWatch.Load()
+	now := time.Now()
+	next := r.nextWatch.Load()
 	return now.UnixNano() >= next && r.nextWatch.CompareAndSwap(next, now.Add(watchGap).UnixNano())
 }
 
@@ -41,16 +42,19 @@ func (r *run) watchTimers(m *meter, it item, key int64) (events []client.Event, 
 	for expected := time.Now(); time.Since(expected) < patience; {
 		seen := len(events)
 		var err error
-		if events, err = r.readJournal(key, events); err != nil {
+		events, err = r.readJournal(key, events)
+		if err != nil {
 			return nil, false
 		}
 		for _, e := range events[seen:] {
 			switch e.Type {
 			case timerScheduled:
-				due, expected = e.DueAt, e.DueAt
+				due = e.DueAt
+				expected = e.DueAt
 			case timerFired:
 				r.timerSeen(m, it, time.Since(due))
-				if due = (time.Time{}); it.role == stored {
+				due = (time.Time{})
+				if it.role == stored {
 					return events, true
 				}
 			case instanceCompleted:
@@ -84,7 +88,8 @@ func (r *run) timerSeen(m *meter, it item, late time.Duration) {
 // watchView times how long the view takes to show the end of a journal. It does
 // not ask the view to wait for that version, which might hurry it.
 func (r *run) watchView(m *meter, it item, key int64, events []client.Event) {
-	first, last := events[0], events[len(events)-1]
+	first := events[0]
+	last := events[len(events)-1]
 	for {
 		view, err := r.readView(key, 0)
 		lag := time.Since(last.Time)

@@ -79,7 +79,8 @@ func (r *run) employ(polling context.Context, w *worker) {
 func awaitEase(ctx context.Context) {
 	for ctx.Err() == nil {
 		queued := time.Now()
-		if runtime.Gosched(); time.Since(queued) < strainDelay {
+		runtime.Gosched()
+		if time.Since(queued) < strainDelay {
 			return
 		}
 		time.Sleep(rand.N(strainPause))
@@ -87,7 +88,10 @@ func awaitEase(ctx context.Context) {
 }
 
 func (r *run) poll(polling context.Context, w *worker) {
-	m, d, jobType, room := w.meter, w.door, w.jobType, w.room
+	m := w.meter
+	d := w.door
+	jobType := w.jobType
+	room := w.room
 	activation := client.ActivateJobsRequest{Type: jobType, Worker: "bench-" + r.run, Timeout: lease, MaxJobs: jobsPerPoll, RequestTimeout: pollWait}
 	for pause := firstPause; room.Acquire(polling, jobsPerPoll) == nil; {
 		if w.yields {
@@ -202,7 +206,8 @@ func (w *watchList) offer(it item, key int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.items) < muchWatched {
-		w.items, w.keys = append(w.items, it), append(w.keys, key)
+		w.items = append(w.items, it)
+		w.keys = append(w.keys, key)
 	}
 }
 

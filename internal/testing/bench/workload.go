@@ -173,7 +173,8 @@ func (w *workload) signalFor(subscriber item) item {
 	if subscriber.role == stranded {
 		return item{closure, 0}
 	}
-	position, generator := subscriber.number/w.generators, subscriber.number%w.generators
+	position := subscriber.number / w.generators
+	generator := subscriber.number % w.generators
 	return item{narrow, position/w.subscribers*w.generators + generator}
 }
 

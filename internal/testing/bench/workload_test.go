@@ -28,7 +28,8 @@ func TestVariablesAreAsLargeAndAsRandomAsTheWorkloadSays(t *testing.T) {
 }
 
 func TestPortsFollowZipf(t *testing.T) {
-	w, counts := testWorkload(), map[string]float64{}
+	w := testWorkload()
+	counts := map[string]float64{}
 	for number := range 200_000 {
 		counts[w.port(item{travelling, number})]++
 	}
@@ -38,7 +39,8 @@ func TestPortsFollowZipf(t *testing.T) {
 }
 
 func TestGeneratorsOfOneRunAgreeAndRunsDiffer(t *testing.T) {
-	cfg, it := Config{Seed: 1, Generators: 2, StartAt: time.Unix(1000, 0)}, item{travelling, 5}
+	cfg := Config{Seed: 1, Generators: 2, StartAt: time.Unix(1000, 0)}
+	it := item{travelling, 5}
 	first := newWorkload(cfg)
 	cfg.Generator = 1
 	second := newWorkload(cfg)

@@ -45,7 +45,8 @@ type Account struct {
 }
 
 func settle(ctx context.Context, c *client.Client, shipments []shipment) (Account, error) {
-	journals, deadline := make([][]client.Event, len(shipments)), time.Now().Add(settleLimit)
+	journals := make([][]client.Event, len(shipments))
+	deadline := time.Now().Add(settleLimit)
 	readers, readCtx := errgroup.WithContext(ctx)
 	readers.SetLimit(readersAtOnce)
 	for i, s := range shipments {
@@ -89,7 +90,8 @@ func countInstances(ctx context.Context, c *client.Client) (count int, err error
 			if len(keys) == 0 {
 				break
 			}
-			count, after = count+len(keys), keys[len(keys)-1]
+			count = count + len(keys)
+			after = keys[len(keys)-1]
 		}
 	}
 	return count, err
@@ -130,13 +132,15 @@ func (a *Account) enter(s shipment, journal []client.Event) error {
 			a.TimerLateMaxMs = max(a.TimerLateMaxMs, e.Time.Sub(due).Milliseconds())
 		}
 		if slices.Contains(stepTypes, e.Type) {
-			steps, types = append(steps, e), append(types, e.Type)
+			steps = append(steps, e)
+			types = append(types, e.Type)
 		}
 	}
 	switch path := strings.Join(types, " "); path {
 	case untilCustoms + detour + fromCustoms:
 		a.Rerouted++
-		a.example, a.exampleName = steps, s.trackingNumber
+		a.example = steps
+		a.exampleName = s.trackingNumber
 	case untilCustoms + fromCustoms:
 	default:
 		return fmt.Errorf("its journal reads %s", path)

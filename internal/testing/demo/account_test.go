@@ -36,7 +36,8 @@ func TestAccountOfARightRun(t *testing.T) {
 }
 
 func TestAccountNamesEachProblem(t *testing.T) {
-	gap, early := journalOf(booked+cleared), journalOf(booked+cleared)
+	gap := journalOf(booked + cleared)
+	early := journalOf(booked + cleared)
 	gap[2].Version++
 	early[4].DueAt = early[5].Time.Add(time.Millisecond)
 	for name, a := range map[string]Account{

@@ -135,7 +135,8 @@ func (d *demo) watch(ctx context.Context, length time.Duration) error {
 		if !nap.For(ctx, time.Second) {
 			return context.Cause(ctx)
 		}
-		k, running := d.kestrel, ""
+		k := d.kestrel
+		running := ""
 		for _, n := range d.cluster.Nodes {
 			if n.PID() == 0 {
 				running += "✗"

@@ -109,7 +109,8 @@ func (k *kestrel) open() {
 }
 
 func (k *kestrel) ship(number int) {
-	trackingNumber, port := fmt.Sprintf("KP-%06d", number), ports[number%len(ports)]
+	trackingNumber := fmt.Sprintf("KP-%06d", number)
+	port := ports[number%len(ports)]
 	if port == closedPort && k.portClosed.Load() {
 		port = sparePort
 	}
@@ -161,7 +162,8 @@ func (k *kestrel) closePort() error {
 func (k *kestrel) takeSlowest() (slowest time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	slowest, k.slowest = k.slowest, 0
+	slowest = k.slowest
+	k.slowest = 0
 	return slowest
 }
 

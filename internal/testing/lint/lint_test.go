@@ -6,6 +6,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"io/fs"
 	"os"
 	"path"
@@ -120,24 +121,35 @@ func (f *file) checkUse(imported, name string) {
 	}
 }
 
-func TestTheSourcesKeepTheRules(t *testing.T) {
-	root, seen := os.DirFS("../../.."), map[string]bool{}
+// eachSource visits every Go file of the module.
+func eachSource(t *testing.T, visit func(name string, source []byte)) {
+	root := os.DirFS("../../..")
 	require.NoError(t, fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
 		case entry.IsDir() && name != "." && (entry.Name()[0] == '.' || entry.Name() == "testdata" || entry.Name() == "node_modules"):
 			return fs.SkipDir
-		case !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go"):
+		case !strings.HasSuffix(name, ".go"):
 			return nil
 		}
 		source, err := fs.ReadFile(root, name)
+		visit(name, source)
+		return err
+	}))
+}
+
+func TestTheSourcesKeepTheRules(t *testing.T) {
+	seen := map[string]bool{}
+	eachSource(t, func(name string, source []byte) {
+		if strings.HasSuffix(name, "_test.go") {
+			return
+		}
 		for _, broken := range check(t, name, source) {
 			t.Errorf("%s: %s", name, broken)
 		}
 		seen[path.Dir(name)] = true
-		return err
-	}))
+	})
 	for _, pkg := range replayed {
 		require.True(t, seen["internal/"+pkg], "there are rules for %s, but no such package", pkg)
 	}
@@ -156,5 +168,63 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 		{"engine", `func f() { go f() }`, "starts a goroutine"},
 	} {
 		require.Equal(t, []string{c.want}, check(t, "internal/"+c.pkg+"/a.go", []byte("package a; "+c.source)))
+	}
+}
+
+// hiddenEffects finds the statements that do more than a reader expects of one line: an effect
+// in the header of an if or a switch, and assignments that have nothing to do with each other.
+func hiddenEffects(t *testing.T, name string, source []byte) (found []string) {
+	files := token.NewFileSet()
+	syntax, err := parser.ParseFile(files, name, source, parser.SkipObjectResolution|parser.ParseComments)
+	require.NoError(t, err)
+	if ast.IsGenerated(syntax) {
+		return nil
+	}
+	report := func(s ast.Stmt, problem string) {
+		found = append(found, fmt.Sprintf("line %d %s", files.Position(s.Pos()).Line, problem))
+	}
+	checkHeader := func(init ast.Stmt) {
+		if assignment, ok := init.(*ast.AssignStmt); init != nil && (!ok || assignment.Tok != token.DEFINE) {
+			report(init, "has an effect in a header")
+		}
+	}
+	loopClauses := map[ast.Stmt]bool{}
+	ast.Inspect(syntax, func(node ast.Node) bool {
+		switch s := node.(type) {
+		case *ast.IfStmt:
+			checkHeader(s.Init)
+		case *ast.SwitchStmt:
+			checkHeader(s.Init)
+		case *ast.ForStmt:
+			loopClauses[s.Init] = true
+			loopClauses[s.Post] = true
+		case *ast.AssignStmt:
+			if len(s.Rhs) > 1 && !loopClauses[s] && !isExchange(s) {
+				report(s, "makes several assignments")
+			}
+		}
+		return true
+	})
+	return found
+}
+
+// isExchange reports whether an assignment moves one of the values that it replaces, as a swap does.
+func isExchange(s *ast.AssignStmt) bool {
+	return slices.ContainsFunc(s.Rhs, func(value ast.Expr) bool {
+		return slices.ContainsFunc(s.Lhs, func(target ast.Expr) bool { return types.ExprString(value) == types.ExprString(target) })
+	})
+}
+
+func TestEachLineHasOneEffect(t *testing.T) {
+	eachSource(t, func(name string, source []byte) {
+		for _, found := range hiddenEffects(t, name, source) {
+			t.Errorf("%s: %s", name, found)
+		}
+	})
+	for body, want := range map[string]int{
+		"if n++; n > 1 {}": 1, "switch err = f(); {}": 1, "if f(); ok {}": 1, "a, b = 1, 2": 1, "a, b := 1, 2": 1,
+		"if err := f(); err != nil {}": 0, "a, b = b, a": 0, "a, b := f()": 0, "for i, j := 0, 1; ; i, j = i+1, j+1 {}": 0,
+	} {
+		require.Len(t, hiddenEffects(t, "a.go", []byte("package a; func g() { "+body+" }")), want, body)
 	}
 }

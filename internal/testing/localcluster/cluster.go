@@ -84,7 +84,8 @@ func Start(cfg Config) (*Cluster, error) {
 
 func (c *Cluster) layOut(cfg Config) (err error) {
 	if cfg.Binary == "" {
-		if cfg.Binary, err = os.Executable(); err != nil {
+		cfg.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
@@ -122,7 +123,8 @@ func (c *Cluster) layOut(cfg Config) (err error) {
 	for _, n := range c.Nodes {
 		n.membership = []string{"--join", strings.Join(join, ","), "--expect", strconv.Itoa(cfg.Nodes)}
 	}
-	c.Nodes, c.spares = c.Nodes[:cfg.Nodes:cfg.Nodes], c.Nodes[cfg.Nodes:]
+	c.spares = c.Nodes[cfg.Nodes:]
+	c.Nodes = c.Nodes[:cfg.Nodes:cfg.Nodes]
 	return nil
 }
 
@@ -134,9 +136,11 @@ func (c *Cluster) Grow(count int) (added []*Node, err error) {
 	if count > len(c.spares) {
 		return nil, ErrNoSpares
 	}
-	added, c.spares = c.spares[:count], c.spares[count:]
+	added = c.spares[:count]
+	c.spares = c.spares[count:]
 	for _, n := range added {
-		c.Nodes, err = append(c.Nodes, n), errors.Join(err, n.Start())
+		c.Nodes = append(c.Nodes, n)
+		err = errors.Join(err, n.Start())
 	}
 	return added, err
 }
@@ -145,12 +149,14 @@ func (c *Cluster) Grow(count int) (added []*Node, err error) {
 // one that a reboot empties.
 func (c *Cluster) makeFolders(cfg Config) (marks string, err error) {
 	if cfg.Dir == "" {
-		if cfg.Dir, err = os.MkdirTemp("", "millrace-"); err != nil {
+		cfg.Dir, err = os.MkdirTemp("", "millrace-")
+		if err != nil {
 			return "", err
 		}
 		c.scratch = append(c.scratch, cfg.Dir)
 	}
-	if c.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+	c.Dir, err = filepath.Abs(cfg.Dir)
+	if err != nil {
 		return "", err
 	}
 	sum := sha256.Sum256([]byte(c.Dir))

@@ -48,7 +48,8 @@ func ask(t *testing.T, n *Node) (r report) {
 }
 
 func TestClustersDoNotShareAddresses(t *testing.T) {
-	a, b := start(t, Config{Nodes: 2}), start(t, Config{Nodes: 2})
+	a := start(t, Config{Nodes: 2})
+	b := start(t, Config{Nodes: 2})
 	for _, n := range slices.Concat(a.Nodes, b.Nodes) {
 		require.Equal(t, n.DataDir, flagValue(ask(t, n).Args, "--data"))
 	}
@@ -96,7 +97,8 @@ func TestWaitReadyQuotesTheLogOfADeadNode(t *testing.T) {
 }
 
 func TestCloseRemovesOnlyWhatIsTemporary(t *testing.T) {
-	temporary, kept := start(t, Config{Nodes: 1}), start(t, Config{Nodes: 2, Dir: t.TempDir()})
+	temporary := start(t, Config{Nodes: 1})
+	kept := start(t, Config{Nodes: 2, Dir: t.TempDir()})
 	require.NoError(t, temporary.Close())
 	require.NoError(t, kept.Close())
 	require.NoDirExists(t, temporary.Dir)

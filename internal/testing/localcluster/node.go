@@ -99,11 +99,13 @@ func (n *Node) Start() error {
 		"--listen", n.HTTP, "--grpc-listen", n.GRPC, "--peer-listen", n.Peer, "--advertise", n.Advertise,
 	}, n.membership, n.Flags)...)
 	cmd.Env = append(os.Environ(), n.Env...)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout = log
+	cmd.Stderr = log
 	if err := spawn(cmd, n.cpus, func() { n.recordExit(cmd.ProcessState) }); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
-	n.process, n.exited = cmd.Process, make(chan struct{})
+	n.process = cmd.Process
+	n.exited = make(chan struct{})
 	return nil
 }
 
@@ -111,7 +113,8 @@ func (n *Node) recordExit(state *os.ProcessState) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.spent.CPU += state.UserTime() + state.SystemTime()
-	n.process, n.lastExit = nil, state.String()
+	n.process = nil
+	n.lastExit = state.String()
 	close(n.exited)
 }
 

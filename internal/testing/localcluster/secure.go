@@ -21,11 +21,13 @@ func (c *Cluster) TokensFile() string { return filepath.Join(c.Dir, "tokens") }
 
 // makeCredentials sets up an authority and an admin's token.
 func (c *Cluster) makeCredentials() (err error) {
-	if c.authority, err = certs.OpenAuthority(c.CertsDir()); err != nil {
+	c.authority, err = certs.OpenAuthority(c.CertsDir())
+	if err != nil {
 		return err
 	}
 	c.Admin = login.Flags{CA: filepath.Join(c.CertsDir(), certs.AuthorityFile)}
-	if c.Admin.Token, err = auth.AddToken(c.TokensFile(), "local", api.RoleAdmin, time.Time{}); err != nil {
+	c.Admin.Token, err = auth.AddToken(c.TokensFile(), "local", api.RoleAdmin, time.Time{})
+	if err != nil {
 		return err
 	}
 	c.Login, err = c.Admin.Login()

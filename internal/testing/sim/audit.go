@@ -21,7 +21,8 @@ const (
 // begun. Then it records what the cluster holds.
 func (w *world) close() {
 	w.closing = true
-	if w.awaitReady(); w.reshapes {
+	w.awaitReady()
+	if w.reshapes {
 		w.settle(settleLimit)
 		w.cancelDrains()
 	}
@@ -44,7 +45,8 @@ func (w *world) close() {
 }
 
 func (w *world) awaitReady() {
-	since, deadline := w.moment(), w.now+recoveryLimit
+	since := w.moment()
+	deadline := w.now + recoveryLimit
 	for _, n := range w.nodes {
 		if !w.eventually(deadline-w.now, n.ready) {
 			health, _ := n.health()
@@ -63,7 +65,9 @@ func (w *world) list() map[record.Key][]int {
 			_, response := w.ask(&api.Request{Op: &api.Request_ListInstances{ListInstances: &api.ListInstances{Shard: uint64(s.ID), After: after}}})
 			more = false
 			for _, key := range response.GetKeys().GetKeys() {
-				listed[record.Key(key)], after, more = append(listed[record.Key(key)], s.ID), key, true
+				listed[record.Key(key)] = append(listed[record.Key(key)], s.ID)
+				after = key
+				more = true
 			}
 		}
 	}
@@ -72,7 +76,8 @@ func (w *world) list() map[record.Key][]int {
 
 func (w *world) audit() {
 	w.history.Audit.Began = w.moment()
-	listed, subjects := w.list(), map[record.Key]record.Op{}
+	listed := w.list()
+	subjects := map[record.Key]record.Op{}
 	for _, c := range w.history.Calls {
 		if c.OK() && c.Key != 0 {
 			subjects[c.Key] = c.Op
@@ -154,7 +159,8 @@ func (w *world) compareReplicas(g group) {
 		prints = nil
 		for _, n := range g.nodes {
 			f, ok := n.fingerprint(g.id)
-			if prints = append(prints, f); !ok || f.applied != prints[0].applied {
+			prints = append(prints, f)
+			if !ok || f.applied != prints[0].applied {
 				return false
 			}
 		}

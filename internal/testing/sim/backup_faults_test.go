@@ -57,7 +57,8 @@ func TestABackupThatCannotEndFailsAndHindersNoOther(t *testing.T) {
 
 func TestADamagedPartIsNeverServed(t *testing.T) {
 	t.Parallel()
-	p, name := reliablePlan(1, 3), ""
+	p := reliablePlan(1, 3)
+	name := ""
 	mustHold(t, p, func(w *world) {
 		w.startWaiters()
 		name = w.awaitBackup(w.beginBackup()).Name

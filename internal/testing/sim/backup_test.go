@@ -46,13 +46,15 @@ func TestABackupUnderLoadRestoresEveryShipmentOnce(t *testing.T) {
 	for _, seed := range seeds(*backupSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h, p := &harbour{witnessed: map[uint64][]record.Event{}}, reliablePlan(seed, []int{6, 3, 7, 6}[seed%4])
+			h := &harbour{witnessed: map[uint64][]record.Event{}}
+			p := reliablePlan(seed, []int{6, 3, 7, 6}[seed%4])
 			p.linkLatency = 10 * time.Millisecond
 			require.Empty(t, simulate(t, p, logs(), h.workAndBackUp).failures)
 			t.Logf("%d shipments, %d failed backups", len(h.cargoes), h.failures)
 
 			again := reliablePlan(^seed, []int{3, 1, 6, 4, 3}[seed%5])
-			again.archive, again.restore = p.archive, backupDir+"/"+h.taken.Name
+			again.archive = p.archive
+			again.restore = backupDir + "/" + h.taken.Name
 			b, err := backup.Open(again.archive, again.restore)
 			require.NoError(t, err)
 			require.NoError(t, b.Verify())
@@ -111,7 +113,8 @@ func (h *harbour) workAndBackUp(w *world) {
 // hear of a backup along with other traffic. It also makes the writing take long enough to meet faults and moves.
 func (w *world) drawOutBackup() {
 	_, response := w.ask(&api.Request{Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}})
-	late, lateFor := oneOf(w.rand, response.GetCluster().GetShards()...).Replicas, w.between(0, 1500*time.Millisecond)
+	late := oneOf(w.rand, response.GetCluster().GetShards()...).Replicas
+	lateFor := w.between(0, 1500*time.Millisecond)
 	for _, listed := range response.GetCluster().GetNodes() {
 		p := w.byAddress[listed.PeerAddress].process
 		if slices.Contains(late, listed.Id) {
@@ -136,7 +139,8 @@ func (p *process) archiveLoop() *serial {
 // stall holds up a loop that is idle.
 func (l *serial) stall(d time.Duration) {
 	if !l.scheduled {
-		l.scheduled, l.queue = true, append(l.queue, func() {})
+		l.scheduled = true
+		l.queue = append(l.queue, func() {})
 		l.after(d, l.stepFunc)
 	}
 }
@@ -190,7 +194,8 @@ func (h *harbour) send(w *world, c *cargo) {
 		if *step.key == 0 {
 			_, response := w.ask(step.req)
 			w.must(response.Code == api.Code_OK, "%v got %v", step.req, response)
-			if h.youngest = max(h.youngest, ageOf(response.Key)); !h.backingUp {
+			h.youngest = max(h.youngest, ageOf(response.Key))
+			if !h.backingUp {
 				*step.key = response.Key
 			}
 			w.sleep(w.between(0, 300*time.Millisecond))
@@ -221,7 +226,9 @@ func (h *harbour) finish(w *world) {
 		oneOf(w.rand, upsets...)(w)
 	}
 	w.awaitReady()
-	old, workers, finished := h.youngest, crew{scheduler: &w.scheduler}, false
+	old := h.youngest
+	workers := crew{scheduler: &w.scheduler}
+	finished := false
 	h.backingUp = false
 	h.employ(w, &workers, func() bool { return finished })
 	newcomer := &cargo{name: "newcomer"}

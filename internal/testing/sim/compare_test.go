@@ -81,7 +81,8 @@ func TestAReplicaWithARowThatNobodyReadsIsOutvoted(t *testing.T) {
 	for place, role := range []string{"leader", "follower"} {
 		eachSeed(t, role, func(t *testing.T, seed uint64) {
 			p := plantingPlan(seed)
-			p.length, p.sizes.CompareEvery = 30*time.Second, 8*time.Second // It has the lead back before the first.
+			p.length = 30 * time.Second
+			p.sizes.CompareEvery = 8 * time.Second // It has the lead back before the first.
 			mustHold(t, p, func(w *world) {
 				starts := w.startWaiters()
 				w.sleep(2 * w.sizes.CheckpointEvery)
@@ -100,7 +101,9 @@ func TestAFollowerDoesNotExtendARowThatDiffersFromItsLeaders(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "journal", func(t *testing.T, seed uint64) {
 		p := plantingPlan(seed)
-		p.sizes.WriteSetEvery, p.sizes.CompareEvery, p.sizes.AuditOneIn = 100*time.Millisecond, 0, 0
+		p.sizes.WriteSetEvery = 100 * time.Millisecond
+		p.sizes.CompareEvery = 0
+		p.sizes.AuditOneIn = 0
 		mustHold(t, p, func(w *world) {
 			start := w.insist(w.waiter())
 			w.sleep(2 * w.sizes.CheckpointEvery)
@@ -124,7 +127,9 @@ func TestFollowersThatAuditAPatchOutvoteALeaderWithAWrongRow(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "journal", func(t *testing.T, seed uint64) {
 		p := plantingPlan(seed)
-		p.sizes.WriteSetEvery, p.sizes.CompareEvery, p.sizes.AuditOneIn = 100*time.Millisecond, 0, 1
+		p.sizes.WriteSetEvery = 100 * time.Millisecond
+		p.sizes.CompareEvery = 0
+		p.sizes.AuditOneIn = 1
 		mustHold(t, p, func(w *world) {
 			start := w.insist(w.waiter())
 			w.sleep(2 * w.sizes.CheckpointEvery)

@@ -82,7 +82,8 @@ func (q *quotes) judge(instances []*record.Instance) (c complaints) {
 			continue
 		}
 		seen++
-		results, last := eventsOf(in, "DECISION_EVALUATED"), in.Events[len(in.Events)-1].Type
+		results := eventsOf(in, "DECISION_EVALUATED")
+		last := in.Events[len(in.Events)-1].Type
 		c.unless(len(results) == 3 && last == record.InstanceCompleted, "quote %d has %d results, and ends with %s", in.Key, len(results), last)
 		for _, e := range results {
 			var edition int

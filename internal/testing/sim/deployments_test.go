@@ -78,7 +78,8 @@ func TestAForgetfulNodeDoesNotBelieveStalePeers(t *testing.T) {
 					p.joinList = p.size
 					mustHold(t, p, func(w *world) {
 						o := w.newOutpost()
-						x, restartStale := o.cell[0], w.stopAll(record.Kill, w.others(slices.Concat(o.keepers, o.cell[:reached])...)...)
+						x := o.cell[0]
+						restartStale := w.stopAll(record.Kill, w.others(slices.Concat(o.keepers, o.cell[:reached])...)...)
 						deploy := w.revise(o.keepers[0], 2)
 						named := slices.Contains(deploy.Unreached, int(w.catalog().MemberAt(x.address).Id))
 						w.must(!named || reached == 1, "%s is named, though it and another of its cell were reached", x)

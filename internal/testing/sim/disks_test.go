@@ -25,7 +25,9 @@ func (s amnesia) String() string { return fmt.Sprint(s.stop, "-", s.disk, "-trus
 
 // befall returns the forgotten writes, with B and C up and A down.
 func (s amnesia) befall(w *world) (starts []*record.Call, restartA func()) {
-	a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+	a := w.nodes[0]
+	b := w.nodes[1]
+	c := w.nodes[2]
 	w.startWaiters()
 	var older *inode
 	if s.disk == record.Rollback {
@@ -36,7 +38,8 @@ func (s amnesia) befall(w *world) (starts []*record.Call, restartA func()) {
 	w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised}))
 
 	restartA = w.stop(s.stop, a)
-	restartB, endLoss := w.stop(s.stop, b), w.logFault(s.disk, "", []*node{b}, nil)
+	restartB := w.stop(s.stop, b)
+	endLoss := w.logFault(s.disk, "", []*node{b}, nil)
 	b.disk.replace(dataDir, older)
 	endLoss()
 	restartB()
@@ -173,11 +176,14 @@ func TestALostLogIsNotTrustedForItsStore(t *testing.T) {
 		p := plainPlan(seed, 3)
 		p.trustDisks = true
 		mustHold(t, p, func(w *world) {
-			a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+			a := w.nodes[0]
+			b := w.nodes[1]
+			c := w.nodes[2]
 			w.sleep(2 * p.sizes.CheckpointEvery)
 			restartC := w.stop(record.Kill, c)
 			starts := w.startWaiters()
-			restartA, restartB := w.stop(record.Kill, a), w.stop(record.Reboot, b)
+			restartA := w.stop(record.Kill, a)
+			restartB := w.stop(record.Reboot, b)
 			b.disk.find(b.disk.nodeDir()).replace("log", nil)
 			restartB()
 			restartC()
@@ -196,7 +202,8 @@ func TestATrustedDiskThatTheLeaderBeliesRecovers(t *testing.T) {
 		mustHold(t, p, func(w *world) {
 			n := w.nodes[2]
 			w.sleep(time.Second)
-			older, starts := n.backUp(), w.startWaiters()
+			older := n.backUp()
+			starts := w.startWaiters()
 			restart := w.stop(record.Reboot, n)
 			n.disk.replace(dataDir, older)
 			restart()
@@ -221,7 +228,8 @@ func TestAnUncommittedTailMayVanishWithItsDisk(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "wipe", func(t *testing.T, seed uint64) {
 		mustHold(t, plainPlan(seed, 3), func(w *world) {
-			leader, followers := w.nodes[0], w.nodes[1:]
+			leader := w.nodes[0]
+			followers := w.nodes[1:]
 			starts := w.startWaiters()
 			restarts := []func(){w.stop(record.Reboot, followers[0]), w.stop(record.Reboot, followers[1])}
 			all(w, starts, func(c *record.Call) { w.call(leader, w.waiter()) })
@@ -243,7 +251,8 @@ func TestAFullDiskRefusesStartsUntilThereIsRoom(t *testing.T) {
 	for _, size := range []int{1, 3} {
 		eachSeed(t, fmt.Sprint(size, "-nodes"), func(t *testing.T, seed uint64) {
 			p := plainPlan(seed, size)
-			p.lostReplies, p.length = 0, 15*time.Second
+			p.lostReplies = 0
+			p.length = 15 * time.Second
 			mustHold(t, p, func(w *world) {
 				fill := func(s space) {
 					for _, n := range w.nodes {
@@ -275,8 +284,11 @@ func TestASnapshotIsEnoughToCatchUpUnderLoad(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "wipe", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
-		p.sizes.CheckpointBytes, p.sizes.LogSpare, p.syncLatency = 24<<10, 16<<10, 20*time.Millisecond
-		p.length, p.storyGap = 45*time.Second, 100*time.Millisecond
+		p.sizes.CheckpointBytes = 24 << 10
+		p.sizes.LogSpare = 16 << 10
+		p.syncLatency = 20 * time.Millisecond
+		p.length = 45 * time.Second
+		p.storyGap = 100 * time.Millisecond
 		mustHold(t, p, func(w *world) {
 			w.tellStories()
 			w.meanwhile(0, w.tellStories)

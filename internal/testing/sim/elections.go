@@ -79,7 +79,8 @@ func (h electionWatch) elected(m *catalog.Map) {
 }
 
 func (h electionWatch) sealed(m *catalog.Map) {
-	w, heirs := h.world, m.Successors(h.group)
+	w := h.world
+	heirs := m.Successors(h.group)
 	if w.sealed[h.group] || heirs == nil {
 		return
 	}

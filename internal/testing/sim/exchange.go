@@ -27,11 +27,14 @@ func (w *world) exchange(to *node, req *api.Request) (record.Exchange, *api.Resp
 	w.sleep(w.between(10*time.Microsecond, w.linkLatency))
 	var response *api.Response
 	if to.process != nil {
-		e.Status, response = record.NoAnswer, to.process.submit(req)
+		e.Status = record.NoAnswer
+		response = to.process.submit(req)
 	}
 	w.sleep(w.between(10*time.Microsecond, w.linkLatency))
-	if e.Done = w.moment(); response != nil {
-		e.Status, e.Detail = cmp.Or(statusOf[response.Code], http.StatusBadRequest), response.Detail
+	e.Done = w.moment()
+	if response != nil {
+		e.Status = cmp.Or(statusOf[response.Code], http.StatusBadRequest)
+		e.Detail = response.Detail
 		encoded, _ := response.MarshalVT()
 		w.observe(encoded)
 	}

@@ -60,8 +60,10 @@ func TestALeaderThatFlapsFastStillAnswers(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "200ms", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
-		p.linkLatency, p.syncLatency = 10*time.Millisecond, 20*time.Millisecond
-		p.storyGap, p.length = 100*time.Millisecond, time.Minute
+		p.linkLatency = 10 * time.Millisecond
+		p.syncLatency = 20 * time.Millisecond
+		p.storyGap = 100 * time.Millisecond
+		p.length = time.Minute
 		mustHold(t, p, func(w *world) {
 			w.sleep(5 * time.Second)
 			w.meanwhile(0, w.tellStories)
@@ -196,7 +198,8 @@ func TestADeadRelayCostsNoAnswer(t *testing.T) {
 	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 6), func(w *world) {
 			cell := w.groups()[1].nodes
-			outsider, relays := w.others(cell...)[0], w.others(cell...)[1:]
+			outsider := w.others(cell...)[0]
+			relays := w.others(cell...)[1:]
 			w.meanwhile(0, func() { w.block(record.Partition, []*node{outsider}, cell, time.Minute) })
 			w.sleep(2 * time.Second)
 			for _, relay := range relays {
@@ -207,7 +210,8 @@ func TestADeadRelayCostsNoAnswer(t *testing.T) {
 						c := w.call(outsider, w.waiter())
 						w.must(c.OK(), "with %s killed, a start got %s", relay, c.Exchange)
 					})
-					if w.sleep(w.linkLatency); i == 100 {
+					w.sleep(w.linkLatency)
+					if i == 100 {
 						restart = w.stop(record.Kill, relay)
 					}
 				}

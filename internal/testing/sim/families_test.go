@@ -161,7 +161,8 @@ func (w *world) cancelInstance(key uint64) {
 }
 
 func (f *families) watch() {
-	near, far := f.fresh("near"), f.fresh("far")
+	near := f.fresh("near")
+	far := f.fresh("far")
 	f.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "watch", Variables: fmt.Appendf(nil, `{"item":1,"near":%q,"far":%q}`, near, far)}}})
 	for _, name := range []string{near, far} {
 		f.command(&api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: name}}})
@@ -260,7 +261,8 @@ func TestAStartAwaitsItsResultThroughAFailover(t *testing.T) {
 			})
 
 			w.command(&api.Request{Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: key}}})
-			repeat, another := start("a", time.Second), start("g", time.Second)
+			repeat := start("a", time.Second)
+			another := start("g", time.Second)
 			w.must(repeat.Code == api.Code_OK && another.Code == api.Code_NOT_FOUND, "after the deletion, a repeat got %v and a new start %v", repeat, another)
 		})
 		require.Empty(t, w.failures)

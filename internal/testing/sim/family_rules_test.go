@@ -26,7 +26,8 @@ func eventsOf(in *record.Instance, kind string) []record.Event {
 }
 
 func judgeFamilies(instances []*record.Instance, silentFrom record.Time) (c complaints) {
-	children, echoes := map[record.Key][]*record.Instance{}, map[string]int{}
+	children := map[record.Key][]*record.Instance{}
+	echoes := map[string]int{}
 	for _, in := range instances {
 		for _, e := range eventsOf(in, "CALL_RECEIVED") {
 			children[e.Key] = append(children[e.Key], in)
@@ -68,7 +69,9 @@ func (c *complaints) judgeCalls(parent *record.Instance, children []*record.Inst
 	requested := len(eventsOf(parent, "CHILD_REQUESTED"))
 	c.unless(len(children) == requested || interrupted && len(children) < requested, "%d made %d calls and has %d children", parent.Key, requested, len(children))
 
-	items, known, results := map[int]bool{}, 0, 0
+	items := map[int]bool{}
+	known := 0
+	results := 0
 	for _, child := range children {
 		var passed struct{ Item int }
 		_ = json.Unmarshal(child.Events[0].Variables, &passed) // Without an item it is complained of.
@@ -78,10 +81,13 @@ func (c *complaints) judgeCalls(parent *record.Instance, children []*record.Inst
 		about := func(kind string) int {
 			return len(without(eventsOf(parent, kind), func(e record.Event) bool { return e.Key != child.Key }))
 		}
-		started, completed, didComplete := about("CHILD_STARTED"), about("CHILD_COMPLETED"), len(eventsOf(child, record.InstanceCompleted))
+		started := about("CHILD_STARTED")
+		completed := about("CHILD_COMPLETED")
+		didComplete := len(eventsOf(child, record.InstanceCompleted))
 		c.unless(completed <= started && started <= 1 && completed <= didComplete && (completed == 1 || interrupted),
 			"%d saw %d start %d times and complete %d times, and it completed %d times", parent.Key, child.Key, started, completed, didComplete)
-		known, results = known+started, results+completed
+		known = known + started
+		results = results + completed
 	}
 	c.unless(known == len(eventsOf(parent, "CHILD_STARTED")) && results == len(eventsOf(parent, "CHILD_COMPLETED")), "%d names a child that is not its own", parent.Key)
 }
@@ -94,7 +100,8 @@ func (c *complaints) judgeThrows(household *record.Instance, chores []*record.In
 		returned += len(eventsOf(chore, record.JobCreated))
 		failed += len(eventsOf(chore, "JOB_ERROR_THROWN")) - len(eventsOf(chore, "INCIDENT_RAISED"))
 	}
-	noted, lost := len(eventsOf(household, "ESCALATION_CAUGHT")), len(eventsOf(household, "ERROR_CAUGHT"))
+	noted := len(eventsOf(household, "ESCALATION_CAUGHT"))
+	lost := len(eventsOf(household, "ERROR_CAUGHT"))
 	c.unless(returned <= noted && noted <= escalated, "%d caught %d escalations, of %d thrown and %d returned", household.Key, noted, escalated, returned)
 	// One that was neither caught nor returned was overtaken by the timer or a cancellation.
 	overtaken := len(eventsOf(household, record.TimerFired)) > 0 || len(eventsOf(household, record.InstanceTerminated)) > 0

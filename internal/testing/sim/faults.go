@@ -107,7 +107,8 @@ func (n *node) losePower() {
 
 // blackout cuts the power of all the machines in one instant.
 func (w *world) blackout() {
-	first, all := w.anyNode(), crew{scheduler: &w.scheduler}
+	first := w.anyNode()
+	all := crew{scheduler: &w.scheduler}
 	first.ambush()
 	for _, n := range w.nodes {
 		if n != first {
@@ -123,7 +124,8 @@ func (w *world) pause(n *node, d time.Duration) {
 		end := sync.OnceFunc(w.logFault(record.Pause, "", []*node{n}, nil))
 		defer end()
 		p.mourners = append(p.mourners, end)
-		p.pauses, p.everPaused = p.pauses+1, true
+		p.pauses = p.pauses + 1
+		p.everPaused = true
 		w.sleep(d)
 		p.unpause()
 	}
@@ -134,7 +136,9 @@ func (w *world) slowDisk(n *node, syncTime, d time.Duration) {
 		return
 	}
 	defer w.logFault(record.SlowDisk, "syncs take up to "+syncTime.String(), []*node{n}, nil)()
-	n.ailing, n.crawl, n.crawlsUntil = true, syncTime, w.now+d
+	n.ailing = true
+	n.crawl = syncTime
+	n.crawlsUntil = w.now + d
 	w.sleep(d)
 	n.ailing = false
 }
@@ -146,9 +150,11 @@ func (w *world) fillDisk(n *node, d time.Duration) {
 		return
 	}
 	defer w.logFault(record.SlowDisk, "full", []*node{n}, nil)()
-	n.ailing, n.space = true, space{scarce: true, filling: true, claims: w.rand.IntN(12)}
+	n.ailing = true
+	n.space = space{scarce: true, filling: true, claims: w.rand.IntN(12)}
 	w.sleep(d)
-	n.ailing, n.space = false, space{}
+	n.ailing = false
+	n.space = space{}
 }
 
 // flood sends a burst of starts through one node, sometimes while a disk is nearly
@@ -157,11 +163,16 @@ func (w *world) flood() {
 	const starts = 40
 	defer w.logFault(record.Flood, "", nil, nil)()
 	if n := w.anyNode(); !n.ailing && w.chance(0.5) {
-		n.ailing, n.space.scarce = true, true
-		defer func() { n.ailing, n.space.scarce = false, false }()
+		n.ailing = true
+		n.space.scarce = true
+		defer func() {
+			n.ailing = false
+			n.space.scarce = false
+		}()
 		w.sleep(time.Second)
 	}
-	via, senders := w.anyNode(), crew{scheduler: &w.scheduler}
+	via := w.anyNode()
+	senders := crew{scheduler: &w.scheduler}
 	for range starts {
 		senders.spawn(func() {
 			w.call(via, w.identify(record.Request{Op: record.Start, Process: mailroom, Box: w.fresh("box")}))
@@ -234,7 +245,8 @@ func (w *world) stepClock() {
 	if w.now < w.clockFreeAt {
 		return
 	}
-	n, d := w.anyNode(), w.spell()
+	n := w.anyNode()
+	d := w.spell()
 	w.clockFreeAt = w.now + d + clockRest
 	n.clockError = oneOf(w.rand, 200*time.Millisecond, 2*time.Second, time.Minute, 30*time.Hour, 400*24*time.Hour) * oneOf[time.Duration](w.rand, -1, 1)
 	defer w.logFault(record.Clock, n.clockError.String(), []*node{n}, nil)()
@@ -259,7 +271,8 @@ func (w *world) returnWith(kind record.Kind, n *node, backup *inode) {
 	if n.ailing || backup == nil || kind == record.Rollback && w.trustDisks || slices.ContainsFunc(w.fellows(n), func(other *node) bool { return other.unsound }) {
 		return
 	}
-	n.ailing, n.unsound = true, true
+	n.ailing = true
+	n.unsound = true
 	n.kill()
 	if w.chance(0.5) {
 		n.losePower()
@@ -271,7 +284,8 @@ func (w *world) returnWith(kind record.Kind, n *node, backup *inode) {
 	case record.Rollback:
 		n.disk.replace(dataDir, backup.clone())
 	default:
-		note, n.rotten = n.disk.corruptData(w.rand.Uint64()), true
+		note = n.disk.corruptData(w.rand.Uint64())
+		n.rotten = true
 	}
 	w.keepDown(kind, note, n, w.spell())
 	n.ailing = false

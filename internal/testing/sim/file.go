@@ -19,7 +19,8 @@ type file struct {
 
 func (f *file) Read(p []byte) (int, error) {
 	n, err := f.ReadAt(p, f.offset)
-	if f.offset += int64(n); n > 0 {
+	f.offset += int64(n)
+	if n > 0 {
 		err = nil
 	}
 	return n, err
@@ -44,7 +45,8 @@ func (f *file) Write(p []byte) (int, error) {
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.volume.change(writing, f.name, func() error {
 		err := f.reserve(int(offset) + len(p))
-		if n = len(p); err != nil {
+		n = len(p)
+		if err != nil {
 			n = max(0, f.inode.reserved-int(offset))
 		}
 		if n > 0 {
@@ -61,7 +63,8 @@ func (f *file) Preallocate(offset, length int64) error {
 
 func (f *file) reserve(size int) (err error) {
 	if size > f.inode.reserved {
-		if err = f.volume.claim(f.name); err == nil {
+		err = f.volume.claim(f.name)
+		if err == nil {
 			f.inode.reserved = size
 		}
 	}
@@ -70,7 +73,8 @@ func (f *file) reserve(size int) (err error) {
 
 func (f *file) Sync() error {
 	return f.volume.change(syncing, f.name, func() error {
-		if f.inode.cheated = f.volume.skipsSyncs && path.Base(path.Dir(f.name)) == "log"; !f.inode.cheated {
+		f.inode.cheated = f.volume.skipsSyncs && path.Base(path.Dir(f.name)) == "log"
+		if !f.inode.cheated {
 			f.inode.sync()
 		}
 		return nil

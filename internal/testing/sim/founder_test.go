@@ -30,7 +30,8 @@ func TestAFounderDoesNotReviveTheGroupsThatItHeldAlone(t *testing.T) {
 					w.settle(time.Minute)
 					starts := w.startWaiters()
 
-					restart, endLoss := w.stop(stop, founder), w.logFault(record.Rollback, "", []*node{founder}, nil)
+					restart := w.stop(stop, founder)
+					endLoss := w.logFault(record.Rollback, "", []*node{founder}, nil)
 					founder.disk.replace(dataDir, older)
 					endLoss()
 					heal := w.sever([]*node{founder}, w.others(founder))
@@ -149,7 +150,8 @@ func TestAnOperatorCanEndAFoundersWaitForADeadNewcomer(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "2-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 1), func(w *world) {
-			founder, starts := w.nodes[0], w.startWaiters()
+			founder := w.nodes[0]
+			starts := w.startWaiters()
 			newcomer := w.join(1)[0]
 			w.must(w.eventually(10*time.Second, func() bool { return len(founder.process.engine.Catalog().Members) > 1 }), "nobody joins")
 			revive := w.stop(record.Kill, newcomer)
@@ -174,7 +176,8 @@ func TestALoneNodeThatIsRebootedWithAFullDiskWaitsForRoom(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "1-node", func(t *testing.T, seed uint64) {
 		mustHold(t, plainPlan(seed, 1), func(w *world) {
-			n, starts := w.nodes[0], w.startWaiters()
+			n := w.nodes[0]
+			starts := w.startWaiters()
 			restart := w.stop(record.Reboot, n)
 			end := w.logFault(record.Kill, "a full disk", []*node{n}, nil)
 			restart()

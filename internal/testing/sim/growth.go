@@ -29,8 +29,10 @@ var reshapings = []fault{
 
 // drawMovingPlan is drawPlan for a cluster that changes its shape all the while.
 func drawMovingPlan(seed uint64) plan {
-	p, r := drawPlan(seed), rand.New(rand.NewPCG(seed, 2))
-	p.reshapes, p.replaceAfter = true, oneOf(r, 3*time.Second, 8*time.Second)
+	p := drawPlan(seed)
+	r := rand.New(rand.NewPCG(seed, 2))
+	p.reshapes = true
+	p.replaceAfter = oneOf(r, 3*time.Second, 8*time.Second)
 	p.deck = append(p.deck, slices.Repeat(reshapings, 1+len(p.deck)/len(reshapings)/oneOf(r, 1, 2, 4))...)
 	return p
 }
@@ -176,7 +178,8 @@ func (w *world) ambushHandOver() {
 	if !ok {
 		return
 	}
-	giver, taker := h.givers[0], oneOf(w.rand, h.takers...)
+	giver := h.givers[0]
+	taker := oneOf(w.rand, h.takers...)
 	strikers := crew{scheduler: &w.scheduler}
 	for _, n := range slices.Compact(oneOf(w.rand, []*node{giver}, []*node{taker}, []*node{giver, taker}, h.takers, h.givers)) {
 		strikers.spawn(func() {

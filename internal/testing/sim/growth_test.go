@@ -15,13 +15,16 @@ import (
 
 func movingPlan(seed uint64, size int) plan {
 	p := reliablePlan(seed, size)
-	p.reshapes, p.replaceAfter, p.length = true, 10*time.Second, 30*time.Second
+	p.reshapes = true
+	p.replaceAfter = 10 * time.Second
+	p.length = 30 * time.Second
 	return p
 }
 
 // underLoad runs a script while stories are told and instances wait on every shard.
 func (w *world) underLoad(script func()) {
-	starts, teller := w.startWaiters(), crew{scheduler: &w.scheduler}
+	starts := w.startWaiters()
+	teller := crew{scheduler: &w.scheduler}
 	teller.spawn(w.tellStories)
 	script()
 	w.eventually(time.Hour, teller.idle)
@@ -30,7 +33,8 @@ func (w *world) underLoad(script func()) {
 
 // mustBeBalanced demands that these nodes hold all the groups, and lead about the same share.
 func (w *world) mustBeBalanced(nodes []*node) {
-	m, led := w.catalog(), map[uint64]uint32{}
+	m := w.catalog()
+	led := map[uint64]uint32{}
 	for _, s := range m.Shards {
 		led[s.Replicas[0]] += s.LastSlot - s.FirstSlot + 1
 	}
@@ -70,7 +74,8 @@ func TestAWipedNodeCountsTheHeirsOfASealedShard(t *testing.T) {
 			w.join(1)
 			w.must(w.eventually(10*time.Second, func() bool { return len(w.catalog().Moves) > 0 }), "nothing moves")
 			move := w.catalog().Moves[0]
-			n, witness := w.nodes[0], w.nodes[1]
+			n := w.nodes[0]
+			witness := w.nodes[1]
 			lists := func(health engine.Health, group uint64) bool {
 				return slices.ContainsFunc(health.Replicas, func(r replica.Status) bool { return r.Group == group })
 			}
@@ -78,7 +83,8 @@ func TestAWipedNodeCountsTheHeirsOfASealedShard(t *testing.T) {
 				w.sleep(time.Millisecond)
 			}
 			// The parent is sealed. The catalog does not hear of that while the newcomer is away.
-			restartNewcomer, restart := w.stop(record.Kill, w.nodes[3]), w.stop(record.Kill, n)
+			restartNewcomer := w.stop(record.Kill, w.nodes[3])
+			restart := w.stop(record.Kill, n)
 			endLoss := w.logFault(record.Wipe, "", []*node{n}, nil)
 			n.disk.replace(dataDir, nil)
 			endLoss()
@@ -162,7 +168,9 @@ func TestANodeReturnsWhenAllThatItKnewHaveLeft(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "fourth", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 4), func(w *world) {
-			starts, old, sleeper := w.startWaiters(), w.others(w.nodes[3]), w.nodes[3]
+			starts := w.startWaiters()
+			old := w.others(w.nodes[3])
+			sleeper := w.nodes[3]
 			wake := w.stop(record.Kill, sleeper)
 			newcomers := w.join(3)
 			w.sleep(2 * w.replaceAfter)
@@ -197,7 +205,8 @@ func TestAMoveToADeadNodeUndoesItself(t *testing.T) {
 			w.underLoad(func() {
 				late := w.join(1)[0]
 				w.must(w.eventually(10*time.Second, func() bool { return len(w.catalog().Moves) > 0 }), "no move begins")
-				first, restart := w.catalog().Moves[0], w.stop(record.Kill, late)
+				first := w.catalog().Moves[0]
+				restart := w.stop(record.Kill, late)
 				w.must(w.eventually(15*time.Second, func() bool { return w.catalog().Move(catalog.MoveID(first)) == nil }), "the move is not given up")
 				w.must(w.catalog().Placement(first.From) != nil, "the move has finished without its taker")
 				restart()
@@ -213,7 +222,8 @@ func TestAHandOverNeedsNoCatalog(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-to-6", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 3), func(w *world) {
-			starts, founders := w.startWaiters(), w.others()
+			starts := w.startWaiters()
+			founders := w.others()
 			newcomers := w.join(3)
 			_, ok := w.awaitHandOver(10 * time.Second)
 			w.must(ok, "no shard is handed over")

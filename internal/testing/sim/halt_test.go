@@ -29,7 +29,8 @@ func (w *world) plantBug(timer time.Duration) (instance, shard uint64) {
 	for _, n := range w.nodes {
 		restarts = append(restarts, w.stop(record.Kill, n))
 		const instanceTable = 12
-		rows, key := w.openStore(n.disk, int(shard)), keys.AppendByAge([]byte{instanceTable}, instance)
+		rows := w.openStore(n.disk, int(shard))
+		key := keys.AppendByAge([]byte{instanceTable}, instance)
 		w.must(rows.Get(key) != nil, "%s has not checkpointed instance %d", n, instance)
 		rows.Put(key, []byte{0})
 		w.must(rows.Freeze(rows.Durable()).Write() == nil && rows.Close() == nil, "cannot plant a row")

@@ -15,15 +15,19 @@ import (
 // slowSnapshots gives a plan whose snapshots take many round trips.
 func slowSnapshots(seed uint64) plan {
 	p := plainPlan(seed, 3)
-	p.linkLatency, p.lostReplies = 30*time.Millisecond, 0
-	p.sizes.CheckpointBytes, p.sizes.LogSegment, p.sizes.LogSpare = 3<<10, 8<<10, 8<<10
+	p.linkLatency = 30 * time.Millisecond
+	p.lostReplies = 0
+	p.sizes.CheckpointBytes = 3 << 10
+	p.sizes.LogSegment = 8 << 10
+	p.sizes.LogSpare = 8 << 10
 	return p
 }
 
 // hollowOut has C come back far behind just as B goes, so that A and C are the majority.
 // It returns starts that only those two have logged, while C is still without its state.
 func (w *world) hollowOut() (starts []*record.Call, restartB func()) {
-	b, c := w.nodes[1], w.nodes[2]
+	b := w.nodes[1]
+	c := w.nodes[2]
 	restartC := w.stop(record.Kill, c)
 	all(w, make([]int, 60), func(int) { w.startWaiters() })
 	w.sleep(10 * time.Second)
@@ -97,7 +101,8 @@ func TestOnlyOneReplicaIsHollowAtATime(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, slowSnapshots(seed), func(w *world) {
-			b, c := w.nodes[1], w.nodes[2]
+			b := w.nodes[1]
+			c := w.nodes[2]
 			starts, restartB := w.hollowOut()
 			// C's snapshots never come, so A lets go of the log that B lacks.
 			w.stallBackground(c)
@@ -131,7 +136,9 @@ func TestAReplicaWithAnUnprovenDiskCountsBeforeItsSnapshotHasCome(t *testing.T) 
 		for _, wiped := range []bool{false, true} {
 			eachSeed(t, fmt.Sprint(founders, "-founders-wiped-", wiped), func(t *testing.T, seed uint64) {
 				p := slowSnapshots(seed)
-				p.size, p.joinList, p.reshapes = founders, founders, founders < 3
+				p.size = founders
+				p.joinList = founders
+				p.reshapes = founders < 3
 				mustHold(t, p, func(w *world) {
 					if p.reshapes { // All groups are then heirs.
 						w.join(2)
@@ -139,10 +146,13 @@ func TestAReplicaWithAnUnprovenDiskCountsBeforeItsSnapshotHasCome(t *testing.T) 
 						w.settle(settleLimit)
 						w.awaitReady()
 					}
-					a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+					a := w.nodes[0]
+					b := w.nodes[1]
+					c := w.nodes[2]
 					restartC := w.stop(record.Reboot, c)
 					all(w, make([]int, 60), func(int) { w.startWaiters() })
-					if w.sleep(10 * time.Second); wiped {
+					w.sleep(10 * time.Second)
+					if wiped {
 						w.comeBack(record.Reboot, c, nil)
 					}
 					restartC()

@@ -52,7 +52,8 @@ func (n *inode) find(name string) *inode {
 }
 
 func (n *inode) write(offset int, p []byte) {
-	size, end := len(n.data), offset+len(p)
+	size := len(n.data)
+	end := offset + len(p)
 	n.writes = append(n.writes, overwrite{offset, len(p), bytes.Clone(n.data[min(offset, size):min(end, size)]), size})
 	n.data = append(n.data, make([]byte, max(0, end-size))...)
 	copy(n.data[offset:], p)
@@ -64,7 +65,8 @@ func (n *inode) edit(r renaming) {
 }
 
 func (r renaming) applyTo(entries map[string]*inode) {
-	if delete(entries, r.from); r.inode != nil {
+	delete(entries, r.from)
+	if r.inode != nil {
 		entries[r.to] = r.inode
 	}
 }
@@ -73,7 +75,8 @@ func (n *inode) sync() {
 	for _, r := range n.renamings {
 		r.applyTo(n.synced)
 	}
-	n.writes, n.renamings = n.writes[:0], nil
+	n.writes = n.writes[:0]
+	n.renamings = nil
 }
 
 func (n *inode) clone() *inode { return n.cloneOnce(map[*inode]*inode{nil: nil}) }
@@ -123,7 +126,8 @@ func (n *inode) losePower(name string, seed uint64) {
 const sector = 64
 
 func (n *inode) loseWrites(random *rand.Rand, tears bool) {
-	cached, writes := bytes.Clone(n.data), n.writes
+	cached := bytes.Clone(n.data)
+	writes := n.writes
 	for _, w := range slices.Backward(writes) {
 		copy(n.data[w.offset:], w.old)
 		n.data = n.data[:w.oldSize]

@@ -111,7 +111,8 @@ func TestAWipedNodeThatJoinsOnlyItselfFindsItsCluster(t *testing.T) {
 		p := reliablePlan(seed, 3)
 		p.joinList = 1
 		mustHold(t, p, func(w *world) {
-			starts, founder := w.startWaiters(), w.nodes[0]
+			starts := w.startWaiters()
+			founder := w.nodes[0]
 			restart := w.stop(record.Wipe, founder)
 			founder.disk.replace(dataDir, nil)
 			w.sleep(time.Minute)
@@ -131,10 +132,12 @@ func TestAWipedNodeThatFoundedItsClusterAloneRejoinsIt(t *testing.T) {
 		eachSeed(t, fmt.Sprint("rebooted-", rebooted), func(t *testing.T, seed uint64) {
 			mustHold(t, movingPlan(seed, 1), func(w *world) {
 				w.wellConnected = true
-				founder, others := w.nodes[0], w.join(2)
+				founder := w.nodes[0]
+				others := w.join(2)
 				w.settle(settleLimit)
 				w.awaitReady()
-				starts, cluster := w.startWaiters(), w.catalog().Cluster
+				starts := w.startWaiters()
+				cluster := w.catalog().Cluster
 				restarts := []func(){w.stop(record.Wipe, founder)}
 				founder.disk.replace(dataDir, nil)
 				if rebooted {
@@ -166,7 +169,8 @@ func TestANodeOfAnotherClusterIsRefused(t *testing.T) {
 		require.Empty(t, other.failures)
 		mustHold(t, reliablePlan(seed, 3), func(w *world) {
 			stranger := w.nodes[2]
-			end, restart := w.logFault(record.Partition, "a stranger", w.nodes[2:], nil), w.stop(record.Wipe, stranger)
+			end := w.logFault(record.Partition, "a stranger", w.nodes[2:], nil)
+			restart := w.stop(record.Wipe, stranger)
 			stranger.disk = other.nodes[2].disk
 			restart()
 			w.mustDeliverVia(w.nodes[:2]...)

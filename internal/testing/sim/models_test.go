@@ -76,7 +76,8 @@ func (p *troupe) perform(w *world) {
 	p.world = w
 	p.deploy("child", bpmntest.Random{Shape: p.rand.Uint64()})
 	for n := range 4 {
-		shape, id := p.rand.Uint64(), fmt.Sprint("family", n)
+		shape := p.rand.Uint64()
+		id := fmt.Sprint("family", n)
 		p.families = append(p.families, []version{
 			p.deploy(id, bpmntest.Random{Shape: shape, Trim: shape, Calls: "child"}),
 			p.deploy(id, bpmntest.Random{Shape: shape, Trim: shape + 1, Calls: "child"}),
@@ -88,7 +89,8 @@ func (p *troupe) perform(w *world) {
 	vandals.spawn(func() { p.keepSpawning(&vandals, p.faultGap, func() { oneOf(p.rand, p.deck...).strike(p.world) }) })
 	p.keepSpawning(&p.tellers, 2*p.storyGap, p.improvise)
 	p.must(p.eventually(time.Hour, vandals.idle), "a fault never ended")
-	if p.awaitReady(); p.reshapes {
+	p.awaitReady()
+	if p.reshapes {
 		p.settle(settleLimit)
 	}
 	p.must(p.eventually(5*time.Minute, p.tellers.idle), "requests are still under way long after all nodes were ready")
@@ -292,7 +294,8 @@ func (f *fold) read(e *api.Event) (ok bool) {
 			f.inbox[e.Name] = append(f.inbox[e.Name], doc)
 		}
 	case "MESSAGE_CONSUMED":
-		doc, f.inbox[e.Name] = f.inbox[e.Name][0], f.inbox[e.Name][1:]
+		doc = f.inbox[e.Name][0]
+		f.inbox[e.Name] = f.inbox[e.Name][1:]
 	}
 	switch e.Type {
 	case "INSTANCE_STARTED", "ELEMENT_ACTIVATED", "MULTI_INSTANCE_ACTIVATED":

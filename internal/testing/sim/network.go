@@ -74,7 +74,8 @@ func (w *world) cut(senders, receivers []*node) (heal func()) {
 
 // sever is cut in both directions.
 func (w *world) sever(these, those []*node) (heal func()) {
-	there, back := w.cut(these, those), w.cut(those, these)
+	there := w.cut(these, those)
+	back := w.cut(those, these)
 	return func() {
 		there()
 		back()

@@ -55,7 +55,10 @@ type node struct {
 // spending counts the frames that a node has sent and received, and the functions that its loops have run.
 type spending struct{ frames, bytes, functions int }
 
-func (s *spending) carry(frame []byte) { s.frames, s.bytes = s.frames+1, s.bytes+len(frame) }
+func (s *spending) carry(frame []byte) {
+	s.frames = s.frames + 1
+	s.bytes = s.bytes + len(frame)
+}
 
 func (n *node) String() string { return n.address }
 
@@ -65,7 +68,8 @@ func (w *world) addNode(join []string, expect int) *node {
 		world: w, links: map[*node]*link{}, address: address(len(w.nodes)), join: join, expect: expect,
 		disk: newDir(), skew: w.between(-maxSkew, maxSkew), unsound: true,
 	}
-	w.nodes, w.byAddress[n.address] = append(w.nodes, n), n
+	w.nodes = append(w.nodes, n)
+	w.byAddress[n.address] = n
 	n.boot()
 	w.spawn(n.watchRecovery)
 	return n
@@ -79,7 +83,8 @@ func (n *node) boot() {
 	// A clock that has not moved since it began is beyond any real machine.
 	p := &process{world: w, node: n, started: w.now - time.Millisecond}
 	p.files = &volume{root: n.disk, space: &n.space, before: p.useDisk, skipsSyncs: w.skipLogSyncs}
-	n.process, n.disk = p, nil
+	n.process = p
+	n.disk = nil
 	config := engine.Config{
 		Runtime: p, Network: p, Logger: w.logger.With("at", n.address),
 		Fatal: func(err error) { w.failf("%s stopped: %v", n, err) },
@@ -91,11 +96,13 @@ func (n *node) boot() {
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
 	var err error
-	if p.engine, err = engine.Start(config); err != nil {
+	p.engine, err = engine.Start(config)
+	if err != nil {
 		w.failf("%s does not start: %v", n, err)
 		return
 	}
-	p.backend, p.door = gateway.Checked(p.engine), p.NewLoop(loop.Control)
+	p.backend = gateway.Checked(p.engine)
+	p.door = p.NewLoop(loop.Control)
 }
 
 // joinList is the node's own, but for the one start at which a node that founded its cluster
@@ -127,7 +134,9 @@ func (n *node) kill() {
 	} else {
 		n.disk = p.files.root.clone()
 	}
-	n.process, n.trap, p.dead = nil, nil, true
+	n.process = nil
+	n.trap = nil
+	p.dead = true
 	for _, tell := range p.mourners {
 		tell()
 	}
@@ -135,7 +144,8 @@ func (n *node) kill() {
 }
 
 func (n *node) revive() {
-	if n.outages--; n.outages == 0 {
+	n.outages--
+	if n.outages == 0 {
 		n.boot()
 	}
 }
@@ -159,7 +169,8 @@ func (n *node) ambush() {
 	}
 	t := &trap{kind: oneOf(w.rand, loop.Sync, loop.Sync, loop.Background, loop.Background, loop.Apply), skip: w.rand.IntN(12)}
 	_, sprung := await(&w.scheduler, 2*time.Second, func(give func(struct{})) {
-		n.trap, t.spring = t, func() {
+		n.trap = t
+		t.spring = func() {
 			n.kill()
 			give(struct{}{})
 		}

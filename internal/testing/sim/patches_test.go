@@ -14,7 +14,8 @@ func (n *node) patchedShare(f func()) float64 {
 		health, _ := n.health()
 		for _, r := range health.Replicas[1:] {
 			if !r.Leading {
-				patched, applied = patched+float64(r.WriteSetEntries), applied+float64(r.Applied)
+				patched = patched + float64(r.WriteSetEntries)
+				applied = applied + float64(r.Applied)
 			}
 		}
 		return patched, applied
@@ -29,12 +30,15 @@ func TestFollowersTakeRowsAgainAfterBeingCutOff(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "cut-off", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
-		p.sizes.WriteSetEvery, p.storyGap, p.length = 100*time.Millisecond, 50*time.Millisecond, 30*time.Second
+		p.sizes.WriteSetEvery = 100 * time.Millisecond
+		p.storyGap = 50 * time.Millisecond
+		p.length = 30 * time.Second
 		mustHold(t, p, func(w *world) {
 			w.sleep(5 * time.Second)
 			w.meanwhile(0, w.tellStories)
 			w.sleep(time.Second)
-			n, awhile := w.nodes[2], func() { w.sleep(5 * time.Second) }
+			n := w.nodes[2]
+			awhile := func() { w.sleep(5 * time.Second) }
 			before := n.patchedShare(awhile)
 			w.block(record.Partition, []*node{n}, w.others(n), 3*time.Second)
 			w.sleep(10 * time.Second) // It takes its own shard back meanwhile.

@@ -18,7 +18,8 @@ func TestAMoveThatCannotEndDoesNotFillTheLog(t *testing.T) {
 		p.replaceAfter = 0
 		mustHold(t, p, func(w *world) {
 			w.startWaiters()
-			founders, newcomers := w.others(), w.join(3)
+			founders := w.others()
+			newcomers := w.join(3)
 			_, ok := w.awaitHandOver(10 * time.Second)
 			w.must(ok, "no shard is handed over")
 			var restarts []func()

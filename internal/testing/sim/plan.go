@@ -93,11 +93,15 @@ func drawPlan(seed uint64) plan {
 		RelayFrom: p.sizes.RelayFrom, WriteSetEvery: p.sizes.WriteSetEvery,
 		ScrubEvery: p.sizes.ScrubEvery, CompareEvery: 2 * time.Second, AuditOneIn: 10,
 	}
-	p.trustDisks, p.roughStart = r.IntN(6) == 0, r.IntN(6) == 0
-	p.linkLatency, p.syncLatency = oneOf(r, ms/5, ms, 10*ms), oneOf(r, ms/2, 4*ms, 20*ms)
+	p.trustDisks = r.IntN(6) == 0
+	p.roughStart = r.IntN(6) == 0
+	p.linkLatency = oneOf(r, ms/5, ms, 10*ms)
+	p.syncLatency = oneOf(r, ms/2, 4*ms, 20*ms)
 	p.climate = oneOf(r, weather{}, weather{detours: 0.05, delay: 20 * ms}, weather{repeats: 0.02, delay: 15000 * ms})
 	p.lostReplies = oneOf(r, 0.01, 0.05, 0.3)
-	p.length, p.storyGap, p.faultGap = oneOf[time.Duration](r, 20, 30, 60)*time.Second, oneOf(r, 150*ms, 300*ms, 600*ms), oneOf(r, 1000*ms, 3000*ms, 8000*ms)
+	p.length = oneOf[time.Duration](r, 20, 30, 60) * time.Second
+	p.storyGap = oneOf(r, 150*ms, 300*ms, 600*ms)
+	p.faultGap = oneOf(r, 1000*ms, 3000*ms, 8000*ms)
 	for len(p.deck) == 0 {
 		for _, f := range faults {
 			if p.size >= f.leastNodes {
@@ -110,11 +114,15 @@ func drawPlan(seed uint64) plan {
 
 // drawRelayingPlan has nodes that share no shard, and relays whatever can be relayed.
 func drawRelayingPlan(seed uint64) plan {
-	p, r := drawPlan(seed), rand.New(rand.NewPCG(seed, 3))
+	p := drawPlan(seed)
+	r := rand.New(rand.NewPCG(seed, 3))
 	if r.IntN(3) == 0 {
 		p = drawMovingPlan(seed)
 	}
-	p.size, p.joinList, p.cores, p.sizes.RelayFrom = oneOf(r, 9, 11, 14), 3, 1, oneOf(r, 0, 0, 1.5)
+	p.size = oneOf(r, 9, 11, 14)
+	p.joinList = 3
+	p.cores = 1
+	p.sizes.RelayFrom = oneOf(r, 0, 0, 1.5)
 	return p
 }
 

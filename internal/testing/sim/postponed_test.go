@@ -50,10 +50,12 @@ func TestStartsThatNobodyAskedForWaitForRoomOnTheDisk(t *testing.T) {
 			w.close()
 		})
 		require.Empty(t, w.failures)
-		began, ended := map[string][]record.Time{}, map[string]record.Time{}
+		began := map[string][]record.Time{}
+		ended := map[string]record.Time{}
 		for _, in := range w.history.Instances {
 			require.Len(t, eventsOf(in, record.InstanceCompleted), 1, in.Process)
-			began[in.Process], ended[in.Process] = append(began[in.Process], in.Events[0].Time), in.Events[len(in.Events)-1].Time
+			began[in.Process] = append(began[in.Process], in.Events[0].Time)
+			ended[in.Process] = in.Events[len(in.Events)-1].Time
 		}
 		require.Less(t, ended["listener"], roomAt, "a live instance has waited for its signal")
 		for _, id := range []string{"child", "echo", "alarm"} {

@@ -61,7 +61,8 @@ func (p *process) NewLoop(kind loop.Kind) loop.Loop {
 }
 
 func (p *process) unpause() {
-	if p.pauses--; p.pauses == 0 {
+	p.pauses--
+	if p.pauses == 0 {
 		for _, l := range p.stalled {
 			p.after(l.latency(), l.stepFunc)
 		}
@@ -93,7 +94,8 @@ func (p *process) useDisk(op fileOp) {
 	if l == nil || l.kind != loop.Sync {
 		return
 	}
-	if l.busyFor = p.between(time.Microsecond, 50*time.Microsecond); op == syncing {
+	l.busyFor = p.between(time.Microsecond, 50*time.Microsecond)
+	if op == syncing {
 		l.busyFor += p.diskTime(1)
 	}
 	l.task.suspend()
@@ -126,7 +128,8 @@ func (l *serial) Post(f func()) {
 	if l.dead {
 		return
 	}
-	if l.queue = append(l.queue, f); !l.scheduled {
+	l.queue = append(l.queue, f)
+	if !l.scheduled {
 		l.scheduled = true
 		l.after(l.latency(), l.stepFunc)
 	}
@@ -157,7 +160,8 @@ func (l *serial) step() {
 		l.stalled = append(l.stalled, l)
 		return
 	}
-	l.running, l.busyFor = l, 0
+	l.running = l
+	l.busyFor = 0
 	trap := l.node.trap
 	if trap != nil && trap.kind == l.kind {
 		l.files.trap = trap
@@ -172,7 +176,8 @@ func (l *serial) step() {
 		// timing out of the run.
 		synctest.Wait()
 	}
-	l.running, l.files.trap = nil, nil
+	l.running = nil
+	l.files.trap = nil
 
 	switch {
 	case trap != nil && trap.image != nil:

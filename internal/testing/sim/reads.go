@@ -36,7 +36,8 @@ func (w *world) readJournal(via *node, key record.Key, from int) (*record.Read, 
 func (w *world) noteSummary(e record.Exchange, source record.Source, key record.Key, summary *api.View) *record.Read {
 	read := &record.Read{Exchange: e, Source: source, Key: key}
 	if summary != nil {
-		read.Version, read.State = int(summary.JournalVersion), summary.State.String()
+		read.Version = int(summary.JournalVersion)
+		read.State = summary.State.String()
 	}
 	w.history.Reads = append(w.history.Reads, read)
 	return read
@@ -70,14 +71,16 @@ var probes = []time.Duration{-15 * time.Millisecond, 100 * time.Millisecond, tim
 
 // follow reads an instance in every way now and then, until it ends or for a while.
 func (w *world) follow(key record.Key, d time.Duration) {
-	seen, due := 0, record.Time(0)
+	seen := 0
+	due := record.Time(0)
 	for end := w.now + d; w.now < end; w.sleep(w.untilNextLook(due)) {
 		_, events := w.readJournal(w.anyNode(), key, 1+seen*w.rand.IntN(2))
 		for _, e := range events {
 			if e.Type == record.InstanceCompleted || e.Type == record.InstanceTerminated {
 				end = 0
 			}
-			seen, due = max(seen, e.Version), max(due, e.DueAt)
+			seen = max(seen, e.Version)
+			due = max(due, e.DueAt)
 		}
 		switch w.rand.IntN(6) {
 		case 0:
@@ -114,7 +117,8 @@ func (w *world) survey(via *node) record.Exchange {
 		layout.Moves = append(layout.Moves, record.Move{From: shardsOf(move.From)[0], To: shardsOf(move.To...), Catalog: move.Catalog})
 	}
 	if len(w.history.Layouts) == 0 || !reflect.DeepEqual(w.layout().Groups(), layout.Groups()) || len(w.layout().Nodes) != len(layout.Nodes) {
-		layout.At, w.history.Layouts = e.Done, append(w.history.Layouts, layout)
+		w.history.Layouts = append(w.history.Layouts, layout)
+		layout.At = e.Done
 	}
 	return e
 }

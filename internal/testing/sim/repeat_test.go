@@ -57,7 +57,8 @@ func TestARefusalWithoutALookUpSaysSo(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "over-budget", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 3), func(w *world) {
-			first, via := w.startWaiters()[0], w.anyNode()
+			first := w.startWaiters()[0]
+			via := w.anyNode()
 			acceptStarts := w.refuseStarts()
 			refused := 0
 			all(w, make([]struct{}, 300), func(struct{}) {

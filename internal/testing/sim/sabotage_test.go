@@ -20,7 +20,8 @@ func TestTheChecksCatchAcknowledgingBeforeTheSync(t *testing.T) {
 	eachSeed(t, "blackout", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
 		// A checkpoint would save what the log does not.
-		p.sizes.CheckpointEvery, p.sizes.LogSpare = time.Hour, 1<<20
+		p.sizes.CheckpointEvery = time.Hour
+		p.sizes.LogSpare = 1 << 20
 		mustHold(t, p, script)
 		p.skipLogSyncs = true
 		v := play(t, p, script)
@@ -32,7 +33,8 @@ func TestTheChecksCatchForgottenRequestIDs(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "lost-replies", func(t *testing.T, seed uint64) {
 		p := plainPlan(seed, 3)
-		p.length, p.lostReplies = 10*time.Second, 0.2
+		p.length = 10 * time.Second
+		p.lostReplies = 0.2
 		mustHold(t, p, (*world).tellStories)
 		p.dropRequestIDs = true
 		v := play(t, p, (*world).tellStories)

@@ -27,7 +27,8 @@ type survival struct {
 
 // measure returns the mean cost over the running nodes, and that of the catalog's busiest, while f runs.
 func (w *world) measure(f func()) (mean, ofCatalog costs) {
-	keepers, began := w.groups()[0].nodes, w.now
+	keepers := w.groups()[0].nodes
+	began := w.now
 	for _, n := range w.nodes {
 		n.spent = spending{}
 	}
@@ -37,7 +38,8 @@ func (w *world) measure(f func()) (mean, ofCatalog costs) {
 		return costs{float64(n.spent.frames) / seconds, float64(n.spent.bytes) / seconds, float64(n.spent.functions) / seconds}
 	}
 	for _, n := range w.nodes {
-		c, count := perSecond(n), float64(len(w.nodes))
+		c := perSecond(n)
+		count := float64(len(w.nodes))
 		mean = costs{mean.frames + c.frames/count, mean.bytes + c.bytes/count, mean.functions + c.functions/count}
 	}
 	for _, n := range keepers {
@@ -68,7 +70,8 @@ func survive(t *testing.T, size int) (s survival) {
 		}
 		var starts []*record.Call
 		all(w, w.nodes, func(*node) { starts = append(starts, w.insist(w.waiter())) })
-		began, version := w.now, w.catalog().Version()
+		began := w.now
+		version := w.catalog().Version()
 		for _, n := range dead {
 			w.stop(record.Kill, n)
 		}
@@ -77,7 +80,8 @@ func survive(t *testing.T, size int) (s survival) {
 			w.sleep(p.replaceAfter + 3*time.Second)
 			w.must(w.eventually(5*time.Minute, func() bool { return w.catalog().Settled() }), "the repair never ends")
 		})
-		s.repair, s.changes = w.now-began, w.catalog().Version()-version
+		s.repair = w.now - began
+		s.changes = w.catalog().Version() - version
 		w.mustBeBalanced(w.nodes)
 		all(w, starts, func(c *record.Call) { w.mustKeep([]*record.Call{c}) })
 		w.mustDeliverVia(w.nodes[:10]...)
@@ -99,7 +103,8 @@ func (w *world) sharesAGroup(n *node, others []*node) bool {
 
 func TestALargeClusterCostsANodeNoMoreThanASmallOne(t *testing.T) {
 	t.Parallel()
-	small, large := survive(t, 100), survive(t, *manyNodes)
+	small := survive(t, 100)
+	large := survive(t, *manyNodes)
 	for _, pair := range [][2]costs{{small.idle, large.idle}, {small.idleCatalog, large.idleCatalog}} {
 		require.Less(t, pair[1].frames, 1.2*pair[0].frames)
 		require.Less(t, pair[1].bytes, 1.2*pair[0].bytes)

@@ -119,7 +119,8 @@ func (s *scheduler) sleep(d time.Duration) {
 // await runs begin, and suspends the current task until the first call of give, or
 // until its patience has run out.
 func await[T any](s *scheduler, patience time.Duration, begin func(give func(T))) (value T, ok bool) {
-	t, waiting := s.current, true
+	t := s.current
+	waiting := true
 	wake := func() {
 		if waiting {
 			waiting = false
@@ -129,7 +130,8 @@ func await[T any](s *scheduler, patience time.Duration, begin func(give func(T))
 	s.after(patience, wake)
 	begin(func(given T) {
 		if waiting {
-			value, ok = given, true
+			value = given
+			ok = true
 		}
 		wake()
 	})

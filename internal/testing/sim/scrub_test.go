@@ -41,7 +41,8 @@ func TestANodeThatReturnsWithADamagedTableIsNotReadyUntilItIsRepaired(t *testing
 	t.Parallel()
 	eachSeed(t, "then-wipe", func(t *testing.T, seed uint64) {
 		mustHold(t, plainPlan(seed, 3), func(w *world) {
-			damaged, wiped := w.nodes[2], w.nodes[1]
+			damaged := w.nodes[2]
+			wiped := w.nodes[1]
 			starts := slices.Concat(w.startWaiters(), w.startWaiters(), w.startWaiters(), w.startWaiters())
 			w.sleep(2 * w.sizes.CheckpointEvery)
 			restart := w.stop(record.Corrupt, damaged)

@@ -78,7 +78,8 @@ func TestASearchThatCouldOnlyFindThePastIsRefused(t *testing.T) {
 			return w.sendUntilAnswered(req, w.nodes...).Key
 		}
 		key := do(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "claim"}}})
-		instance, active := keyIs(api.FieldInstanceKey, key), textIs(api.FieldState, "ACTIVE")
+		instance := keyIs(api.FieldInstanceKey, key)
+		active := textIs(api.FieldState, "ACTIVE")
 
 		task := expect(1, api.Search_USER_TASKS, instance).Items[0].UserTask.Key
 		expect(0, api.Search_USER_TASKS, textIs(api.FieldAssignee, "nobody"))

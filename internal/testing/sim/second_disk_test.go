@@ -35,7 +35,9 @@ func TestASecondWipeAfterTheProbesMakesTheShardWait(t *testing.T) {
 	for _, delay := range []time.Duration{0, 100 * time.Millisecond, 500 * time.Millisecond} {
 		eachSeed(t, delay.String(), func(t *testing.T, seed uint64) {
 			mustHold(t, plainPlan(seed, 3), func(w *world) {
-				a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+				a := w.nodes[0]
+				b := w.nodes[1]
+				c := w.nodes[2]
 				starts, restartA := amnesia{stop: record.Kill, disk: record.Wipe}.befall(w)
 				w.sleep(3 * time.Second)
 				heal := w.sever([]*node{a}, []*node{c})
@@ -69,7 +71,8 @@ func TestAReplicaWithADamagedStoreKeepsItsLogAndItsVote(t *testing.T) {
 		p.sizes.LogSegment = 8 << 10
 		p.sizes.LogSpare = 8 << 10
 		mustHold(t, p, func(w *world) {
-			a, b := w.nodes[0], w.nodes[1]
+			a := w.nodes[0]
+			b := w.nodes[1]
 			var starts []*record.Call
 			for range 10 {
 				starts = append(starts, w.startWaiters()...)
@@ -155,7 +158,9 @@ func TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers(t *testing.T) {
 	for _, released := range []bool{false, true} {
 		eachSeed(t, fmt.Sprint("released-", released), func(t *testing.T, seed uint64) {
 			mustHold(t, fencingPlan(seed), func(w *world) {
-				a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+				a := w.nodes[0]
+				b := w.nodes[1]
+				c := w.nodes[2]
 				restartC := w.stop(record.Kill, c)
 				starts := w.startWaiters()
 				w.sleep(w.fenceAfter + time.Second)

@@ -69,7 +69,8 @@ func TestSeedsWithRelays(t *testing.T) {
 func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 	name := t.Name()
 	var mu sync.Mutex
-	cases, struck := map[string]int{}, map[string]int{}
+	cases := map[string]int{}
+	struck := map[string]int{}
 	var latest, longest int64
 	t.Run("all", func(t *testing.T) {
 		for _, seed := range seeds(count) {
@@ -88,7 +89,8 @@ func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 				for _, f := range v.report.Faults {
 					struck[string(f.Kind)] += f.Injected
 				}
-				latest, longest = max(latest, v.report.TimerLateMaxMs), max(longest, v.report.LongestWaitMs)
+				latest = max(latest, v.report.TimerLateMaxMs)
+				longest = max(longest, v.report.LongestWaitMs)
 			})
 		}
 	})

@@ -79,7 +79,8 @@ func (w *world) work(via *node, jobType string) {
 	}
 	for _, job := range response.GetJobs().GetJobs() {
 		lease := &record.Lease{Exchange: e, Job: record.Key(job.Key), Instance: record.Key(job.InstanceKey), Timeout: leaseLength}
-		w.history.Leases, w.lastJobAt = append(w.history.Leases, lease), w.now
+		w.history.Leases = append(w.history.Leases, lease)
+		w.lastJobAt = w.now
 		complete := func() { w.write(record.Request{Op: record.Complete, Target: lease.Job}) }
 		switch kind := w.rand.IntN(12); {
 		case w.closing || kind > 3:

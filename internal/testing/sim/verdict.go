@@ -24,10 +24,12 @@ func (w *world) judge() verdict {
 	for p, promise := range v.report.Promises {
 		for r, rule := range promise.Rules {
 			if amend := w.amendments()[rule.Name]; amend != nil && rule.Violations > 0 {
-				rule.Violations, rule.Examples = 0, nil
+				rule.Violations = 0
+				rule.Examples = nil
 				for _, history := range amend(w.history) {
 					again := check.Check(&history).Promises[p].Rules[r]
-					rule.Violations, rule.Examples = rule.Violations+again.Violations, append(rule.Examples, again.Examples...)
+					rule.Violations = rule.Violations + again.Violations
+					rule.Examples = append(rule.Examples, again.Examples...)
 				}
 			}
 			v.rules[rule.Name] = rule

@@ -45,7 +45,8 @@ func (o *onlooker) look() {
 
 // disturb stalls one replica's view for a moment, and then has it go on or begin anew.
 func (o *onlooker) disturb() {
-	n, shard := o.anyNode(), oneOf(o.rand, o.layout().Shards...).ID
+	n := o.anyNode()
+	shard := oneOf(o.rand, o.layout().Shards...).ID
 	steer := func(order shardhost.ViewOrder) {
 		if n.process != nil {
 			n.process.engine.SteerView(uint64(shard), order, func(shardhost.ViewStatus, error) {})
@@ -92,16 +93,19 @@ func (o *onlooker) count() (whole bool) {
 	}
 	var active, ended uint64
 	for _, d := range response.GetCounts().Definitions {
-		active, ended = active+d.Active, ended+d.Completed+d.Terminated
+		active = active + d.Active
+		ended = ended + d.Completed + d.Terminated
 	}
 	o.must(active+ended >= least && ended >= o.ended, "%s counts %d active and %d ended, after %d in all and %d ended", &e, active, ended, least, o.ended)
-	o.instances, o.ended = active+ended, ended
+	o.instances = active + ended
+	o.ended = ended
 	return true
 }
 
 // search turns all the pages, unless a shard goes missing.
 func (o *onlooker) search() {
-	unseen, seen := o.started(), map[record.Key]bool{}
+	unseen := o.started()
+	seen := map[record.Key]bool{}
 	req := &api.Search{NewestFirst: o.chance(0.5), Limit: uint32(20 + o.rand.IntN(200))}
 	for more := true; more; {
 		e, response := o.exchange(o.anyNode(), &api.Request{Op: &api.Request_Search{Search: req}})
@@ -139,7 +143,8 @@ func (o *onlooker) readFeed(cursor int) (caughtUp bool) {
 			o.must(int(event.Version) == len(o.fed[key]), "%s feeds version %d of instance %d as its event number %d", &e, event.Version, key, len(o.fed[key]))
 		}
 	}
-	if o.cursors[cursor] = page.Next; page.Rest != nil {
+	o.cursors[cursor] = page.Next
+	if page.Rest != nil {
 		o.cursors = append(o.cursors, page.Rest)
 	}
 	return page.CaughtUp

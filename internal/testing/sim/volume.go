@@ -50,7 +50,8 @@ type space struct {
 }
 
 func (s *space) claim() error {
-	if s.claims--; s.filling && s.claims < 0 {
+	s.claims--
+	if s.filling && s.claims < 0 {
 		return syscall.ENOSPC
 	}
 	return nil
@@ -62,7 +63,8 @@ func (v *volume) change(op fileOp, name string, f func() error) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if t := v.trap; t != nil && op != removing {
-		if t.skip--; t.skip == -1 {
+		t.skip--
+		if t.skip == -1 {
 			t.image = v.root.clone()
 		}
 	}

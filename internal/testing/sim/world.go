@@ -62,7 +62,8 @@ type world struct {
 // something fails. Logs are written only if there is somewhere to write them.
 func simulate(t *testing.T, p plan, logs io.Writer, script func(*world)) *world {
 	w := &world{plan: p, byAddress: map[string]*node{}, sealed: map[uint64]bool{}, trace: xxhash.New()}
-	w.rand, w.logger = rand.New(rand.NewPCG(p.seed, 1)), slog.New(electionWatch{Handler: w.newLogger(logs).Handler(), world: w})
+	w.rand = rand.New(rand.NewPCG(p.seed, 1))
+	w.logger = slog.New(electionWatch{Handler: w.newLogger(logs).Handler(), world: w})
 	w.history.Run = record.Run{Seed: p.seed, Began: w.moment(), Skew: maxSkew}
 	w.clients = clients{tellers: crew{scheduler: &w.scheduler}, workers: crew{scheduler: &w.scheduler}}
 	// The bubble is only there for synctest.Wait; see serial.step.

@@ -43,7 +43,9 @@ func variablesOf(r record.Request) []byte {
 }
 
 func requestFor(r record.Request) *api.Request {
-	req, key, variables := &api.Request{RequestId: r.ID}, uint64(r.Target), variablesOf(r)
+	req := &api.Request{RequestId: r.ID}
+	key := uint64(r.Target)
+	variables := variablesOf(r)
 	switch r.Op {
 	case record.Start:
 		req.Op = &api.Request_Start{Start: &api.Start{ProcessId: r.Process, BusinessId: r.BusinessID, Variables: variables}}
@@ -75,7 +77,8 @@ func deployment(content []byte) *api.Request_Deploy {
 
 // identify gives a request its token and its id.
 func (w *world) identify(r record.Request) record.Request {
-	r.Token, r.ID = w.fresh("t"), w.fresh("id")
+	r.Token = w.fresh("t")
+	r.ID = w.fresh("id")
 	return r
 }
 
@@ -92,10 +95,13 @@ func (w *world) call(via *node, r record.Request) *record.Call {
 		Lost: !w.closing && w.chance(w.lostReplies),
 	}
 	if e.Status == http.StatusServiceUnavailable {
-		c.Title, c.RetryAfter = response.Code.String(), true
+		c.Title = response.Code.String()
+		c.RetryAfter = true
 	}
 	if d := response.GetDeployment(); d != nil {
-		c.Key, c.Version, c.Unreached = 0, int(d.Definitions[0].Version), ints(d.UnreachedNodes)
+		c.Key = 0
+		c.Version = int(d.Definitions[0].Version)
+		c.Unreached = ints(d.UnreachedNodes)
 	}
 	w.history.Calls = append(w.history.Calls, c)
 	if c.Lost {

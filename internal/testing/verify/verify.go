@@ -118,7 +118,8 @@ func drive(ctx context.Context, cfg Config, log *record.Writer, injector *faults
 	}
 	load.Run(running, cfg.Rate)
 	stop()
-	if injecting.Wait(); err != nil {
+	injecting.Wait()
+	if err != nil {
 		return fmt.Errorf("inject a fault: %w", err)
 	}
 	fmt.Fprintf(cfg.Progress, "%s letting the cluster come to rest, then reading everything back\n", record.Now())

@@ -15,8 +15,11 @@ import (
 // run builds the engine with the given tags, and verifies it.
 func run(t *testing.T, tags string, cfg Config) *check.Report {
 	t.Parallel()
-	cfg.Binary, cfg.Dir, cfg.Progress = filepath.Join(t.TempDir(), "millrace"), t.ArtifactDir(), t.Output()
-	cfg.Rate, cfg.Seed = 30, 1
+	cfg.Binary = filepath.Join(t.TempDir(), "millrace")
+	cfg.Dir = t.ArtifactDir()
+	cfg.Progress = t.Output()
+	cfg.Rate = 30
+	cfg.Seed = 1
 	output, err := exec.Command("go", "build", "-tags", tags, "-o", cfg.Binary, "../../../cmd/millrace").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.NoError(t, Record(t.Context(), cfg))

@@ -29,9 +29,11 @@ type clock struct {
 // A frame that was long delayed says nothing about the clock as it is now. So it must not make
 // older and sharper bounds look fresh, since the clock may have been wrong when those were taken.
 func (c *clock) sample(wall, from, to time.Duration) {
-	low, high := wall-to, wall-min(from, to)
+	low := wall - to
+	high := wall - min(from, to)
 	if oldLow, oldHigh := c.offsets(to); c.known && oldLow <= high && low <= oldHigh {
-		low, high = max(low, oldLow), min(high, oldHigh)
+		low = max(low, oldLow)
+		high = min(high, oldHigh)
 	}
 	*c = clock{low: low, high: high, at: to, readAt: max(c.readAt, min(from, to)), known: true}
 }
@@ -47,18 +49,22 @@ func (c *clock) offsets(now time.Duration) (low, high time.Duration) {
 // have been read lately and agree.
 func (m *Mesh) Time(nodes []uint64) (earliest, latest int64, ok bool) {
 	now := m.Runtime.Now()
-	lows, highs := make([]time.Duration, 0, 5), make([]time.Duration, 0, 5)
+	lows := make([]time.Duration, 0, 5)
+	highs := make([]time.Duration, 0, 5)
 	for _, id := range nodes {
 		if id == m.Self {
 			wall := time.Duration(m.Runtime.Wall().UnixNano())
-			lows, highs = append(lows, wall), append(highs, wall)
+			lows = append(lows, wall)
+			highs = append(highs, wall)
 		} else if p := m.peers[id]; p != nil && p.clock.known && now-p.clock.readAt < readingLife {
 			if low, high := p.clock.offsets(now); high-low < maxDoubt {
-				lows, highs = append(lows, now+low), append(highs, now+high)
+				lows = append(lows, now+low)
+				highs = append(highs, now+high)
 			}
 		}
 	}
-	majority, read := len(nodes)/2+1, len(lows)
+	majority := len(nodes)/2 + 1
+	read := len(lows)
 	if read < majority {
 		return 0, 0, false
 	}

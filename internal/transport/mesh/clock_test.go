@@ -50,7 +50,8 @@ func TestTwoClocksMustAgreeWhenTheThirdIsSilent(t *testing.T) {
 		r.nodes[1].skew = skew
 		require.False(t, known())
 	}
-	r.nodes[1].skew, r.nodes[2].mute = 0, true
+	r.nodes[1].skew = 0
+	r.nodes[2].mute = true
 	r.chat(readingLife + tick)
 	require.False(t, known(), "the readings are stale")
 }

@@ -113,7 +113,8 @@ func Handle[T any, P interface {
 // Send queues a message for another node.
 func (m *Mesh) Send(to uint64, kind Kind, haste Priority, msg Message) {
 	m.SendBytes(to, kind, haste, func(frame []byte) []byte {
-		at, size := len(frame), msg.SizeVT()
+		at := len(frame)
+		size := msg.SizeVT()
 		frame = slices.Grow(frame, size)[:at+size]
 		_, _ = msg.MarshalToSizedBufferVT(frame[at:]) // Generated code fails only for want of room.
 		return frame
@@ -163,7 +164,8 @@ func (m *Mesh) hasten(p *peer) {
 	}
 	p.urgentAt = m.Runtime.Now()
 	p.directUntil = p.urgentAt + directFor
-	p.isUrgent, m.urgent = true, append(m.urgent, p)
+	m.urgent = append(m.urgent, p)
+	p.isUrgent = true
 }
 
 func (m *Mesh) flushIfAny(p *peer) {
@@ -176,14 +178,16 @@ func (m *Mesh) flush(p *peer) { m.Network.Send(m.Address(p.id), m.seal(p)) }
 
 // seal makes a frame of what is queued for p, or a bare echo.
 func (m *Mesh) seal(p *peer) []byte {
-	frame, now := p.frame, m.Runtime.Now()
+	frame := p.frame
+	now := m.Runtime.Now()
 	if frame == nil {
 		frame = make([]byte, headerSize)
 	} else {
 		if p.asked <= p.echoed {
 			p.waitingSince = now
 		}
-		p.asked, frame = now, slices.Clone(frame)
+		p.asked = now
+		frame = slices.Clone(frame)
 		if cap(p.frame) <= maxDraft && len(m.drafts) < maxDrafts {
 			m.drafts = append(m.drafts, p.frame)
 		}
@@ -194,7 +198,10 @@ func (m *Mesh) seal(p *peer) []byte {
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
 		previous: p.lastFlush, gaps: p.gaps, backup: m.backup,
 	}
-	p.frame, p.lastFlush, p.owedEcho, p.carries = nil, now, false, false
+	p.frame = nil
+	p.lastFlush = now
+	p.owedEcho = false
+	p.carries = false
 	h.put(frame)
 	return frame
 }
@@ -225,7 +232,8 @@ func (m *Mesh) receive(frame []byte, direct bool) {
 		if !ok {
 			return
 		}
-		rest, p.owedEcho = next, true
+		rest = next
+		p.owedEcho = true
 		if kind == relayed && direct {
 			m.receiveRelayed(h.from, payload)
 		} else if kind < kinds && m.handlers[kind] != nil {

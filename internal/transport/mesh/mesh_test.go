@@ -10,7 +10,8 @@ import (
 
 func TestMessagesShareFramesAndKeepTheirOrder(t *testing.T) {
 	r := newRig(0)
-	a, b := r.nodes[1], r.nodes[2]
+	a := r.nodes[1]
+	b := r.nodes[2]
 	a.say(2, Piggyback, "one")
 	r.Advance(tick / 2)
 	require.Empty(t, a.sent)

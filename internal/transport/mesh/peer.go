@@ -46,7 +46,8 @@ func (m *Mesh) peer(id uint64) *peer {
 	p := m.peers[id]
 	if p == nil && m.Address(id) != "" {
 		p = &peer{id: id}
-		m.peers[id], m.all = p, append(m.all, p)
+		m.peers[id] = p
+		m.all = append(m.all, p)
 	}
 	return p
 }
@@ -65,11 +66,15 @@ func (m *Mesh) hear(p *peer, h *header, now time.Duration) bool {
 		return false
 	}
 	p.noteLoss(h, now)
-	p.boot, p.sent, p.heardAt = h.boot, h.sent, now
+	p.boot = h.boot
+	p.sent = h.sent
+	p.heardAt = now
 	if h.echoBoot == m.Boot && h.echo <= p.lastFlush {
 		p.clock.sample(h.wall, h.echo+h.held, now)
 		if h.echo > p.echoed {
-			p.echoed, p.echoedBy, p.waitingSince = h.echo, h.boot, now
+			p.echoed = h.echo
+			p.echoedBy = h.boot
+			p.waitingSince = now
 		}
 	}
 	return true
@@ -118,7 +123,8 @@ func (p *peer) noteLoss(h *header, now time.Duration) {
 		p.directUntil = now + directFor // It may be a relay that cannot reach one of the two.
 	}
 	if missing || h.boot != p.boot {
-		p.itsGaps, p.lossAt = h.gaps, now
+		p.itsGaps = h.gaps
+		p.lossAt = now
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 // relayingRig has nodes 1 and 3 reach each other by way of node 2.
 func relayingRig() (r *rig, from, relay, to *node) {
 	r = newRig(time.Millisecond)
-	r.nodes[1].RelayFrom, r.nodes[3].RelayFrom = 0, 0
+	r.nodes[1].RelayFrom = 0
+	r.nodes[3].RelayFrom = 0
 	return r, r.nodes[1], r.nodes[2], r.nodes[3]
 }
 

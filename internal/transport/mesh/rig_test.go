@@ -67,7 +67,8 @@ func (n *node) RunHigh(f func())              { f() }
 
 func (n *node) Send(address string, frame []byte) {
 	id, _ := strconv.Atoi(address)
-	if n.sent = append(n.sent, frame); !n.mute && !n.nodes[id].deaf {
+	n.sent = append(n.sent, frame)
+	if !n.mute && !n.nodes[id].deaf {
 		n.After(n.delay, func() { n.nodes[id].Receive(frame) })
 	}
 }

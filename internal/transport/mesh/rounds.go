@@ -34,7 +34,8 @@ func (m *Mesh) FlushHint() {
 }
 
 func (m *Mesh) joinRound(p *peer) {
-	p.lingers, m.lingering = true, append(m.lingering, p)
+	m.lingering = append(m.lingering, p)
+	p.lingers = true
 	m.awaitRound()
 }
 
@@ -44,7 +45,8 @@ func (m *Mesh) awaitRound() {
 	}
 	m.roundPosted = true
 	m.Loop.After(m.untilRound(), func() {
-		if m.roundPosted = false; m.untilRound() <= 0 {
+		m.roundPosted = false
+		if m.untilRound() <= 0 {
 			m.round()
 		}
 		m.awaitRound()
@@ -54,7 +56,8 @@ func (m *Mesh) awaitRound() {
 // untilRound allows a prompt that is expected to be a little late. What is relayed waits
 // for two rounds, so there is then one more between the prompts.
 func (m *Mesh) untilRound() time.Duration {
-	now, beat := m.Runtime.Now(), m.BatchInterval()
+	now := m.Runtime.Now()
+	beat := m.BatchInterval()
 	if m.usesRelays {
 		beat = beat * 3 / 5
 	} else if m.lastRound == m.lastPrompt {
@@ -72,7 +75,8 @@ func (m *Mesh) round() {
 	m.sendByRelays()
 	m.lingering = slices.DeleteFunc(m.lingering, func(p *peer) bool {
 		// Raft's next packet to it will come soon enough.
-		if p.lingers = m.usesRelays && !p.carries && p.frame != nil && m.lastRound-p.urgentAt < m.BatchInterval(); !p.lingers {
+		p.lingers = m.usesRelays && !p.carries && p.frame != nil && m.lastRound-p.urgentAt < m.BatchInterval()
+		if !p.lingers {
 			m.flushIfAny(p)
 		}
 		return !p.lingers

@@ -90,7 +90,8 @@ func (r *Router) redirect(rt *route) {
 func (r *Router) askHeirs(rt *route) {
 	for _, heir := range r.ShardMap().Successors(rt.group) {
 		next := r.route(heir.Id)
-		if rt.moved = rt.moved || next.leader != 0; !rt.moved {
+		rt.moved = rt.moved || next.leader != 0
+		if !rt.moved {
 			r.pingAll(next, heir.Replicas)
 		}
 	}

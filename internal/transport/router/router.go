@@ -109,8 +109,10 @@ func New(config Config) *Router {
 
 // Send makes an attempt at req, and more as needed.
 func (r *Router) Send(req *Request) {
-	now, route := r.Runtime.Now(), r.resolve(req.To)
-	if req.route = route; req.Deadline == 0 {
+	now := r.Runtime.Now()
+	route := r.resolve(req.To)
+	req.route = route
+	if req.Deadline == 0 {
 		req.Deadline = now + Timeout
 	} else if now >= req.Deadline {
 		req.Done(nil)
@@ -128,8 +130,11 @@ func (r *Router) Send(req *Request) {
 		r.park(route, req)
 		return
 	}
-	req.id, req.via, req.sentAt = r.firstID+uint64(len(r.attempts)), route.via, now
-	req.term, req.relayed = route.term, route.via != route.leader
+	req.id = r.firstID + uint64(len(r.attempts))
+	req.via = route.via
+	req.sentAt = now
+	req.term = route.term
+	req.relayed = route.via != route.leader
 	r.attempts = append(r.attempts, req)
 	kind := req.Kind
 	if kind == wire.Call_START && req.InDoubt {
@@ -152,9 +157,11 @@ func (r *Router) call(to uint64, call *wire.Call) {
 		r.Mesh.Send(to, mesh.Call, mesh.Batched, call)
 		return
 	}
-	id, group := call.Id, call.Group
+	id := call.Id
+	group := call.Group
 	r.Host.Serve(call, func(reply *wire.Reply) {
-		reply.Id, reply.Group = id, group
+		reply.Id = id
+		reply.Group = group
 		r.Loop.Post(func() { r.receiveReply(r.Self, reply) })
 	})
 }
@@ -164,7 +171,8 @@ func (r *Router) receiveCall(from uint64, call *wire.Call) {
 		return
 	}
 	r.Host.Serve(call, func(reply *wire.Reply) {
-		reply.Id, reply.Origin = call.Id, call.Origin
+		reply.Id = call.Id
+		reply.Origin = call.Origin
 		if call.Kind == wire.Call_PING {
 			reply.Group = call.Group
 		}
@@ -180,14 +188,16 @@ func (r *Router) relay(from uint64, call *wire.Call) bool {
 	leader := r.Host.Leader(call.Group)
 	if replicas := r.ShardMap().Placement(call.Group).GetReplicas(); len(replicas) > 0 && !slices.Contains(replicas, r.Self) {
 		route := r.route(call.Group)
-		if leader = route.leader; call.Kind == wire.Call_PING {
+		leader = route.leader
+		if call.Kind == wire.Call_PING {
 			r.pingAll(route, replicas) // So as to know by the caller's next ping.
 		}
 	}
 	if leader == 0 || leader == r.Self || leader == from {
 		return false
 	}
-	call.Forward, call.Origin = false, from
+	call.Forward = false
+	call.Origin = from
 	r.Mesh.Send(leader, mesh.Call, mesh.Batched, call)
 	return true
 }
@@ -232,7 +242,10 @@ func (r *Router) receiveReply(from uint64, reply *wire.Reply) {
 	}
 }
 
-func (rt *route) lose() { rt.leader, rt.via = 0, 0 }
+func (rt *route) lose() {
+	rt.leader = 0
+	rt.via = 0
+}
 
 // park holds a call until a ping finds the leader. The pings go out at once, but
 // then only once a tick, however often a leader is found and lost again.
@@ -240,7 +253,9 @@ func (r *Router) park(route *route, req *Request) {
 	route.lose()
 	route.parked = append(route.parked, req)
 	if !route.searching {
-		route.searching, route.pings, r.lost = true, 0, append(r.lost, route)
+		r.lost = append(r.lost, route)
+		route.searching = true
+		route.pings = 0
 		r.ping(route)
 	}
 }
@@ -249,7 +264,8 @@ func (r *Router) park(route *route, req *Request) {
 // still reach others, so a search that goes on also asks its neighbours, in turn.
 func (r *Router) ping(route *route) {
 	r.pingAll(route, r.ShardMap().Placement(route.group).GetReplicas())
-	if route.pings++; route.pings > directPings {
+	route.pings++
+	if route.pings > directPings {
 		r.askHeirs(route)
 		if others := r.Neighbours(); len(others) > 0 {
 			r.pingAll(route, others[route.pings%len(others):][:1])
@@ -274,7 +290,9 @@ func (r *Router) pinged(from uint64, reply *wire.Reply) {
 		return
 	}
 	if from == reply.Leader || route.via == 0 {
-		route.leader, route.term, route.via = reply.Leader, reply.Term, from
+		route.leader = reply.Leader
+		route.term = reply.Term
+		route.via = from
 	}
 	parked := route.parked
 	route.parked = nil
@@ -324,14 +342,16 @@ func (r *Router) reviewAttempts() {
 			hurried++
 		}
 		if lost || unlikely || now >= req.Deadline || r.Mesh.Suspect(req.via) {
-			r.attempts[i], overdue = nil, append(overdue, req)
+			r.attempts[i] = nil
+			overdue = append(overdue, req)
 		}
 	}
 	ended := 0
 	for ended < len(r.attempts) && r.attempts[ended] == nil {
 		ended++
 	}
-	r.attempts, r.firstID = r.attempts[ended:], r.firstID+uint64(ended)
+	r.attempts = r.attempts[ended:]
+	r.firstID = r.firstID + uint64(ended)
 
 	for _, req := range overdue {
 		req.InDoubt = true
@@ -357,7 +377,8 @@ func (r *Router) reviewRoutes() {
 			}
 			return now >= req.Deadline
 		})
-		if route.searching = len(route.parked) > 0; route.searching {
+		route.searching = len(route.parked) > 0
+		if route.searching {
 			r.ping(route)
 		}
 		return !route.searching

@@ -107,7 +107,8 @@ func (c *connection) readAcknowledgements(stream io.Reader) error {
 func (c *connection) acknowledge(count uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.acknowledged = count; count == c.sent {
+	c.acknowledged = count
+	if count == c.sent {
 		c.watchdog.Stop()
 	} else {
 		c.watchdog.Reset(patience)

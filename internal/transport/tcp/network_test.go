@@ -110,7 +110,8 @@ func forward(in net.Conn, target string, meddle func([]byte) []byte) {
 	buffer := make([]byte, 16<<10)
 	for err == nil {
 		var n int
-		if n, err = in.Read(buffer); err == nil {
+		n, err = in.Read(buffer)
+		if err == nil {
 			_, err = out.Write(meddle(buffer[:n]))
 		}
 	}
@@ -137,14 +138,16 @@ func TestFramesOfEverySizeArriveWhole(t *testing.T) {
 }
 
 func TestDialsFromTheListeningAddress(t *testing.T) {
-	from, to := listen(t, "127.0.0.7:0"), listen(t, "127.0.0.1:0")
+	from := listen(t, "127.0.0.7:0")
+	to := listen(t, "127.0.0.1:0")
 	r := startRelay(t, to.Address(), unchanged)
 	from.Send(r.address, noise(1))
 	require.Equal(t, "127.0.0.7", next(t, r.senders).String())
 }
 
 func TestReconnectsToARestartedPeer(t *testing.T) {
-	from, to := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.8:0")
+	from := listen(t, "127.0.0.1:0")
+	to := listen(t, "127.0.0.8:0")
 	for round := range 3 {
 		sendUntilHeard(t, from, to.Address(), to, noise(round))
 		to.Close()

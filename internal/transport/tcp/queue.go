@@ -35,7 +35,8 @@ func (q *queue) push(frame []byte, now time.Time) {
 	q.mu.Lock()
 	q.expire(now)
 	if bytes := q.bytes + len(frame) + frameOverheadBytes; bytes <= queueBytes {
-		q.frames, q.bytes = append(q.frames, queued{frame, now}), bytes
+		q.frames = append(q.frames, queued{frame, now})
+		q.bytes = bytes
 	}
 	q.mu.Unlock()
 	signal(q.pushed)
@@ -44,7 +45,8 @@ func (q *queue) push(frame []byte, now time.Time) {
 func (q *queue) pop(now time.Time) (frame []byte, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.expire(now); len(q.frames) == 0 {
+	q.expire(now)
+	if len(q.frames) == 0 {
 		return nil, false
 	}
 	return q.removeFirst(), true

@@ -15,7 +15,8 @@ func drain(q *queue, now time.Time) (sizes []int) {
 }
 
 func TestFullQueueDropsWhatDoesNotFit(t *testing.T) {
-	q, now := newQueue(), time.Now()
+	q := newQueue()
+	now := time.Now()
 	for range 2 {
 		for _, size := range []int{15 << 20, 15 << 20, 3 << 20, 10} {
 			q.push(make([]byte, size), now)
@@ -25,7 +26,8 @@ func TestFullQueueDropsWhatDoesNotFit(t *testing.T) {
 }
 
 func TestOldFramesExpireAndMakeRoom(t *testing.T) {
-	q, start := newQueue(), time.Now()
+	q := newQueue()
+	start := time.Now()
 	q.push(make([]byte, MaxFrameBytes), start)
 	q.push(make([]byte, 1), start.Add(time.Second))
 	q.push(make([]byte, MaxFrameBytes), start.Add(maxWait+1))

@@ -29,7 +29,8 @@ func (c complaints) Write(line []byte) (int, error) {
 
 // carries sends a frame between two ends, and waits until it arrives or the link fails.
 func carries(t *testing.T, from, to *tls.Config) bool {
-	arrived, failed := make(chan struct{}, 1), make(complaints, 1)
+	arrived := make(chan struct{}, 1)
+	failed := make(complaints, 1)
 	open := func(config *tls.Config, logger *slog.Logger) *Network {
 		mutual := func() *tls.Config { return config }
 		if config == nil {

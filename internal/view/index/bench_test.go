@@ -24,13 +24,15 @@ var stages = []int{0, 0, 4, 12, 20}
 func shipmentKey(n int) uint64 { return keys.New(uint32(n*7919%keys.Slots), uint64(2*n+1)) }
 
 func shipmentAt(n, stage int) Update {
-	startedAt, endedAt := int64(1_800_000_000_000+n), int64(0)
+	startedAt := int64(1_800_000_000_000 + n)
+	endedAt := int64(0)
 	terms := []Term{NewTerm(State, 1, 0), NewTerm(Element, 1, uint64(2+stage))}
 	switch stage {
 	case 2, 3:
 		terms = append(terms, NewTerm(Timer, 0, 500_000))
 	case 4:
-		terms, endedAt = []Term{NewTerm(State, 1, 1)}, startedAt+5000
+		terms = []Term{NewTerm(State, 1, 1)}
+		endedAt = startedAt + 5000
 	}
 	return Update{shipmentKey(n), AppendEntry(nil, startedAt, endedAt, 1, terms)}
 }
@@ -69,7 +71,8 @@ func newRig(b *testing.B) *rig {
 func (r *rig) apply(updates []Update) {
 	slices.SortStableFunc(updates, func(a, b Update) int { return int(keys.Block(a.Key)) - int(keys.Block(b.Key)) })
 	r.Apply(slices.CompactFunc(updates, func(a, b Update) bool { return a.Key == b.Key }))
-	if r.batches++; r.batches%batchesPerCheckpoint == 0 {
+	r.batches++
+	if r.batches%batchesPerCheckpoint == 0 {
 		r.checkpoint()
 	} else if r.batches%4 == 0 {
 		r.rows.Idle()

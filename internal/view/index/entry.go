@@ -68,7 +68,8 @@ func AppendEntry(dst []byte, startedAt, endedAt int64, definition uint64, terms 
 			times++
 		}
 		dst = binary.AppendUvarint(dst, terms[0].Value()<<kindBits|uint64(terms[0].Kind()))
-		dst, terms = binary.AppendUvarint(dst, uint64(times)), terms[times:]
+		dst = binary.AppendUvarint(dst, uint64(times))
+		terms = terms[times:]
 	}
 	return dst
 }

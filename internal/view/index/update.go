@@ -16,7 +16,8 @@ type Update struct {
 // Apply makes updates, which are in the order of age and have no key twice.
 func (x *Index) Apply(updates []Update) {
 	for len(updates) > 0 {
-		number, n := PageOf(updates[0].Key), 1
+		number := PageOf(updates[0].Key)
+		n := 1
 		for n < len(updates) && PageOf(updates[n].Key) == number {
 			n++
 		}
@@ -94,7 +95,9 @@ func (x *Index) mark(term Term, page uint64, set bool) {
 	var bitmap [pagesPerBitmap / 8]byte
 	key := x.key(rowBitmap, uint64(term), page/pagesPerBitmap)
 	copy(bitmap[:], x.rows.Get(key))
-	if at, bit := page%pagesPerBitmap/8, byte(1)<<(page%8); (bitmap[at]&bit != 0) != set {
+	at := page % pagesPerBitmap / 8
+	bit := byte(1) << (page % 8)
+	if (bitmap[at]&bit != 0) != set {
 		bitmap[at] ^= bit
 		x.store(key, bytes.TrimRight(bitmap[:], "\x00"))
 	}
@@ -135,7 +138,8 @@ func (t *tally) add(c Count) {
 	if t.at == nil {
 		t.at = map[Term]int{}
 	}
-	t.at[c.Term], t.counts = len(t.counts), append(t.counts, c)
+	t.at[c.Term] = len(t.counts)
+	t.counts = append(t.counts, c)
 }
 
 // clear deletes term by term, because the builtin takes as long as the map was ever large.

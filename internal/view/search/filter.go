@@ -27,7 +27,8 @@ type Condition struct {
 func NewFilter(conditions []*api.Condition) Filter {
 	f := make(Filter, len(conditions))
 	for i, c := range conditions {
-		if f[i].Condition = c; c.Operator == api.Condition_LIKE {
+		f[i].Condition = c
+		if c.Operator == api.Condition_LIKE {
 			f[i].pattern = compile(c.Operands[0].Text)
 		}
 	}
@@ -73,7 +74,8 @@ func (f Filter) Judge(facts ...Facts) Verdict {
 		for i := 0; i < len(facts) && verdict == Unknown; i++ {
 			verdict = facts[i](c)
 		}
-		if all = min(all, verdict); all == Fails {
+		all = min(all, verdict)
+		if all == Fails {
 			break
 		}
 	}
@@ -134,7 +136,8 @@ func (c Condition) verdict(matched bool) Verdict {
 
 // span returns the least and the greatest number that a comparison lets pass.
 func (c Condition) span() (from, to int64) {
-	from, to = math.MinInt64, math.MaxInt64
+	from = math.MinInt64
+	to = math.MaxInt64
 	switch c.Operator {
 	case api.Condition_ABOVE:
 		from = min(c.Operands[0].Number, to-1) + 1
@@ -150,11 +153,13 @@ func (c Condition) span() (from, to int64) {
 
 // Span returns bounds, both inclusive, of the numbers that a field can pass with.
 func (f Filter) Span(field string) (from, to int64) {
-	from, to = math.MinInt64, math.MaxInt64
+	from = math.MinInt64
+	to = math.MaxInt64
 	for _, c := range f {
 		if c.Field == field {
 			least, greatest := c.span()
-			from, to = max(from, least), min(to, greatest)
+			from = max(from, least)
+			to = min(to, greatest)
 		}
 	}
 	return from, to

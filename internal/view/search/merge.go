@@ -28,7 +28,8 @@ func Skips(s *api.Search, place *api.Place) bool {
 // MergeFound adds one part of an answer to the others, and cuts them to a page. A
 // part says nothing about what lies beyond its Next, so the page ends there at the latest.
 func MergeFound(s *api.Search, all, part *api.Found) {
-	all.Total, all.Exact = all.Total+part.Total, all.Exact && part.Exact
+	all.Total = all.Total + part.Total
+	all.Exact = all.Exact && part.Exact
 	if all.Next == nil || part.Next != nil && Compare(s, part.Next, all.Next) < 0 {
 		all.Next = part.Next
 	}
@@ -38,7 +39,8 @@ func MergeFound(s *api.Search, all, part *api.Found) {
 	for at, item := range all.Items {
 		beyond := all.Next != nil && Compare(s, item.Place, all.Next) >= 0
 		if beyond || at == int(s.Limit) || size >= PageBytes {
-			if all.Items = all.Items[:at]; !beyond {
+			all.Items = all.Items[:at]
+			if !beyond {
 				all.Next = item.Place
 			}
 			return
@@ -54,10 +56,13 @@ func MergeCounts(all, part *api.Counts) {
 }
 
 func addDefinition(to, d *api.DefinitionCount) {
-	to.Active, to.WithIncident = to.Active+d.Active, to.WithIncident+d.WithIncident
-	to.Completed, to.Terminated = to.Completed+d.Completed, to.Terminated+d.Terminated
+	to.Active = to.Active + d.Active
+	to.WithIncident = to.WithIncident + d.WithIncident
+	to.Completed = to.Completed + d.Completed
+	to.Terminated = to.Terminated + d.Terminated
 	to.Elements = merge(to.Elements, d.Elements, func(e *api.ElementCount) string { return e.ElementId }, func(to, e *api.ElementCount) {
-		to.Active, to.Incidents = to.Active+e.Active, to.Incidents+e.Incidents
+		to.Active = to.Active + e.Active
+		to.Incidents = to.Incidents + e.Incidents
 	})
 }
 

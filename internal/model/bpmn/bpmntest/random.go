@@ -167,7 +167,8 @@ func (s *scope) element(i int) {
 }
 
 func (s *scope) activity(i int, kind string) {
-	id, undo := s.id(i), ""
+	id := s.id(i)
+	undo := ""
 	if s.IntN(3) == 0 {
 		s.add("%su: %s; handler%s", id, s.pick("task", "serviceTask; job j"), s.loop())
 		undo = "; undo " + id + "u"
@@ -186,7 +187,8 @@ func (s *scope) activity(i int, kind string) {
 }
 
 func (s *scope) gateway(i int) {
-	id, kind := s.id(i), s.pick("exclusiveGateway", "inclusiveGateway", "inclusiveGateway", "eventBasedGateway")
+	id := s.id(i)
+	kind := s.pick("exclusiveGateway", "inclusiveGateway", "inclusiveGateway", "eventBasedGateway")
 	s.add("%s: %s", id, kind)
 	for _, name := range []string{"y", "z"} {
 		if kind == "eventBasedGateway" {

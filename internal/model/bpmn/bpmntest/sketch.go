@@ -33,7 +33,8 @@ func (s *sketcher) scope(text string) (xml string) {
 		if indented, ok := strings.CutPrefix(line, "  "); ok {
 			inner[len(inner)-1] += indented
 		} else if id, _, _ := strings.Cut(line, " "); strings.HasSuffix(id, ":") {
-			declarations, inner = append(declarations, strings.TrimSpace(line)), append(inner, "")
+			declarations = append(declarations, strings.TrimSpace(line))
+			inner = append(inner, "")
 		} else {
 			xml += s.chain(strings.TrimSpace(line))
 		}
@@ -43,7 +44,8 @@ func (s *sketcher) scope(text string) (xml string) {
 			id := ref[1]
 			declared := slices.ContainsFunc(declarations, func(d string) bool { return strings.HasPrefix(d, id+":") })
 			if !declared && strings.HasSuffix(id, kind) {
-				declarations, inner = append(declarations, id+": "+kind+"Event"), append(inner, "")
+				declarations = append(declarations, id+": "+kind+"Event")
+				inner = append(inner, "")
 			}
 		}
 	}
@@ -80,7 +82,8 @@ func (s *sketcher) chain(line string) (xml string) {
 		if isDefault {
 			s.defaults[ids[i]] = flow
 		}
-		condition, isDefault = "", false
+		condition = ""
+		isDefault = false
 	}
 	return xml
 }
@@ -144,7 +147,8 @@ func (s *sketcher) element(declaration, inner string) string {
 			definition = tag("signalEventDefinition", "", "signalRef", id+"-signal")
 		case "message":
 			s.roots += tag("message", tag("extensionElements", tag("z:subscription", "", "correlationKey", second)), "id", id+"-message", "name", first)
-			if attrs = append(attrs, "messageRef", id+"-message"); properties[0] != "receiveTask" {
+			attrs = append(attrs, "messageRef", id+"-message")
+			if properties[0] != "receiveTask" {
 				definition = tag("messageEventDefinition", "", "messageRef", id+"-message")
 			}
 		default:
@@ -153,7 +157,8 @@ func (s *sketcher) element(declaration, inner string) string {
 	}
 	extensions += tag("z:ioMapping", mappings) + tag("z:taskHeaders", headers)
 	if properties[0] == "eventSubProcess" {
-		properties[0], attrs = "subProcess", append(attrs, "triggeredByEvent", "true")
+		properties[0] = "subProcess"
+		attrs = append(attrs, "triggeredByEvent", "true")
 	}
 	return tag(properties[0], tag("extensionElements", extensions)+definition+loop.xml()+s.scope(inner), attrs...) + beside
 }

@@ -19,13 +19,16 @@ import (
 func Sketch(id, text string) []byte {
 	var out strings.Builder
 	fmt.Fprintf(&out, `<definitions xmlns="https://www.omg.org/spec/DMN/20191111/MODEL/" xmlns:z="http://camunda.org/schema/zeebe/1.0" id=%q>`, id)
-	closing, row := "", 0
+	closing := ""
+	row := 0
 	for line := range strings.Lines(text) {
 		left, right, isRow := strings.Cut(line, "=>")
-		switch row++; {
+		row++
+		switch {
 		case !isRow:
 			out.WriteString(closing)
-			closing, row = decision(&out, strings.TrimSpace(line)), 0
+			closing = decision(&out, strings.TrimSpace(line))
+			row = 0
 		case row == 1:
 			header(&out, cells(left), cells(right))
 		default:
@@ -67,9 +70,11 @@ func decision(out *strings.Builder, line string) (closing string) {
 		out.WriteString(cell("literalExpression", expression))
 		return "</decision>"
 	}
-	policy, aggregation := parts[0], ""
+	policy := parts[0]
+	aggregation := ""
 	if rest, collects := strings.CutPrefix(policy, "COLLECT "); collects {
-		policy, aggregation = "COLLECT", rest
+		policy = "COLLECT"
+		aggregation = rest
 	}
 	fmt.Fprintf(out, "<decisionTable hitPolicy=%q aggregation=%q>", policy, aggregation)
 	return "</decisionTable></decision>"

@@ -50,7 +50,8 @@ func (m *Manual) Advance(d time.Duration) {
 	until := m.now + d
 	for len(m.queue) > 0 && m.queue[0].at <= until {
 		next := m.queue[0]
-		m.now, m.queue = next.at, m.queue[1:]
+		m.now = next.at
+		m.queue = m.queue[1:]
 		next.run()
 	}
 	m.now = until

@@ -62,7 +62,8 @@ func Start(t *testing.T, life time.Duration) *Provider {
 func (p *Provider) grant(w http.ResponseWriter, r *http.Request, life time.Duration) {
 	id, secret, inHeader := r.BasicAuth()
 	if !inHeader {
-		id, secret = r.FormValue("client_id"), r.FormValue("client_secret")
+		id = r.FormValue("client_id")
+		secret = r.FormValue("client_secret")
 	}
 	if r.FormValue("grant_type") != "client_credentials" || secret != Secret {
 		http.Error(w, `{"error":"invalid_client"}`, http.StatusUnauthorized)

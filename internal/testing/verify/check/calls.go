@@ -48,7 +48,8 @@ func (h *history) callsOf(child *instance) []*wait {
 // callsStartOneChild lets only a call that was interrupted from its own side go without one.
 func callsStartOneChild(h *history, t *tally) {
 	for _, call := range h.waitsOpenedBy(record.ChildRequested) {
-		news, child := call.announcements(), h.childOf(call)
+		news := call.announcements()
+		child := h.childOf(call)
 		interrupted := call.closed != nil && call.closed.Type != record.ChildCompleted && call.closed.Type != record.ErrorCaught
 		ok := len(news) == 0 && interrupted || len(news) == 1 && child != nil && child.isChild() && h.parentOf(child) == call.opened.in
 		t.expect(ok, call.opened.Time, "%s, closed by %v, has the children %v", call.opened, call.closed, news)

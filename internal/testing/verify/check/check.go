@@ -60,7 +60,8 @@ func (t *tally) expect(ok bool, at record.Time, format string, args ...any) {
 	if ok {
 		return
 	}
-	if t.Violations++; len(t.Examples) < examplesPerRule {
+	t.Violations++
+	if len(t.Examples) < examplesPerRule {
 		example := Violation{At: at.UTC(), Detail: fmt.Sprintf(format, args...)}
 		for _, f := range t.h.faultsBetween(at.Add(-nearby), at.Add(deadline)) {
 			example.Faults = append(example.Faults, f.String())
@@ -71,7 +72,9 @@ func (t *tally) expect(ok bool, at record.Time, format string, args ...any) {
 
 func (r *Report) measure(h *history) {
 	r.Seconds = h.Audit.Began.Sub(h.Run.Began).Seconds()
-	r.Calls, r.Reads, r.Instances = len(h.Calls), len(h.Reads), len(h.instances)
+	r.Calls = len(h.Calls)
+	r.Reads = len(h.Reads)
+	r.Instances = len(h.instances)
 	// troubled holds the times at which a call failed for a reason of the cluster's.
 	var troubled, lost []record.Time
 	for _, c := range h.Calls {
@@ -90,9 +93,11 @@ func (r *Report) measure(h *history) {
 	r.LostReplies = len(lost)
 	r.countFaults(h, troubled, lost)
 	live, all := greatestLateness(h)
-	r.TimerLateMaxMs, r.TimerLateAfterOutageMaxMs = live.Milliseconds(), all.Milliseconds()
+	r.TimerLateMaxMs = live.Milliseconds()
+	r.TimerLateAfterOutageMaxMs = all.Milliseconds()
 	wait := longestWait(h)
-	r.LongestWaitMs, r.LongestWait = wait.Done.Sub(wait.Sent).Milliseconds(), wait.String()
+	r.LongestWaitMs = wait.Done.Sub(wait.Sent).Milliseconds()
+	r.LongestWait = wait.String()
 }
 
 // countFaults says that a fault bit if its injector saw it do so, a call failed
@@ -101,7 +106,8 @@ func (r *Report) countFaults(h *history, troubled, lost []record.Time) {
 	for _, faults := range groupBy(h.Faults, func(f *record.Fault) record.Kind { return f.Kind }) {
 		count := FaultCount{Kind: faults[0].Kind, Injected: len(faults)}
 		for _, f := range faults {
-			from, until := record.At(f.From), record.At(f.Until)
+			from := record.At(f.From)
+			until := record.At(f.Until)
 			during := func(at record.Time) bool { return from <= at && at <= until }
 			var bit bool
 			switch f.Kind {

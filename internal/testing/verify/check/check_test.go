@@ -41,7 +41,8 @@ func asItIs(script) {}
 func leaseAgain(s script) { s.lease(2000, 10, 11) }
 
 func startOldVersion(s script) {
-	s.call("start80").Version, s.event(80, 2).Element = 1, record.RevisionElement+"1"
+	s.call("start80").Version = 1
+	s.event(80, 2).Element = record.RevisionElement + "1"
 }
 
 func loseSignal(s script) {
@@ -51,7 +52,10 @@ func loseSignal(s script) {
 }
 
 // holdUp has every live shard wait for the dead one, so that they keep pace with each other.
-func holdUp(s script) { s.event(62, 3).Time, s.event(63, 3).Time = at(70_100), at(70_100) }
+func holdUp(s script) {
+	s.event(62, 3).Time = at(70_100)
+	s.event(63, 3).Time = at(70_100)
+}
 
 func refuseInTheDark(s script) { s.repeat(63_000, "in the dark", 503, 0).Title = unavailable }
 
@@ -126,16 +130,19 @@ var plants = map[string]func(script){
 	"reads-linearizable":   func(s script) { s.read(5500, 10, record.FromJournal, 2) },
 	"fold-gives-state":     func(s script) { s.readAt(6000, 10).Digest++ },
 
-	"timer-once-unless-cancelled": func(s script) { s.event(10, 6).Type, s.event(10, 6).Element = record.TimerFired, "delay" },
-	"timer-due-as-asked":          func(s script) { s.event(10, 4).DueAt = at(6990) },
-	"timer-never-early":           func(s script) { s.read(6980, 10, record.FromJournal, 6) },
-	"time-not-dragged":            func(s script) { s.event(10, 1).Time = at(1200) },
-	"timer-within-5s":             fireLate,
-	"timer-fires-in-the-end":      func(s script) { s.truncate(10, 5) },
-	"timer-start-once":            func(s script) { s.chime(172_000, 90, 1) },
-	"timer-start-never-early":     func(s script) { s.read(170_980, 800, record.FromJournal, 3) },
-	"timer-start-within-5s":       chimeLate,
-	"timer-start-replaced":        func(s script) { s.chime(174_000, 90, 1) },
+	"timer-once-unless-cancelled": func(s script) {
+		s.event(10, 6).Type = record.TimerFired
+		s.event(10, 6).Element = "delay"
+	},
+	"timer-due-as-asked":      func(s script) { s.event(10, 4).DueAt = at(6990) },
+	"timer-never-early":       func(s script) { s.read(6980, 10, record.FromJournal, 6) },
+	"time-not-dragged":        func(s script) { s.event(10, 1).Time = at(1200) },
+	"timer-within-5s":         fireLate,
+	"timer-fires-in-the-end":  func(s script) { s.truncate(10, 5) },
+	"timer-start-once":        func(s script) { s.chime(172_000, 90, 1) },
+	"timer-start-never-early": func(s script) { s.read(170_980, 800, record.FromJournal, 3) },
+	"timer-start-within-5s":   chimeLate,
+	"timer-start-replaced":    func(s script) { s.chime(174_000, 90, 1) },
 
 	"view-matches-version":   func(s script) { s.readAt(1500, 10).State = "COMPLETED" },
 	"view-never-goes-back":   func(s script) { s.read(1700, 10, record.FromView, 0).Status = 404 },
@@ -145,13 +152,16 @@ var plants = map[string]func(script){
 	"search-linearizable":    func(s script) { s.read(5500, 10, record.FromSearch, 2) },
 	"search-finds-all-once":  loseFromSearch,
 	"count-exact":            func(s script) { s.Counts[0].Active = 1 },
-	"count-never-falls":      func(s script) { s.Counts[2].Active, s.Counts[2].Completed = 2, 0 },
-	"position-never-falls":   func(s script) { s.Counts[0].Position[0].Commits = 4 },
-	"position-waited-for":    func(s script) { s.Counts[0].Asked = answer(0, 6).Position },
-	"missing-shards-named":   func(s script) { s.Searches[1].Pages[0].Missing = []int{1} },
-	"every-shard-answers":    func(s script) { s.Counts[2].Missing = []int{2} },
-	"feed-once-in-order":     func(s script) { s.Feed[0].Events[1] = s.Feed[0].Events[0] },
-	"feed-complete":          func(s script) { s.Feed[0].Events = s.Feed[0].Events[:len(s.Feed[0].Events)-1] },
+	"count-never-falls": func(s script) {
+		s.Counts[2].Active = 2
+		s.Counts[2].Completed = 0
+	},
+	"position-never-falls": func(s script) { s.Counts[0].Position[0].Commits = 4 },
+	"position-waited-for":  func(s script) { s.Counts[0].Asked = answer(0, 6).Position },
+	"missing-shards-named": func(s script) { s.Searches[1].Pages[0].Missing = []int{1} },
+	"every-shard-answers":  func(s script) { s.Counts[2].Missing = []int{2} },
+	"feed-once-in-order":   func(s script) { s.Feed[0].Events[1] = s.Feed[0].Events[0] },
+	"feed-complete":        func(s script) { s.Feed[0].Events = s.Feed[0].Events[:len(s.Feed[0].Events)-1] },
 
 	"accepted-start-kept":      func(s script) { s.truncate(70, 1) },
 	"shed-start-costs-nothing": func(s script) { s.create(80_205, 90, "blip", "shed") },

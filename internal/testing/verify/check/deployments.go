@@ -23,7 +23,8 @@ func (h *history) deployments() map[string][]*request {
 // startsGetTheLatestVersion excuses a start if any of its calls went through an
 // unreached node, since that call may be the one that took effect.
 func startsGetTheLatestVersion(h *history, t *tally) {
-	deployments, layout := h.deployments(), h.Layouts[len(h.Layouts)-1]
+	deployments := h.deployments()
+	layout := h.Layouts[len(h.Layouts)-1]
 	for _, r := range where(h.requestsOf(record.Start), func(r *request) bool { return r.ack != nil }) {
 		for _, d := range slices.Backward(deployments[r.Process]) {
 			excused := slices.ContainsFunc(d.ack.Unreached, func(id int) bool {
@@ -50,7 +51,8 @@ func deployedProcessesAreFound(h *history, t *tally) {
 func instancesKeepTheirVersion(h *history, t *tally) {
 	deployments := h.deployments()
 	for _, in := range h.instances {
-		s, start := in.first((*step).showsRevision), in.started()
+		s := in.first((*step).showsRevision)
+		start := in.started()
 		if s == nil || start.ack == nil {
 			continue
 		}

@@ -25,7 +25,8 @@ const (
 var exclusive = porcupine.Model{
 	Init: func() any { return record.Key(0) },
 	Step: func(state, input, _ any) (bool, any) {
-		holder, m := state.(record.Key), input.(move)
+		holder := state.(record.Key)
+		m := input.(move)
 		switch m.verb {
 		case takes:
 			return holder == 0, m.key

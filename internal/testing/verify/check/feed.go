@@ -21,7 +21,8 @@ func feedGivesEachEventOnce(h *history, t *tally) {
 		for i, e := range in.fed {
 			s := in.at(i + 1)
 			ok := e.Version == i+1 && (s != nil && s.Gist() == e.Gist || s == nil && e.page.Done > in.Sent)
-			if t.expect(ok, e.page.Done, "as event %d of instance %d, the feed %s gave a v%d that is not %v", i+1, in.Key, &e.page.Exchange, e.Version, s); !ok {
+			t.expect(ok, e.page.Done, "as event %d of instance %d, the feed %s gave a v%d that is not %v", i+1, in.Key, &e.page.Exchange, e.Version, s)
+			if !ok {
 				break
 			}
 		}

@@ -74,7 +74,8 @@ func newHistory(r *record.Record) *history {
 	}
 	for _, found := range r.Instances {
 		in := newInstance(found)
-		h.instances, h.byKey[in.Key] = append(h.instances, in), in
+		h.instances = append(h.instances, in)
+		h.byKey[in.Key] = in
 		for _, s := range in.steps {
 			h.attribute(s, byID)
 		}
@@ -112,14 +113,16 @@ func (h *history) groupCalls() {
 		r := h.byToken[c.Token]
 		if r == nil {
 			r = &request{Request: &c.Request, sent: c.Sent, offered: record.Never, acked: record.Never}
-			h.requests, h.byToken[c.Token] = append(h.requests, r), r
+			h.requests = append(h.requests, r)
+			h.byToken[c.Token] = r
 		}
 		r.calls = append(r.calls, c)
 		if !c.Refused() {
 			r.offered = min(r.offered, c.Sent)
 		}
 		if c.OK() && c.Done < r.acked {
-			r.ack, r.acked = c, c.Done
+			r.ack = c
+			r.acked = c.Done
 		}
 	}
 }
@@ -164,7 +167,8 @@ func (h *history) attribute(s *step, byID map[string]*request) {
 	}
 	switch {
 	case isEffect && (s.cause == nil || !slices.Contains(ops, s.cause.Op)):
-		h.strays, s.cause = append(h.strays, s), nil
+		h.strays = append(h.strays, s)
+		s.cause = nil
 	case isEffect:
 		s.cause.effects = append(s.cause.effects, s)
 	}
@@ -191,7 +195,9 @@ func groupBy[T any, K comparable](all []T, key func(T) K) (groups [][]T) {
 		k := key(item)
 		i, seen := index[k]
 		if !seen {
-			i, index[k], groups = len(groups), len(groups), append(groups, nil)
+			i = len(groups)
+			index[k] = len(groups)
+			groups = append(groups, nil)
 		}
 		groups[i] = append(groups[i], item)
 	}

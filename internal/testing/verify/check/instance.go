@@ -169,7 +169,8 @@ func (in *instance) bound() {
 			}
 		}
 		after = max(after, s.after, caused)
-		s.caused, s.after = caused, after
+		s.caused = caused
+		s.after = after
 	}
 	for i := len(in.steps) - 2; i >= 0; i-- {
 		in.steps[i].by = min(in.steps[i].by, in.steps[i+1].by)
@@ -231,11 +232,13 @@ func (in *instance) trackWaits() {
 	inbox := where(in.steps, (*step).queues)
 	for _, s := range in.steps {
 		if s.Type == record.MessageConsumed && len(inbox) > 0 && inbox[0].Version < s.Version {
-			s.consumed, inbox = inbox[0], inbox[1:]
+			s.consumed = inbox[0]
+			inbox = inbox[1:]
 		}
 		if triggerOf[s.Type] != "" {
 			w := &wait{opened: s}
-			in.waits, open = append(in.waits, w), append(open, w)
+			in.waits = append(in.waits, w)
+			open = append(open, w)
 		}
 		if s.trigger() != "" {
 			i := slices.IndexFunc(open, func(w *wait) bool { return triggerOf[w.opened.Type] == s.trigger() && w.opened.Element == s.Element })

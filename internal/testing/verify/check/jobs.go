@@ -33,7 +33,8 @@ func leasesAreExclusive(h *history, t *tally) {
 	for _, leases := range groupBy(h.Leases, func(l *record.Lease) record.Key { return l.Job }) {
 		for i, a := range leases {
 			for _, b := range leases[i+1:] {
-				from, until := min(a.Sent, b.Sent), max(a.Done, b.Done)
+				from := min(a.Sent, b.Sent)
+				until := max(a.Done, b.Done)
 				if h.mayHaveFailed(a, from, until) || h.mayHaveChangedLeader(a.Instance, from, until) {
 					continue
 				}

@@ -46,7 +46,8 @@ func entriesNeverChange(h *history, t *tally) {
 // order, so no search is needed: a read must include all that was known to be
 // committed when it was sent, and nothing whose cause had not been sent.
 func judgeFreshness(t *tally, in *instance, read *record.Read) {
-	missed, last := in.at(read.Version+1), in.at(read.Version)
+	missed := in.at(read.Version + 1)
+	last := in.at(read.Version)
 	ok := (missed == nil || missed.by >= read.Sent) && (read.Version == 0 || last != nil && last.caused <= read.Done)
 	t.expect(ok, read.Sent, "the %s read %s of instance %d gave version %d, which is %v; the next is %v", read.Source, &read.Exchange, in.Key, read.Version, last, missed)
 }
@@ -57,7 +58,9 @@ func readsAreLinearizable(h *history, t *tally) {
 
 func foldingGivesTheState(h *history, t *tally) {
 	h.reads(func(read *record.Read) bool { return read.Source == record.FromInstance && read.OK() }, func(in *instance, read *record.Read) {
-		state, variables, waits := in.stateAt(read.Version), in.variablesAt(read.Version), in.waitsAt(read.Version)
+		state := in.stateAt(read.Version)
+		variables := in.variablesAt(read.Version)
+		waits := in.waitsAt(read.Version)
 		sameVariables := record.DigestVariables(variables) == read.Digest
 		t.expect(state == read.State && sameVariables && slices.Equal(waits, read.Waits), read.Done,
 			"instance %d at v%d folds to %s, waiting at %v, with %s; the read %s gave %s, waiting at %v, with the same variables: %t",

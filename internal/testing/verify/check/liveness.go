@@ -61,7 +61,9 @@ func newLiveness(r *record.Record) *liveness {
 		stops: map[string][]stop{}, cut: map[pair]track{}, served: map[string]track{},
 	}
 	for _, n := range l.nodes {
-		l.stopped[n], l.unfit[n], l.slowed[n] = l.newTrack(), l.newTrack(), l.newTrack()
+		l.stopped[n] = l.newTrack()
+		l.unfit[n] = l.newTrack()
+		l.slowed[n] = l.newTrack()
 	}
 	for _, f := range r.Faults {
 		l.apply(f)
@@ -100,7 +102,8 @@ func (l *liveness) stop(n string, from, until record.Time) {
 }
 
 func (l *liveness) apply(f *record.Fault) {
-	from, until := record.At(f.From), record.At(f.Until)
+	from := record.At(f.From)
+	until := record.At(f.Until)
 	for _, n := range f.Nodes {
 		switch f.Kind {
 		case record.Clock, record.SlowDisk:
@@ -295,7 +298,8 @@ func (l *liveness) keptMajority(leader string, key record.Key, from, until recor
 // strike and to end, within its entry in the log.
 func (l *liveness) shardDown(key record.Key, from, until record.Time) bool {
 	const margin = time.Second
-	from, until = from.Add(-margin), until.Add(margin)
+	from = from.Add(-margin)
+	until = until.Add(margin)
 	groups := l.groupsOf(key, from, until)
 	return len(groups) == 1 && l.throughout(groups[0].down, from, until) && l.stoppedThroughout(groups[0], from, until)
 }

@@ -118,7 +118,8 @@ func messagesKeepTheirOrder(h *history, t *tally) {
 		taken := where(in.steps, func(s *step) bool { return s.Type == record.MessageReceived && s.cause != nil })
 		for i, earlier := range taken {
 			for _, later := range taken[i+1:] {
-				a, b := earlier.cause, later.cause
+				a := earlier.cause
+				b := later.cause
 				if a.Op == b.Op && (a.acked < b.sent || b.acked < a.sent) {
 					t.expect(a.acked < b.sent || h.mayHaveRenewedAfter(b, a.sent), a.sent, "instance %d took %s at v%d, before %s at v%d", in.Key, a, earlier.Version, b, later.Version)
 				}

@@ -13,7 +13,8 @@ const replicasPerShard = 3
 // replica on the move.
 func replicasAreApart(h *history, t *tally) {
 	layout := h.Layouts[len(h.Layouts)-1]
-	machine, zone := func(n record.Node) string { return n.Machine }, func(n record.Node) string { return n.Zone }
+	machine := func(n record.Node) string { return n.Machine }
+	zone := func(n record.Node) string { return n.Zone }
 	for _, shard := range layout.Shards {
 		replicas := where(layout.Nodes, func(n record.Node) bool { return slices.Contains(shard.Replicas, n.ID) })
 		ok := len(replicas) >= min(replicasPerShard, len(layout.Nodes))

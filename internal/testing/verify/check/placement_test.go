@@ -15,7 +15,9 @@ func crowd(ids, oneIn, onFirst int) script {
 	const firstKeys = 100_000
 	s := newScript()
 	shards := s.Layouts[0].Shards
-	shards[0].LastKey, shards[1].FirstKey, shards[1].LastKey = firstKeys, firstKeys+1, record.Key(oneIn*firstKeys)
+	shards[0].LastKey = firstKeys
+	shards[1].FirstKey = firstKeys + 1
+	shards[1].LastKey = record.Key(oneIn * firstKeys)
 	for i := range ids {
 		key := record.Key(1 + i)
 		if i >= onFirst {

@@ -82,7 +82,8 @@ func (r *Report) conclude(disksHarmed, readinessWatched bool) {
 	for i := range r.Promises {
 		p := &r.Promises[i]
 		for _, rule := range p.Rules {
-			p.Cases, p.Violations = p.Cases+rule.Cases, p.Violations+rule.Violations
+			p.Cases = p.Cases + rule.Cases
+			p.Violations = p.Violations + rule.Violations
 		}
 		switch {
 		case p.Violations > 0:
@@ -126,7 +127,9 @@ func (r *Report) String() string {
 	var kinds []string
 	var bit, injected int
 	for _, f := range r.Faults {
-		kinds, bit, injected = append(kinds, fmt.Sprintf("%s %d/%d", f.Kind, f.Bit, f.Injected)), bit+f.Bit, injected+f.Injected
+		kinds = append(kinds, fmt.Sprintf("%s %d/%d", f.Kind, f.Bit, f.Injected))
+		bit = bit + f.Bit
+		injected = injected + f.Injected
 	}
 	fmt.Fprintf(&text, "Faults that bit: %d of %d (%s)\n", bit, injected, strings.Join(kinds, ", "))
 	fmt.Fprintf(&text, "Greatest timer lateness: %d ms with a live majority, %d ms counting outages\n", r.TimerLateMaxMs, r.TimerLateAfterOutageMaxMs)

@@ -28,7 +28,8 @@ func (s script) calls() {
 	}
 	s.log(130_100, 1700, record.InstanceCompleted, "", "")
 	result := s.log(130_110, 700, record.ChildCompleted, "call", "start700")
-	result.Key, result.RequestID = 1700, ""
+	result.Key = 1700
+	result.RequestID = ""
 	s.read(130_200, 700, record.FromJournal, 4)
 
 	s.send(130_300, "presumptuous", record.Request{Op: record.Cancel, Target: 1701}, 409, 701)
@@ -53,7 +54,8 @@ func (s script) chime(due int, key record.Key, revision int) {
 // cycles has one start instances 800 and 801, until another replaces it and starts 802 and 803.
 func (s script) cycles() {
 	for i, turns := range []int{20, 2} {
-		sent, key := 170_000+2500*i, record.Key(800+2*i)
+		sent := 170_000 + 2500*i
+		key := record.Key(800 + 2*i)
 		r := record.Request{Op: record.Deploy, Process: "chime", Revision: i + 1, Due: at(sent + 1000), Delay: time.Second, Turns: turns}
 		s.send(sent, fmt.Sprint("wind", i+1), r, 200, 0)
 		s.chime(sent+1000, key, i+1)
@@ -88,7 +90,9 @@ func (s script) surveys() {
 	s.start(150_000, 1900, "surveyed", record.Request{})
 	s.log(152_000, 900, record.InstanceCompleted, "", "")
 	partial := answer(153_000, 6)
-	partial.Position, partial.Missing, partial.Asked = partial.Position[:1], []int{2}, answer(0, 5).Position
+	partial.Missing = []int{2}
+	partial.Asked = answer(0, 5).Position
+	partial.Position = partial.Position[:1]
 	s.Searches = []*record.Search{
 		{Process: "surveyed", Pages: []record.Answer{answer(151_000, 5), answer(151_020, 5)}, Keys: []record.Key{900, 1900}},
 		{Process: "surveyed", Pages: []record.Answer{partial}},
@@ -108,5 +112,6 @@ func (s script) feed() {
 			page.Events = append(page.Events, record.FeedEvent{Instance: in.Key, Version: e.Version, Gist: e.Gist()})
 		}
 	}
-	s.Feed, s.Audit.FeedRead = []*record.FeedPage{page}, true
+	s.Feed = []*record.FeedPage{page}
+	s.Audit.FeedRead = true
 }

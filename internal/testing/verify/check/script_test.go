@@ -39,7 +39,8 @@ func newScript() script {
 
 // send records a call that takes 10 ms. The request's id is its token, unless it has another.
 func (s script) send(sent int, token string, r record.Request, status int, key record.Key) *record.Call {
-	if r.Token = token; r.ID == "" {
+	r.Token = token
+	if r.ID == "" {
 		r.ID = token
 	}
 	c := &record.Call{Request: r, Exchange: exchange(sent, status), Key: key}
@@ -53,7 +54,8 @@ func (s script) repeat(sent int, token string, status int, key record.Key) *reco
 
 // start records an acknowledged start, whose token is "start" and the key, and its first event.
 func (s script) start(sent int, key record.Key, process string, r record.Request) *record.Call {
-	r.Op, r.Process = record.Start, process
+	r.Op = record.Start
+	r.Process = process
 	token := fmt.Sprint("start", key)
 	s.create(sent+5, key, process, token)
 	return s.send(sent, token, r, 200, key)
@@ -69,7 +71,8 @@ func (s script) create(stamp int, key record.Key, process, token string) {
 func (s script) log(stamp int, key record.Key, eventType, element, token string) *record.Event {
 	in := s.instance(key)
 	e := record.Event{Version: len(in.Events) + 1, Type: eventType, Time: at(stamp), Element: element, RequestID: token}
-	if e.Digest = uint64(e.Version); token != "" {
+	e.Digest = uint64(e.Version)
+	if token != "" {
 		e.Variables = json.RawMessage(fmt.Sprintf(`{"token":%q}`, token))
 	}
 	in.Events = append(in.Events, e)
@@ -96,7 +99,9 @@ func (s script) fault(from, until int, kind record.Kind, nodes ...string) *recor
 func (s script) finish() script {
 	for _, in := range s.Instances {
 		view := s.readAt(auditAt, in.Key)
-		view.Status, view.Version, view.MinVersion = 200, len(in.Events), len(in.Events)
+		view.Status = 200
+		view.Version = len(in.Events)
+		view.MinVersion = len(in.Events)
 		view.State = newInstance(in).stateAt(view.Version)
 	}
 	return s
@@ -132,7 +137,8 @@ func (s script) truncate(key record.Key, from int) {
 // recause makes an event that of another request.
 func (s script) recause(key record.Key, version int, token string) {
 	e := s.event(key, version)
-	e.RequestID, e.Variables = token, json.RawMessage(fmt.Sprintf(`{"token":%q}`, token))
+	e.RequestID = token
+	e.Variables = json.RawMessage(fmt.Sprintf(`{"token":%q}`, token))
 }
 
 // clean is a run of a correct engine in which every rule has a case.
@@ -169,7 +175,9 @@ func (s script) errand() {
 	s.lease(1300, 10, 11)
 	s.lease(4400, 10, 11)
 	page := s.read(1400, 10, record.FromJournal, 2)
-	page.From, page.Count, page.Digest = 1, 2, 3
+	page.From = 1
+	page.Count = 2
+	page.Digest = 3
 	s.read(1500, 10, record.FromView, 2)
 	s.read(1600, 10, record.FromSearch, 2)
 	s.send(5000, "result", record.Request{Op: record.Complete, Target: 11}, 204, 0)
@@ -177,7 +185,8 @@ func (s script) errand() {
 	s.log(5005, 10, record.JobCompleted, "work", "result").Key = 11
 	s.log(5005, 10, record.TimerScheduled, "delay", "").DueAt = at(7005)
 	state := s.read(6000, 10, record.FromInstance, 4)
-	state.Waits, state.Digest = []string{"delay"}, record.DigestVariables(map[string]json.RawMessage{"token": []byte(`"result"`)})
+	state.Waits = []string{"delay"}
+	state.Digest = record.DigestVariables(map[string]json.RawMessage{"token": []byte(`"result"`)})
 	s.log(7010, 10, record.TimerFired, "delay", "")
 	s.log(7010, 10, record.InstanceCompleted, "", "")
 }
@@ -189,7 +198,8 @@ func (s script) backOff() {
 	s.send(120_100, "failed", record.Request{Op: record.Fail, Target: 13}, 204, 0)
 	s.log(120_105, 12, record.JobFailed, "work", "failed").Key = 13
 	pause := s.log(120_105, 12, record.JobBackOffStarted, "work", "")
-	pause.Key, pause.DueAt = 13, at(121_105)
+	pause.Key = 13
+	pause.DueAt = at(121_105)
 	s.read(120_200, 12, record.FromJournal, 4)
 	s.lease(121_200, 12, 13)
 	s.send(121_300, "retried", record.Request{Op: record.Complete, Target: 13}, 204, 0)
@@ -246,7 +256,8 @@ func (s script) directMessages() {
 // summons has two messages of one key start instances 50 and 51, one after the other.
 func (s script) summons() {
 	for i, token := range []string{"summons1", "summons2"} {
-		key, sent := record.Key(50+i), 40_000+1000*i
+		key := record.Key(50 + i)
+		sent := 40_000 + 1000*i
 		s.publish(sent, token, record.StartMessage, "key", time.Hour, key+5, "DELIVERED", key)
 		s.create(sent+5, key, "summoned", "")
 		s.log(sent+5, key, record.MessageReceived, "start", token)
@@ -306,7 +317,8 @@ func (s script) flood() {
 	s.fault(80_000, 81_000, record.Flood)
 	s.start(80_100, 70, "blip", record.Request{})
 	shed := s.send(80_200, "shed", record.Request{Op: record.Start, Process: "blip"}, 503, 0)
-	shed.Title, shed.RetryAfter = exhausted, true
+	shed.Title = exhausted
+	shed.RetryAfter = true
 	s.publish(80_300, "through", "mail", "nobody", time.Hour, 79, "BUFFERED")
 }
 

@@ -96,7 +96,8 @@ func (h *history) covers(parts record.Position) bool {
 			if !found {
 				return false
 			}
-			if key = part.Last + 1; part.Last >= shard.LastKey {
+			key = part.Last + 1
+			if part.Last >= shard.LastKey {
 				break
 			}
 		}
@@ -123,9 +124,12 @@ func (h *history) livesByProcess() map[string][]life {
 func searchesFindAllOnce(h *history, t *tally) {
 	lives := h.livesByProcess()
 	for _, s := range h.Searches {
-		first, last, found := &s.Pages[0], &s.Pages[len(s.Pages)-1], map[record.Key]bool{}
+		first := &s.Pages[0]
+		last := &s.Pages[len(s.Pages)-1]
+		found := map[record.Key]bool{}
 		for _, key := range s.Keys {
-			in, answered := h.byKey[key], slices.ContainsFunc(s.Pages, func(a record.Answer) bool { return reflects(&a, key) })
+			in := h.byKey[key]
+			answered := slices.ContainsFunc(s.Pages, func(a record.Answer) bool { return reflects(&a, key) })
 			t.expect(in != nil && in.Process == s.Process && answered && !found[key], first.Sent,
 				"the search %s for %s gave %d, which is a repeat, of another process or outside its position", &first.Exchange, s.Process, key)
 			found[key] = true
@@ -166,7 +170,8 @@ func countsAreExact(h *history, t *tally) {
 			if !reflects(&c.Answer, l.start.in.Key) {
 				continue
 			}
-			if h.widen(&started, l.start, c); l.end != nil && l.end.Type == record.InstanceCompleted {
+			h.widen(&started, l.start, c)
+			if l.end != nil && l.end.Type == record.InstanceCompleted {
 				h.widen(&completed, l.end, c)
 			} else if l.end != nil {
 				h.widen(&terminated, l.end, c)
@@ -184,7 +189,9 @@ func countsNeverFall(h *history, t *tally) {
 	for _, counts := range groupBy(h.Counts, func(c *record.Count) string { return c.Process }) {
 		var started, completed, terminated int
 		sweep(counts, func(c *record.Count) *record.Exchange { return &c.Exchange }, func(c *record.Count) {
-			started, completed, terminated = max(started, total(c)), max(completed, c.Completed), max(terminated, c.Terminated)
+			started = max(started, total(c))
+			completed = max(completed, c.Completed)
+			terminated = max(terminated, c.Terminated)
 		}, func(c *record.Count) {
 			if started > 0 && len(c.Missing) == 0 {
 				t.expect(total(c) >= started && c.Completed >= completed && c.Terminated >= terminated, c.Sent,

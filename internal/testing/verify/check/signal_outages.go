@@ -35,7 +35,8 @@ func deadShardsLeaveSignalsUnknown(h *history, t *tally) {
 // deadShardsRefuseNoSignal keeps an engine from escaping its duty to the live
 // shards by refusing. A node that has no live subscriber within reach may refuse.
 func deadShardsRefuseNoSignal(h *history, t *tally) {
-	waits, impostors := map[*request][]*wait{}, h.impostorSignals()
+	waits := map[*request][]*wait{}
+	impostors := h.impostorSignals()
 	h.subscribers(func(signal *request, w *wait) { waits[signal] = append(waits[signal], w) })
 	for _, signal := range h.requestsOf(record.Signal) {
 		for _, c := range where(signal.calls, func(c *record.Call) bool { return c.Status > 0 && c.Sent < signal.acked }) {
@@ -75,7 +76,8 @@ func (h *history) deliveriesFromSending(t *tally, allLive bool) {
 		if i < 0 || impostors[signal] {
 			return
 		}
-		c, limit := signal.calls[i], signal.calls[i].Sent.Add(deadline)
+		c := signal.calls[i]
+		limit := signal.calls[i].Sent.Add(deadline)
 		if h.live.everyUp(c.Sent, limit) != allLive {
 			return
 		}
@@ -91,10 +93,12 @@ func (h *history) deliveriesFromSending(t *tally, allLive bool) {
 // impostorSignals are those with an earlier one's id. They are owed to nobody,
 // even when an outage keeps the engine from saying so.
 func (h *history) impostorSignals() map[*request]bool {
-	impostors, taken := map[*request]bool{}, map[pair]bool{}
+	impostors := map[*request]bool{}
+	taken := map[pair]bool{}
 	for _, r := range h.requestsOf(record.Signal) {
 		id := pair{r.Name, r.ID}
-		impostors[r], taken[id] = taken[id], r.ID != ""
+		impostors[r] = taken[id]
+		taken[id] = r.ID != ""
 	}
 	return impostors
 }

@@ -40,7 +40,8 @@ func (h *history) cycles() (all []*cycle) {
 		} else {
 			c.first = true
 		}
-		all, latest[r.Process] = append(all, c), c
+		all = append(all, c)
+		latest[r.Process] = c
 	}
 	return all
 }

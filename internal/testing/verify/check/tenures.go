@@ -23,7 +23,8 @@ const staleLayout = 2 * time.Second
 func (l *liveness) findTenures(r *record.Record) {
 	byID := map[int]*tenure{}
 	for i, layout := range r.Layouts {
-		from, until := r.Run.Began, record.Never
+		from := r.Run.Began
+		until := record.Never
 		if i > 0 {
 			from = r.Layouts[i-1].At.Add(-staleLayout)
 		}
@@ -35,7 +36,8 @@ func (l *liveness) findTenures(r *record.Record) {
 			t := byID[s.ID]
 			if t == nil || t.group != g {
 				t = &tenure{first: s.FirstKey, last: s.LastKey, group: g, from: from}
-				byID[s.ID], l.tenures = t, append(l.tenures, t)
+				byID[s.ID] = t
+				l.tenures = append(l.tenures, t)
 			}
 			t.until = until
 		}

@@ -108,7 +108,8 @@ func timersFireInTheEnd(h *history, t *tally) {
 func greatestLateness(h *history) (live, all time.Duration) {
 	for _, timer := range h.timers() {
 		late, _, obliged := h.lateness(timer)
-		if all = max(all, late); obliged {
+		all = max(all, late)
+		if obliged {
 			live = max(live, late)
 		}
 	}

@@ -74,7 +74,8 @@ func pick(files []file, random *rand.Rand) file {
 	var picked file
 	var total int64
 	for _, f := range files {
-		if total += f.size; random.Int64N(total) < f.size {
+		total += f.size
+		if random.Int64N(total) < f.size {
 			picked = f
 		}
 	}

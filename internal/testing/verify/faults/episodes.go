@@ -165,7 +165,8 @@ func (s *scene) deployPast(during func(stale nodes, deploy func())) {
 	deploy := s.clients.PrepareDeployments()
 	s.wait(time.Second)
 	all := s.all()
-	stale, healthy := all[0], all[1]
+	stale := all[0]
+	healthy := all[1]
 	during(nodes{stale}, func() {
 		deploy(healthy.HTTP, stale.HTTP)
 		s.hold(500*time.Millisecond, 2*time.Second)
@@ -213,7 +214,8 @@ func (s *scene) rebootBesideDeadNode() error {
 	// The rule takes a fault that ends just before this one for a second fault.
 	s.wait(time.Second)
 	victims := s.majority()
-	dead, rebooted := victims[:1], victims[1:]
+	dead := victims[:1]
+	rebooted := victims[1:]
 	_, restartDead := s.kill(record.Kill, dead)
 	s.wait(silence)
 	_, restartRebooted := s.kill(record.Reboot, rebooted)

@@ -99,7 +99,8 @@ func TestADeckDealsEveryPlanAndNeverTwoOfOneLayerAtOnce(t *testing.T) {
 	}
 	dealt := map[identity]bool{}
 	for range plans {
-		round, layers := d.deal(), map[layer]bool{}
+		round := d.deal()
+		layers := map[layer]bool{}
 		dealt[identity{round[0].kind, round[0].name}] = true
 		for _, p := range round {
 			layers[p.layer] = true

@@ -67,7 +67,8 @@ func (s *strike) drain(meanwhile func() error) error {
 // orderDrain insists, since an order of unknown outcome could take effect after its cancellation.
 func (s *strike) orderDrain(victim *localcluster.Node, cancel bool) (accepted bool) {
 	web := &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-	path, body := fmt.Sprintf("/api/v1/nodes/%d/drain", s.layout.ID(victim.HTTP)), fmt.Sprintf(`{"cancel":%t}`, cancel)
+	path := fmt.Sprintf("/api/v1/nodes/%d/drain", s.layout.ID(victim.HTTP))
+	body := fmt.Sprintf(`{"cancel":%t}`, cancel)
 	s.insist(func() bool {
 		resp, err := web.Post("http://"+s.one()[0].HTTP+path, "application/json", strings.NewReader(body))
 		if err != nil {
@@ -122,7 +123,8 @@ func ambush(cause func(*strike, func() error) error, lines ...string) func(*stri
 			for _, line := range lines {
 				if n := logs.await(s.ctx, line); n != nil {
 					restart, harmErr := s.ruin(n)
-					restarts, err = append(restarts, restart), errors.Join(err, harmErr)
+					restarts = append(restarts, restart)
+					err = errors.Join(err, harmErr)
 				}
 			}
 			s.hold(0, 4*time.Second)
@@ -161,7 +163,8 @@ func (logs followedLogs) await(ctx context.Context, line string) *localcluster.N
 	for nap.For(ctx, time.Millisecond) {
 		for _, log := range logs {
 			more, _ := io.ReadAll(log.file) // What could not be read now will be the next time.
-			if log.text = append(log.text, more...); log.node.PID() != 0 && bytes.Contains(log.text, []byte(line)) {
+			log.text = append(log.text, more...)
+			if log.node.PID() != 0 && bytes.Contains(log.text, []byte(line)) {
 				return log.node
 			}
 		}

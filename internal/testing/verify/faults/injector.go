@@ -39,13 +39,15 @@ type Injector struct {
 // Start launches the cluster; see localcluster.Start.
 func Start(cfg localcluster.Config, log *record.Writer) (_ *Injector, err error) {
 	in := &Injector{network: newNetwork(), log: log, down: map[*localcluster.Node]bool{}}
-	cfg.Spares, cfg.Flags = spareNodes, append(cfg.Flags, "--replace-after", replaceAfter.String())
+	cfg.Spares = spareNodes
+	cfg.Flags = append(cfg.Flags, "--replace-after", replaceAfter.String())
 	cfg.Prepare = func(n *localcluster.Node) (err error) {
 		n.Flags = append(n.Flags, "--test-clock-file", clockFile(n), "--zone", fmt.Sprint("zone-", n.Index%zones+1))
 		n.Advertise, err = in.network.front(n.Index, n.Host, n.Peer)
 		return errors.Join(err, setClock(n, 0))
 	}
-	if in.Cluster, err = localcluster.Start(cfg); err != nil {
+	in.Cluster, err = localcluster.Start(cfg)
+	if err != nil {
 		in.network.close()
 		return nil, err
 	}

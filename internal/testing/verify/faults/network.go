@@ -55,7 +55,8 @@ func (n *network) front(index int, host, peer string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	n.hosts[host], n.listeners = index, append(n.listeners, listener)
+	n.hosts[host] = index
+	n.listeners = append(n.listeners, listener)
 	go func() {
 		for {
 			conn, err := listener.Accept()
@@ -149,7 +150,8 @@ func (n *network) pass(l link) (delay time.Duration, ok bool) {
 				if o.reset {
 					return 0, false
 				}
-				delay, stalled = max(delay, o.delay), stalled || o.delay == 0
+				delay = max(delay, o.delay)
+				stalled = stalled || o.delay == 0
 			}
 		}
 		if !stalled {

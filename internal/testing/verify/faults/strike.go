@@ -156,16 +156,19 @@ func (s *strike) backUp(n *localcluster.Node) (err error) {
 // ruin kills n and damages its disk as the plan says. Half of the time the machine reboots too,
 // which erases the only other trace of what the disk held.
 func (s *strike) ruin(n *localcluster.Node) (restart func() error, err error) {
-	kind, reboots := s.plan.kind, s.coin()
+	kind := s.plan.kind
+	reboots := s.coin()
 	if kind == record.Kill && reboots {
 		kind = record.Reboot
 	}
 	f, restart := s.kill(kind, nodes{n})
 	switch s.plan.kind {
 	case record.Wipe:
-		f.Effect, err = "erased the data folder", os.RemoveAll(n.DataDir)
+		f.Effect = "erased the data folder"
+		err = os.RemoveAll(n.DataDir)
 	case record.Rollback:
-		f.Effect, err = "restored an older data folder", replace(n.DataDir, backupOf(n))
+		f.Effect = "restored an older data folder"
+		err = replace(n.DataDir, backupOf(n))
 	case record.Tear:
 		f.Effect, err = tear(n.DataDir, s.random)
 	case record.Corrupt:
@@ -194,7 +197,9 @@ func (s *strike) damageDisk() error {
 // a leader before the third returns, the writes are gone.
 func (s *strike) amnesia() error {
 	replicas := s.replicas()
-	keeper, forgetter, laggard := replicas[:1], replicas[1], replicas[2:3]
+	keeper := replicas[:1]
+	forgetter := replicas[1]
+	laggard := replicas[2:3]
 	if err := s.backUp(forgetter); err != nil {
 		return err
 	}
@@ -305,9 +310,11 @@ const clockLag = 200 * time.Millisecond
 
 func stepClock(sizes []time.Duration, sign time.Duration) func(*strike) error {
 	return func(s *strike) error {
-		victim, step := s.leader(), sign*sizes[s.random.IntN(len(sizes))]
+		victim := s.leader()
+		step := sign * sizes[s.random.IntN(len(sizes))]
 		f := s.begin(record.Clock, victim, nil)
-		f.Note, f.Effect = "by "+step.String(), "stepped the clock of a leader"
+		f.Note = "by " + step.String()
+		f.Effect = "stepped the clock of a leader"
 		defer s.end(f)
 		err := setClock(victim[0], step)
 		s.hold(4*time.Second, 12*time.Second)

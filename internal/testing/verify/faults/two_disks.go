@@ -137,7 +137,8 @@ func (s *scene) mostlyWipe() record.Kind {
 // has died, every write needs the third replica. So nothing may be lost.
 func (s *scene) loseTwoDisksForGood() error {
 	victims := s.majority()
-	first, second := doomedDisk{victims[0], record.Wipe}, doomedDisk{victims[1], record.Wipe}
+	first := doomedDisk{victims[0], record.Wipe}
+	second := doomedDisk{victims[1], record.Wipe}
 	defer discardCopies(first, second)
 	firstFault, restartFirst := s.kill(record.Wipe, nodes{first.node})
 	s.wait(calm)

@@ -104,7 +104,8 @@ func Load(in io.Reader) (*Record, error) {
 			lines = append(lines, slices.Clone(scanner.Bytes()))
 		}
 		entries, err := decode(lines, first)
-		if err = errors.Join(err, scanner.Err()); err != nil {
+		err = errors.Join(err, scanner.Err())
+		if err != nil {
 			return nil, err
 		}
 		for _, e := range entries {

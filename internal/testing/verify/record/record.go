@@ -249,7 +249,8 @@ func (l *Layout) Groups() []Shard {
 	for _, move := range l.Moves {
 		for _, s := range append(slices.Clip(move.To), move.From) {
 			if move.Catalog {
-				s.FirstKey, s.LastKey = 1, 0
+				s.FirstKey = 1
+				s.LastKey = 0
 			}
 			all = append(all, s)
 		}

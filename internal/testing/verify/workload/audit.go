@@ -66,7 +66,8 @@ func (a *actor) list() (map[record.Key][]int, error) {
 				if key <= after {
 					return listed, fmt.Errorf("shard %d lists %d after %d, which is not ascending", shard.ID, key, after)
 				}
-				listed[key], after = append(listed[key], shard.ID), key
+				listed[key] = append(listed[key], shard.ID)
+				after = key
 			}
 		}
 	}
@@ -165,7 +166,8 @@ func (a *actor) auditInstance(key record.Key, shards []int) {
 		return
 	}
 	instance := a.auditJournal(key)
-	instance.Process, instance.Shards = process, shards
+	instance.Process = process
+	instance.Shards = shards
 	a.log.Write(record.Entry{Instance: &instance})
 }
 
@@ -182,7 +184,9 @@ func (a *actor) auditStatus(s subject) {
 		status.Exchange = a.exchange(a.ctx, a.anyNode(), get("/api/v1/%s/%d", path, s.key), &answer).Exchange
 		return status.Exchange
 	})
-	status.State, status.Complete, status.Delivered = answer.State, answer.Complete, answer.Delivered
+	status.State = answer.State
+	status.Complete = answer.Complete
+	status.Delivered = answer.Delivered
 	for _, d := range answer.Deliveries {
 		status.Takers = append(status.Takers, d.ProcessInstanceKey)
 	}

@@ -56,7 +56,8 @@ func (a *actor) watchLayout() {
 
 func (w *Workload) noteLayout(layout *record.Layout) {
 	if old := w.layout.Load(); old != nil {
-		if layout.At = old.At; reflect.DeepEqual(old, layout) {
+		layout.At = old.At
+		if reflect.DeepEqual(old, layout) {
 			return
 		}
 	}
@@ -83,7 +84,8 @@ func (w *Workload) AwaitReady(ctx context.Context) bool {
 // Welcome has the clients use a node that has joined, and AwaitReady wait for it too.
 // The two must not be called at once.
 func (w *Workload) Welcome(address string) {
-	n, ctx := node{dial: address, name: address}, w.director.ctx
+	n := node{dial: address, name: address}
+	ctx := w.director.ctx
 	w.joined = append(w.joined, n)
 	w.working.Go(func() {
 		for !w.exchange(ctx, n, get("/readyz"), nil).OK() && nap.For(ctx, layoutInterval) {
@@ -124,7 +126,8 @@ func (w *Workload) readyNodes(ctx context.Context, all []node) (nodes []node) {
 			for !reply.OK() && reply.Done.Sub(since) < recoveryLimit && nap.For(ctx, 100*time.Millisecond) {
 				reply = w.exchange(ctx, n, get("/readyz"), nil)
 			}
-			if ready[i] = reply.OK(); ctx.Err() == nil {
+			ready[i] = reply.OK()
+			if ctx.Err() == nil {
 				w.log.Write(record.Entry{Recovery: &record.Recovery{Exchange: reply.Exchange, Since: since}})
 			}
 		})

@@ -38,7 +38,8 @@ func (a *actor) consume(c *consumer) {
 			if a.chance(a.lossRate()) {
 				continue
 			}
-			if cursor = page.Cursor; len(page.Events) > 0 {
+			cursor = page.Cursor
+			if len(page.Events) > 0 {
 				a.log.Write(record.Entry{Feed: &page.FeedPage})
 			}
 			if page.Rest != "" {

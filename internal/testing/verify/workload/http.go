@@ -72,13 +72,15 @@ func (w *Workload) exchange(ctx context.Context, to node, m message, answer any)
 		}
 		return r
 	}
-	r.Status, r.retryAfter = response.StatusCode, response.Header.Get("Retry-After") != ""
+	r.Status = response.StatusCode
+	r.retryAfter = response.Header.Get("Retry-After") != ""
 	if !r.OK() {
 		var problem struct{ Title, Detail string }
 		if json.Unmarshal(body, &problem) != nil {
 			problem.Detail = string(bytes.TrimSpace(body))
 		}
-		r.title, r.Detail = problem.Title, problem.Detail
+		r.title = problem.Title
+		r.Detail = problem.Detail
 	}
 	if answer != nil && len(body) > 0 {
 		if err := json.Unmarshal(body, answer); err != nil && r.OK() {

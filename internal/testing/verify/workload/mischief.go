@@ -39,7 +39,8 @@ func (a *actor) makeMischief(ctx context.Context) {
 		fault := record.Fault{From: record.Now().UTC()}
 		switch turn % 3 {
 		case 0:
-			fault.Kind, fault.Effect = record.Flood, a.flood()
+			fault.Kind = record.Flood
+			fault.Effect = a.flood()
 		case 1:
 			fault.Kind = record.LostReplies
 			a.spell(ctx, &a.lostReplies)

@@ -153,11 +153,13 @@ const (
 func (a *actor) follow(key record.Key, until string) (found event) {
 	ctx, cancel := context.WithTimeout(a.ctx, followFor)
 	defer cancel()
-	seen, due := 0, record.Time(0)
+	seen := 0
+	due := record.Time(0)
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, 500*time.Millisecond) {
 		_, events := a.readJournal(key, 1+seen*a.random.IntN(2))
 		for _, e := range events {
-			seen, due = max(seen, e.Version), max(due, e.DueAt)
+			seen = max(seen, e.Version)
+			due = max(due, e.DueAt)
 			if found.Version == 0 && (e.Type == until || e.Type == record.InstanceCompleted || e.Type == record.InstanceTerminated) {
 				found = e
 			}
@@ -167,7 +169,8 @@ func (a *actor) follow(key record.Key, until string) (found event) {
 		}
 		wait := pause
 		if untilProbe := due.Add(-earlyProbe).Sub(record.Now()); untilProbe > 0 && untilProbe < 5*time.Second {
-			wait, pause = untilProbe, 2*earlyProbe
+			wait = untilProbe
+			pause = 2 * earlyProbe
 		}
 		if found.Version != 0 || !nap.For(ctx, wait) {
 			return found

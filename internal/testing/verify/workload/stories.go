@@ -35,7 +35,8 @@ var stories = []func(*actor){
 
 // start returns zero unless the start was acknowledged.
 func (a *actor) start(process string, r record.Request) record.Key {
-	r.Op, r.Process = record.Start, a.prefix+process
+	r.Op = record.Start
+	r.Process = a.prefix + process
 	if call := a.write(r); call.OK() {
 		return call.Key
 	}
@@ -105,9 +106,12 @@ func (a *actor) contendForBusinessID() {
 // raceTimer ends an instance at about the time when its timer would.
 func (a *actor) raceTimer() {
 	delay := a.millis(100*time.Millisecond, 3*time.Second)
-	process, r := sentry, record.Request{Box: a.fresh("box"), Delay: delay}
+	process := sentry
+	r := record.Request{Box: a.fresh("box"), Delay: delay}
 	if a.chance(0.5) {
-		process, r.Delay, r.Due = fork, 0, record.At(record.Now().Add(delay).UTC().Truncate(time.Millisecond))
+		process = fork
+		r.Delay = 0
+		r.Due = record.At(record.Now().Add(delay).UTC().Truncate(time.Millisecond))
 	}
 	key := a.start(process, r)
 	if key == 0 {
@@ -273,7 +277,8 @@ func (a *actor) takeOldRequest() (r record.Request, ok bool) {
 		return r, false
 	}
 	i := a.random.IntN(last + 1)
-	r, a.toRepeat[i] = a.toRepeat[i], a.toRepeat[last]
+	r = a.toRepeat[i]
+	a.toRepeat[i] = a.toRepeat[last]
 	a.toRepeat = a.toRepeat[:last]
 	return r, true
 }

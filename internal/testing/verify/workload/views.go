@@ -76,7 +76,8 @@ func (a *actor) demand() position {
 
 // listActive pages through a search, each page through another node.
 func (a *actor) listActive(process string) {
-	search, page := record.Search{Process: a.prefix + process}, object{"limit": oneOf(a, 3, 100)}
+	search := record.Search{Process: a.prefix + process}
+	page := object{"limit": oneOf(a, 3, 100)}
 	for asked := a.demand(); ; asked = nil {
 		var got struct {
 			reflection
@@ -107,7 +108,8 @@ func (a *actor) listActive(process string) {
 			return
 		}
 		// While a shard is missing each page takes seconds, and they would pile up.
-		if page["after"] = got.Page.EndCursor; len(got.MissingShards) > 0 {
+		page["after"] = got.Page.EndCursor
+		if len(got.MissingShards) > 0 {
 			page["limit"] = 1000
 		}
 	}
@@ -121,7 +123,8 @@ func (a *actor) count(process string) record.Count {
 			Active, Completed, Terminated int
 		}
 	}
-	m, asked := get("/api/v1/counts"), a.demand()
+	m := get("/api/v1/counts")
+	asked := a.demand()
 	if asked != nil {
 		m.path += "?minPosition=" + url.QueryEscape(asked.String())
 	}
@@ -129,7 +132,9 @@ func (a *actor) count(process string) record.Count {
 	count := record.Count{Answer: a.answer(reply, got.reflection, asked), Process: a.prefix + process}
 	for _, d := range got.Definitions {
 		if d.ProcessDefinitionID == count.Process {
-			count.Active, count.Completed, count.Terminated = d.Active, d.Completed, d.Terminated
+			count.Active = d.Active
+			count.Completed = d.Completed
+			count.Terminated = d.Terminated
 		}
 	}
 	if reply.OK() {
@@ -167,12 +172,14 @@ func (a *actor) meddleWithViews(ctx context.Context) {
 		if a.chance(0.5) {
 			ordered = order("rebuild")
 		} else {
-			fault.Kind, ordered = record.StallView, order("pause")
+			fault.Kind = record.StallView
+			ordered = order("pause")
 			nap.For(ctx, a.between(time.Second, 8*time.Second))
 			for !ordered.Refused() && !order("resume").Conclusive() && nap.For(a.ctx, 200*time.Millisecond) {
 			}
 		}
-		if fault.Until = record.Now().UTC(); ordered.OK() {
+		fault.Until = record.Now().UTC()
+		if ordered.OK() {
 			fault.Effect = "the node obeyed"
 		}
 		a.log.Write(record.Entry{Fault: &fault})

@@ -106,7 +106,8 @@ func (w *Workload) Prepare() (err error) {
 	if err := w.meet(ctx); err != nil {
 		return err
 	}
-	if w.foreign, err = a.list(); err != nil {
+	w.foreign, err = a.list()
+	if err != nil {
 		return err
 	}
 	for _, process := range slices.Sorted(maps.Keys(bodies)) {
@@ -123,7 +124,8 @@ func (w *Workload) Prepare() (err error) {
 }
 
 func (w *Workload) employ() {
-	watcher, soloist := w.director.fork(), w.director.fork()
+	watcher := w.director.fork()
+	soloist := w.director.fork()
 	home := soloist.anyNode()
 	w.working.Go(watcher.watchLayout)
 	w.working.Go(func() { soloist.poll(soloChore, func() node { return home }) })
@@ -135,7 +137,8 @@ func (w *Workload) employ() {
 
 // Run begins rate stories a second, however the earlier ones fare, until ctx ends.
 func (w *Workload) Run(ctx context.Context, rate float64) {
-	deployer, gremlin := w.director.fork(), w.director.fork()
+	deployer := w.director.fork()
+	gremlin := w.director.fork()
 	w.running.Go(func() { gremlin.makeMischief(ctx) })
 	w.running.Go(func() {
 		for revision := 1; nap.For(ctx, deployInterval); revision++ {

@@ -28,13 +28,16 @@ func (w *Workload) variables(r record.Request) object {
 	}
 	switch r.Op {
 	case record.Start:
-		variables["name"], variables["box"], variables["chore"] = r.Name, r.Box, w.prefix+chore
+		variables["name"] = r.Name
+		variables["box"] = r.Box
+		variables["chore"] = w.prefix + chore
 		variables["delay"] = fmt.Sprintf("PT%.3fS", r.Delay.Seconds())
 		if r.Process == w.prefix+relay {
 			variables["encore"] = r.Name + record.Encore
 		}
 		if r.Callee != "" {
-			variables["callee"], variables["agent"] = r.Callee, w.prefix+agent
+			variables["callee"] = r.Callee
+			variables["agent"] = w.prefix + agent
 		}
 		if r.Due != 0 {
 			variables["due"] = r.Due.UTC().Format(time.RFC3339Nano)
@@ -59,34 +62,45 @@ func (a *actor) shuffled(o object) json.RawMessage {
 }
 
 func (a *actor) encode(r record.Request) message {
-	path, body := "", object{"variables": a.shuffled(a.variables(r))}
+	path := ""
+	body := object{"variables": a.shuffled(a.variables(r))}
 	inHeader := r.ID != "" && !r.IDInVariables
 	switch r.Op {
 	case record.Start:
-		path, body["processDefinitionId"] = "/v2/process-instances", r.Process
+		path = "/v2/process-instances"
+		body["processDefinitionId"] = r.Process
 		if r.BusinessID != "" {
 			body["businessId"] = r.BusinessID
 		}
 	case record.Publish:
-		path, body["name"], body["correlationKey"], body["timeToLive"] = "/v2/messages/publication", r.Name, r.Box, r.TTL.Milliseconds()
+		path = "/v2/messages/publication"
+		body["name"] = r.Name
+		body["correlationKey"] = r.Box
+		body["timeToLive"] = r.TTL.Milliseconds()
 		if inHeader {
-			body["messageId"], inHeader = r.ID, false
+			body["messageId"] = r.ID
+			inHeader = false
 		}
 	case record.Send:
-		path, body["name"] = fmt.Sprintf("/api/v1/instances/%d/messages", r.Target), r.Name
+		path = fmt.Sprintf("/api/v1/instances/%d/messages", r.Target)
+		body["name"] = r.Name
 	case record.Signal:
-		path, body["signalName"] = "/v2/signals/broadcast", r.Name
+		path = "/v2/signals/broadcast"
+		body["signalName"] = r.Name
 	case record.Complete:
 		path = fmt.Sprintf("/v2/jobs/%d/completion", r.Target)
 	case record.Fail:
 		path = fmt.Sprintf("/v2/jobs/%d/failure", r.Target)
 		body = object{"retries": r.Retries, "errorMessage": r.Token, "retryBackOff": failureBackOff.Milliseconds()}
 	case record.Retry:
-		path, body = fmt.Sprintf("/v2/jobs/%d", r.Target), object{"changeset": object{"retries": r.Retries}}
+		path = fmt.Sprintf("/v2/jobs/%d", r.Target)
+		body = object{"changeset": object{"retries": r.Retries}}
 	case record.Resolve:
-		path, body = fmt.Sprintf("/v2/incidents/%d/resolution", r.Target), object{}
+		path = fmt.Sprintf("/v2/incidents/%d/resolution", r.Target)
+		body = object{}
 	case record.Cancel:
-		path, body = fmt.Sprintf("/v2/process-instances/%d/cancellation", r.Target), object{}
+		path = fmt.Sprintf("/v2/process-instances/%d/cancellation", r.Target)
+		body = object{}
 	case record.Deploy:
 		return deployment(r.Process+".bpmn", model(a.prefix, r))
 	}
@@ -190,7 +204,8 @@ func (a *actor) identify(r record.Request) record.Request {
 	case r.ID != "":
 	case hasVariables(r.Op) && a.chance(0.03):
 	default:
-		r.ID, r.IDInVariables = a.fresh("id"), hasVariables(r.Op) && a.chance(0.1)
+		r.ID = a.fresh("id")
+		r.IDInVariables = hasVariables(r.Op) && a.chance(0.1)
 	}
 	return r
 }
