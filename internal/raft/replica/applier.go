@@ -15,31 +15,31 @@ import (
 )
 
 const (
-	upkeepEvery = time.Second
+	maintainEvery = time.Second
 	// backedUpFactor is how many checkpoints' worth may gather in memory before
 	// starts are refused.
 	backedUpFactor = 3
 )
 
 // An applier is the half of a replica that lives on its apply loop: the store and
-// the machine. It is the machine's Seat, and also the Loop that guards it.
+// the machine. It is the machine's Env, and also the Loop that guards it.
 type applier struct {
-	group *group
-	host  *Host
+	replica *Replica
+	host    *Host
 
-	store    *store.Store
-	machine  StateMachine
-	closed   bool
-	leading  bool
-	applied  store.Position
-	decision decision
-	noted    *record.ControlEntry
-	capture  *capture
-	scratch  [][]byte
+	store        *store.Store
+	machine      StateMachine
+	closed       bool
+	leading      bool
+	applied      store.Position
+	decision     decision
+	controlState *record.ControlEntry
+	capture      *capture
+	scratch      [][]byte
 	// The entry being applied: when it was handed over, and giveWay if there is no hurry.
-	handed  time.Duration
-	giveWay func()
-	patching
+	handed           time.Duration
+	giveWay          func()
+	writeSetRecorder writeSetRecorder
 	// digesting says that a span is being hashed for a comparison.
 	digesting bool
 	// wasInstalling says that flagInstalling was set when the replica was opened.
@@ -54,11 +54,11 @@ type applier struct {
 	checkpointSpan time.Duration
 
 	// Shared with the control loop.
-	hurry       atomic.Bool
-	clockOffset atomic.Int64
-	lateness    atomic.Int64
-	patched     atomic.Uint64
-	rank        atomic.Int32
+	checkpointWanted atomic.Bool
+	clockOffset      atomic.Int64
+	lateness         atomic.Int64
+	writeSetEntries  atomic.Uint64
+	applyPriority    atomic.Int32
 }
 
 type committedEntry struct {
@@ -68,11 +68,11 @@ type committedEntry struct {
 	lead bool
 }
 
-func newApplier(g *group) *applier {
+func newApplier(r *Replica) *applier {
 	// A node's replicas would otherwise all checkpoint in the same moment.
-	every := g.host.CheckpointEvery
-	a := &applier{group: g, host: g.host, checkpointSpan: every*3/4 + time.Duration(g.host.Rand.Int64N(int64(every/2)))}
-	a.clockOffset.Store(g.host.Runtime.Wall().UnixMilli() - g.host.Runtime.Now().Milliseconds())
+	every := r.host.CheckpointEvery
+	a := &applier{replica: r, host: r.host, checkpointSpan: every*3/4 + time.Duration(r.host.Rand.Int64N(int64(every/2)))}
+	a.clockOffset.Store(r.host.Runtime.Wall().UnixMilli() - r.host.Runtime.Now().Milliseconds())
 	a.adoptOverrides()
 	return a
 }
@@ -89,11 +89,13 @@ func (a *applier) BackedUp() bool {
 
 func (a *applier) NearlyFull() bool { return a.host.disk.nearlyFull.Load() }
 
-func (a *applier) Post(f func()) { a.group.applyLoop.Post(func() { a.guard(f) }) }
+func (a *applier) Post(f func()) { a.replica.applyLoop.Post(func() { a.protect(f) }) }
 
-func (a *applier) After(d time.Duration, f func()) { a.group.applyLoop.After(d, func() { a.guard(f) }) }
+func (a *applier) After(d time.Duration, f func()) {
+	a.replica.applyLoop.After(d, func() { a.protect(f) })
+}
 
-func (a *applier) guard(f func()) {
+func (a *applier) protect(f func()) {
 	if a.closed {
 		return
 	}
@@ -112,23 +114,23 @@ func (a *applier) guard(f func()) {
 func (a *applier) fail(err error) {
 	a.stopLeading()
 	a.closed = true
-	a.tell(func(g *group) { g.recover(err) })
+	a.postToControl(func(r *Replica) { r.recover(err) })
 }
 
-// tell runs f on the control loop, unless the replica has been reopened by then.
-func (a *applier) tell(f func(*group)) {
+// postToControl runs f on the control loop, unless the replica has been reopened by then.
+func (a *applier) postToControl(f func(*Replica)) {
 	a.host.Loop.Post(func() {
-		if a.group.applier == a && !a.group.removed {
-			f(a.group)
+		if a.replica.applier == a && !a.replica.removed {
+			f(a.replica)
 		}
 	})
 }
 
 func (a *applier) Propose(command []byte, reply Reply) {
-	back := func(r *wire.Reply) { a.Post(func() { reply(r) }) }
-	a.tell(func(g *group) {
-		if g.run != nil && g.run.serving {
-			g.run.enqueue(command, back)
+	back := func(answer *wire.Reply) { a.Post(func() { reply(answer) }) }
+	a.postToControl(func(r *Replica) {
+		if r.node != nil && r.node.serving {
+			r.node.enqueue(command, back)
 		} else {
 			back(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 		}
@@ -142,7 +144,7 @@ func (a *applier) open(between func() error) {
 	}
 	if err == nil {
 		between = nil
-		a.store, err = store.Open(a.group.dir, a.host.Store)
+		a.store, err = store.Open(a.replica.dir, a.host.Store)
 	}
 	switch {
 	case errors.Is(err, store.ErrCorrupt):
@@ -150,38 +152,38 @@ func (a *applier) open(between func() error) {
 	case errors.Is(err, store.ErrFormat):
 		a.host.Fatal(err)
 	case err != nil:
-		a.group.logger.Error("cannot open the store; trying again", "error", err)
+		a.replica.logger.Error("cannot open the store; trying again", "error", err)
 		a.After(retryDiskAfter, func() { a.open(between) })
 	default:
-		a.guard(a.openMachine)
+		a.protect(a.openMachine)
 	}
 }
 
 func (a *applier) openMachine() {
 	var err error
-	err = a.loadNote()
+	err = a.loadControlState()
 	if err == nil {
-		a.machine, err = a.group.Open(a)
+		a.machine, err = a.replica.Open(a)
 	}
 	if err != nil {
-		a.host.Fatal(fmt.Errorf("group %d: %w", a.group.ID, err))
+		a.host.Fatal(fmt.Errorf("group %d: %w", a.replica.ID, err))
 		return
 	}
 	a.wasInstalling = a.flagged(flagInstalling)
 	a.applied = a.store.Durable()
 	a.checkpointDue = a.host.Runtime.Now() + a.checkpointSpan
-	loop.Every(a, upkeepEvery, a.upkeep)
+	loop.Every(a, maintainEvery, a.maintain)
 	a.loadDecision()
-	covered := a.findCovered()
+	node := a.findGuardedNode()
 	at := a.applied
 	decided := a.decision
-	a.tell(func(g *group) {
-		g.durable = at
-		g.decision = decided
-		g.covered = covered
-		g.coveredTo = max(g.coveredTo, at.Index)
-		g.coverNoted = covered != 0
-		g.then(g.square)
+	a.postToControl(func(r *Replica) {
+		r.durable = at
+		r.decision = decided
+		r.guard.node = node
+		r.guard.untilIndex = max(r.guard.untilIndex, at.Index)
+		r.guard.durable = node != 0
+		r.afterDurable(r.reconcileLog)
 	})
 }
 
@@ -199,12 +201,12 @@ func (a *applier) apply(entries []committedEntry, done func()) {
 	handed := a.host.Runtime.Now()
 	a.Post(func() {
 		for _, e := range entries {
-			a.inTurn(handed, func() { a.applyCommitted(e) })
+			a.withPriority(handed, func() { a.applyCommitted(e) })
 			if a.closed {
 				return
 			}
 		}
-		a.tell(func(*group) { done() })
+		a.postToControl(func(*Replica) { done() })
 		a.checkpointIfFull()
 	})
 }
@@ -224,11 +226,11 @@ func (a *applier) applyCommitted(e committedEntry) {
 		return
 	}
 	a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
-	a.tendPatch(e.Entry)
+	a.sendWriteSetIfDue(e.Entry)
 	if e.lead && !a.decision.sealed {
 		a.machine.Lead()
 		a.leading = true
-		a.beginPatches()
+		a.beginWriteSets()
 	}
 }
 
@@ -241,8 +243,8 @@ func (a *applier) applyEntry(e committedEntry) error {
 		a.applyComparison(e.Entry)
 	case e.Data[0] == overrideFormat:
 		a.applyOverride(e.Entry)
-	case e.Data[0] == noteFormat:
-		return a.applyNote(e.Data[1:])
+	case e.Data[0] == controlFormat:
+		return a.applyControlEntry(e.Data[1:])
 	default:
 		at, commands, err := decodeEntry(e.Data, a.scratch[:0])
 		if err != nil {
@@ -260,7 +262,7 @@ func (a *applier) stopLeading() {
 	if a.leading {
 		a.leading = false
 		a.lateness.Store(0)
-		a.endPatches()
+		a.endWriteSets()
 		a.machine.Follow()
 	}
 }
@@ -277,14 +279,14 @@ func (a *applier) query(queries []query) {
 	})
 }
 
-func (a *applier) upkeep() {
+func (a *applier) maintain() {
 	a.store.Idle()
 	now := vitals{a.store.Health(), a.BackedUp()}
 	if now.Err != nil {
 		a.fail(now.Err)
 		return
 	}
-	a.tell(func(g *group) { g.vitals = now })
+	a.postToControl(func(r *Replica) { r.vitals = now })
 	a.checkpointIfDue()
 }
 
@@ -292,11 +294,11 @@ var errNotRunning = errors.New("this node has no running replica of that shard")
 
 // Visit has f called with the machine of this node's replica of a group, on its loop.
 func (h *Host) Visit(id uint64, f func(StateMachine)) error {
-	g := h.byID[id]
-	if g == nil || g.run == nil {
+	r := h.byID[id]
+	if r == nil || r.node == nil {
 		return errNotRunning
 	}
-	a := g.applier
+	a := r.applier
 	a.Post(func() { f(a.machine) })
 	return nil
 }
@@ -304,12 +306,12 @@ func (h *Host) Visit(id uint64, f func(StateMachine)) error {
 // Digest hashes the state of this node's replica of a group, and calls done on
 // another loop. Replicas that have applied the same index have the same digest.
 func (h *Host) Digest(id uint64, done func(applied, digest uint64, err error)) {
-	g := h.byID[id]
-	if g == nil || g.run == nil {
+	r := h.byID[id]
+	if r == nil || r.node == nil {
 		done(0, 0, errNotRunning)
 		return
 	}
-	a := g.applier
+	a := r.applier
 	a.Post(func() {
 		applied := a.applied.Index
 		compute := a.store.Digest()

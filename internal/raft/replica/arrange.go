@@ -27,46 +27,46 @@ type holdings struct {
 	// strays are groups that an earlier run left on the disk.
 	strays []uint64
 	// leaving have files that are not gone yet, so none of the same id can begin.
-	leaving    []*group
+	leaving    []*Replica
 	spareLoops []loop.Loop
 }
 
 // Arrange starts the replicas that are new, and deletes those that are no longer wanted.
 func (h *Host) Arrange(wanted Arrangement) {
-	h.wanted = wanted
+	h.holdings.wanted = wanted
 	h.checkpointBytes.Store(int64(wanted.CheckpointBytes))
 	h.rearrange()
 	h.logWasReplaced = false
 }
 
 func (h *Host) rearrange() {
-	for _, config := range h.wanted.Groups {
-		if g := h.byID[config.ID]; g != nil {
-			g.update(config)
-		} else if !slices.ContainsFunc(h.leaving, func(g *group) bool { return g.ID == config.ID }) {
-			g = h.newGroup(config)
-			g.recovery = g.newRecovery()
-			h.byID[g.ID] = g
-			h.groups = append(h.groups, g)
-			g.open(nil)
+	for _, config := range h.holdings.wanted.Groups {
+		if r := h.byID[config.ID]; r != nil {
+			r.update(config)
+		} else if !slices.ContainsFunc(h.holdings.leaving, func(r *Replica) bool { return r.ID == config.ID }) {
+			r = h.newGroup(config)
+			r.recovery = r.newRecovery()
+			h.byID[r.ID] = r
+			h.groups = append(h.groups, r)
+			r.open(nil)
 		}
 	}
-	for _, g := range slices.Clone(h.groups) {
-		wanted := slices.ContainsFunc(h.wanted.Groups, func(c GroupConfig) bool { return c.ID == g.ID })
-		if !wanted && g.ID <= h.wanted.LastGroup && g.forks == 0 {
-			h.remove(g)
+	for _, r := range slices.Clone(h.groups) {
+		wanted := slices.ContainsFunc(h.holdings.wanted.Groups, func(c GroupConfig) bool { return c.ID == r.ID })
+		if !wanted && r.ID <= h.holdings.wanted.LastGroup && r.forks == 0 {
+			h.remove(r)
 		}
 	}
-	h.strays = slices.DeleteFunc(h.strays, func(id uint64) bool {
-		if h.byID[id] == nil && id <= h.wanted.LastGroup {
+	h.holdings.strays = slices.DeleteFunc(h.holdings.strays, func(id uint64) bool {
+		if h.byID[id] == nil && id <= h.holdings.wanted.LastGroup {
 			h.remove(h.newGroup(GroupConfig{ID: id}))
 		}
-		return id <= h.wanted.LastGroup
+		return id <= h.holdings.wanted.LastGroup
 	})
 }
 
-func (h *Host) newGroup(config GroupConfig) *group {
-	g := &group{
+func (h *Host) newGroup(config GroupConfig) *Replica {
+	r := &Replica{
 		GroupConfig: config,
 		host:        h,
 		logger:      h.Logger.With("group", config.ID),
@@ -76,58 +76,58 @@ func (h *Host) newGroup(config GroupConfig) *group {
 		latestWrites: map[uint64]uint64{},
 		readiness:    readiness{founding: config.Origin.Fresh},
 	}
-	if n := len(h.spareLoops) - 1; n >= 0 {
-		g.applyLoop = h.spareLoops[n]
-		h.spareLoops = h.spareLoops[:n]
+	if n := len(h.holdings.spareLoops) - 1; n >= 0 {
+		r.applyLoop = h.holdings.spareLoops[n]
+		h.holdings.spareLoops = h.holdings.spareLoops[:n]
 	} else {
-		g.applyLoop = h.Runtime.NewLoop(loop.Apply)
+		r.applyLoop = h.Runtime.NewLoop(loop.Apply)
 	}
-	g.applier = newApplier(g)
-	g.comparer = &comparer{group: g}
-	return g
+	r.applier = newApplier(r)
+	r.comparer = &comparer{replica: r}
+	return r
 }
 
 // remove blanks a replica's log before its files go. Should it ever be asked for again,
 // by a copy of the catalog that has lost its end, it then knows that it has forgotten.
-func (h *Host) remove(g *group) {
-	g.logger.Info("deleting this replica, which is no longer needed")
-	if g.run != nil {
-		g.run.stop()
+func (h *Host) remove(r *Replica) {
+	r.logger.Info("deleting this replica, which is no longer needed")
+	if r.node != nil {
+		r.node.stop()
 	}
-	g.transfers.abandon(g)
-	h.leaving = append(h.leaving, g)
-	g.removed = true
-	delete(h.byID, g.ID)
-	h.groups = slices.DeleteFunc(h.groups, func(other *group) bool { return other == g })
-	g.log.Blank()
+	r.transfers.abandon(r)
+	h.holdings.leaving = append(h.holdings.leaving, r)
+	r.removed = true
+	delete(h.byID, r.ID)
+	h.groups = slices.DeleteFunc(h.groups, func(other *Replica) bool { return other == r })
+	r.log.Blank()
 	h.afterSync(func() {
-		g.applyLoop.Post(func() {
-			g.applier.close()
-			h.background.Post(func() { h.deleteFiles(g) })
+		r.applyLoop.Post(func() {
+			r.applier.close()
+			h.background.Post(func() { h.deleteFiles(r) })
 		})
 	})
 }
 
 // deleteFiles runs on the background loop.
-func (h *Host) deleteFiles(g *group) {
+func (h *Host) deleteFiles(r *Replica) {
 	fs := h.Store.FS
 	names, err := fs.List(h.Dir)
 	// The store goes last, or a crash could leave what was set aside to take its place.
 	slices.Sort(names)
 	for _, name := range slices.Backward(names) {
-		if id, ok := groupOf(name); ok && id == g.ID && err == nil {
+		if id, ok := groupOf(name); ok && id == r.ID && err == nil {
 			err = fs.RemoveAll(fs.PathJoin(h.Dir, name))
 		}
 	}
 	if err != nil {
-		g.logger.Error("cannot delete a replica's files; trying again", "error", err)
-		h.background.After(retryDiskAfter, func() { h.deleteFiles(g) })
+		r.logger.Error("cannot delete a replica's files; trying again", "error", err)
+		h.background.After(retryDiskAfter, func() { h.deleteFiles(r) })
 		return
 	}
 	h.Loop.Post(func() {
-		h.Log.Forget(g.ID)
-		h.leaving = slices.DeleteFunc(h.leaving, func(other *group) bool { return other == g })
-		h.spareLoops = append(h.spareLoops, g.applyLoop)
+		h.Log.Forget(r.ID)
+		h.holdings.leaving = slices.DeleteFunc(h.holdings.leaving, func(other *Replica) bool { return other == r })
+		h.holdings.spareLoops = append(h.holdings.spareLoops, r.applyLoop)
 		h.rearrange()
 	})
 }
@@ -141,13 +141,13 @@ func groupOf(name string) (id uint64, ok bool) {
 
 func (h *Host) findStrays() error {
 	names, err := h.Store.FS.List(h.Dir)
-	h.strays = h.Log.Groups()
+	h.holdings.strays = h.Log.Groups()
 	for _, name := range names {
 		if id, ok := groupOf(name); ok {
-			h.strays = append(h.strays, id)
+			h.holdings.strays = append(h.holdings.strays, id)
 		}
 	}
-	slices.Sort(h.strays)
-	h.strays = slices.Compact(h.strays)
+	slices.Sort(h.holdings.strays)
+	h.holdings.strays = slices.Compact(h.holdings.strays)
 	return err
 }

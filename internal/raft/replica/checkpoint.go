@@ -10,7 +10,7 @@ func (a *applier) checkpointIfFull() {
 	full := int(a.host.checkpointBytes.Load())
 	switch {
 	case dirty > (backedUpFactor-1)*full:
-		a.checkpointInHaste()
+		a.checkpointUrgently()
 	case dirty > full+full/4, dirty > full && a.host.checkpointsQueued.Load() == 0:
 		a.checkpoint()
 	}
@@ -18,14 +18,14 @@ func (a *applier) checkpointIfFull() {
 
 func (a *applier) checkpointIfDue() {
 	late := a.host.Runtime.Now() - a.checkpointDue
-	if a.hurry.Swap(false) || late >= a.checkpointSpan/4 || late >= 0 && a.host.checkpointsQueued.Load() == 0 {
+	if a.checkpointWanted.Swap(false) || late >= a.checkpointSpan/4 || late >= 0 && a.host.checkpointsQueued.Load() == 0 {
 		a.checkpoint()
 	}
 }
 
-// checkpointInHaste is for when starts would soon be refused, and for a move, whose
+// checkpointUrgently is for when starts would soon be refused, and for a move, whose
 // seal must write all that gathers meanwhile.
-func (a *applier) checkpointInHaste() {
+func (a *applier) checkpointUrgently() {
 	if pacer := a.host.Store.Pacer; pacer != nil {
 		pacer.Press(1)
 	}
@@ -47,7 +47,7 @@ func (a *applier) writeCheckpoint(frozen *store.Checkpoint, at store.Position) {
 		defer a.host.checkpointsQueued.Add(-1)
 		if err := frozen.Write(); err != nil {
 			a.After(retryDiskAfter, func() {
-				a.group.logger.Error("cannot write a checkpoint; trying again", "error", err)
+				a.replica.logger.Error("cannot write a checkpoint; trying again", "error", err)
 				a.writeCheckpoint(frozen, at)
 			})
 			return
@@ -55,9 +55,9 @@ func (a *applier) writeCheckpoint(frozen *store.Checkpoint, at store.Position) {
 		a.Post(func() {
 			a.store.Finish(frozen)
 			a.checkpointing = false
-			a.tell(func(g *group) {
-				g.durable = at
-				g.releaseLog()
+			a.postToControl(func(r *Replica) {
+				r.durable = at
+				r.releaseLog()
 			})
 		})
 	})

@@ -24,9 +24,9 @@ import (
 //     has another digest, it discards its store and is rebuilt. If all have answered and no
 //     quorum agrees, it stops serving. If the answers differ and some are missing, it goes on.
 //
-// A replica that knows of a difference, from here or from a patch, asks for that span to be
+// A replica that knows of a difference, from here or from a write set, asks for that span to be
 // compared again until the replicas agree on it. So lost messages and changes of leader only
-// delay the verdict. Meanwhile it takes no patches, since a leader with wrong rows could
+// delay the verdict. Meanwhile it takes no write sets, since a leader with wrong rows could
 // otherwise copy them to the followers and so win the vote.
 
 // comparisonFormat is the first byte of an entry that names a span.
@@ -70,7 +70,7 @@ type Comparisons struct {
 // A comparer is a replica's part in comparisons. It belongs to the control loop, and outlasts
 // the reopening of its replica.
 type comparer struct {
-	group *group
+	replica *Replica
 	Comparisons
 	// disputed is the span that differs, unless the replica is Agreeing.
 	disputed store.Span
@@ -97,7 +97,7 @@ func spanOf(c *wire.Comparison) store.Span { return store.Span{From: c.From, To:
 func (c *comparer) differs() bool { return c.Agreement != Agreeing }
 func (c *comparer) stopped() bool { return c.Agreement == Deadlocked }
 
-func (c *comparer) trouble() string {
+func (c *comparer) whyNotReady() string {
 	if c.stopped() {
 		return "has stopped, because the replicas have different rows and no quorum of them agrees"
 	}
@@ -105,51 +105,51 @@ func (c *comparer) trouble() string {
 }
 
 func (c *comparer) tick() {
-	g := c.group
-	now := g.host.Runtime.Now()
-	if g.run == nil || g.run.leader == 0 || g.decision.sealed || len(g.Replicas) == 1 {
+	r := c.replica
+	now := r.host.Runtime.Now()
+	if r.node == nil || r.node.leader == 0 || r.decision.sealed || len(r.Replicas) == 1 {
 		return
 	}
 	if c.differs() && now >= c.askedAt+recheckEvery/2 {
 		c.askedAt = now
-		if g.run.leading {
+		if r.node.leading {
 			c.recheck(c.disputed)
 		} else {
-			g.host.Mesh.Send(g.run.leader, mesh.Comparison, mesh.Batched, &wire.Comparison{Group: g.ID, From: c.disputed.From, To: c.disputed.To})
+			r.host.Mesh.Send(r.node.leader, mesh.Comparison, mesh.Batched, &wire.Comparison{Group: r.ID, From: c.disputed.From, To: c.disputed.To})
 		}
 	}
 	if c.sweepAt == 0 {
-		c.sweepAt = now + g.host.CompareEvery
+		c.sweepAt = now + r.host.CompareEvery
 	}
 	// A burst needs the whole core, and a full disk has no room for the checkpoint that follows an entry.
-	if g.run.serving && g.host.CompareEvery > 0 && now >= c.sweepAt && !g.host.bursting() && !g.host.disk.nearlyFull.Load() {
-		c.sweepAt = now + g.host.CompareEvery
-		g.applier.Post(g.applier.chooseSpan)
+	if r.node.serving && r.host.CompareEvery > 0 && now >= c.sweepAt && !r.host.bursting() && !r.host.disk.nearlyFull.Load() {
+		c.sweepAt = now + r.host.CompareEvery
+		r.applier.Post(r.applier.chooseSpan)
 	}
 }
 
 // chooseSpan runs on the leader's apply loop.
 func (a *applier) chooseSpan() {
 	span := a.store.NextSpan(min(spanBytes, uint64(a.host.checkpointBytes.Load())))
-	a.tell(func(g *group) { g.comparer.propose(span) })
+	a.postToControl(func(r *Replica) { r.comparer.propose(span) })
 }
 
 func (c *comparer) recheck(span store.Span) {
-	if now := c.group.host.Runtime.Now(); now >= c.recheckAt {
+	if now := c.replica.host.Runtime.Now(); now >= c.recheckAt {
 		c.recheckAt = now + recheckEvery
 		c.propose(span)
 	}
 }
 
 func (c *comparer) propose(span store.Span) {
-	r := c.group.run
-	if r == nil || !r.serving {
+	rn := c.replica.node
+	if rn == nil || !rn.serving {
 		return
 	}
 	entry := binary.AppendUvarint([]byte{comparisonFormat}, uint64(len(span.From)))
-	if r.raft.Propose(slices.Concat(entry, span.From, span.To)) == nil {
-		r.drain() // This brings r.appended up to date, by which later proposals are numbered.
-		r.host.wake()
+	if rn.raft.Propose(slices.Concat(entry, span.From, span.To)) == nil {
+		rn.drain() // This brings r.appended up to date, by which later proposals are numbered.
+		rn.host.wake()
 	}
 }
 
@@ -163,11 +163,11 @@ func decodeSpan(entry []byte) store.Span {
 
 // applyComparison runs on the apply loop.
 func (a *applier) applyComparison(e *raftpb.Entry) {
-	a.sendPendingPatch()
+	a.sendPendingWriteSet()
 	span := decodeSpan(e.Data)
 	a.store.Swept(span)
 	// A replica that is replaying its log meets these entries faster than it can hash.
-	if a.group.apprentice() || a.digesting {
+	if a.replica.isObserver() || a.digesting {
 		return
 	}
 	a.digesting = true
@@ -178,17 +178,17 @@ func (a *applier) applyComparison(e *raftpb.Entry) {
 		if err != nil {
 			return // The store has failed or is closed, and the replica is reopened.
 		}
-		own := &wire.Comparison{Group: a.group.ID, From: span.From, To: span.To, Index: e.GetIndex(), Term: e.GetTerm(), Digest: digest.Sum}
-		a.tell(func(g *group) {
-			g.comparer.rest(span, digest.Bytes)
-			g.comparer.reportOwn(own)
+		own := &wire.Comparison{Group: a.replica.ID, From: span.From, To: span.To, Index: e.GetIndex(), Term: e.GetTerm(), Digest: digest.Sum}
+		a.postToControl(func(r *Replica) {
+			r.comparer.rest(span, digest.Bytes)
+			r.comparer.reportOwn(own)
 		})
 	})
 }
 
 // rest puts off the next span. Followers keep the time too, since any of them may come to lead.
 func (c *comparer) rest(span store.Span, size uint64) {
-	h := c.group.host
+	h := c.replica.host
 	now := h.Runtime.Now()
 	pause := max(h.CompareEvery, time.Duration(size)*time.Second/comparedBytesPerSecond)
 	if span.Covers(store.Replicated) {
@@ -199,12 +199,12 @@ func (c *comparer) rest(span store.Span, size uint64) {
 }
 
 func (c *comparer) reportOwn(own *wire.Comparison) {
-	g := c.group
+	r := c.replica
 	c.own = own
-	c.ownApplier = g.applier
+	c.ownApplier = r.applier
 	c.ownAgreed = false
-	for _, node := range g.others() {
-		g.host.Mesh.Send(node, mesh.Comparison, mesh.Batched, own)
+	for _, node := range r.others() {
+		r.host.Mesh.Send(node, mesh.Comparison, mesh.Batched, own)
 	}
 	c.judge()
 }
@@ -217,7 +217,7 @@ func (c *comparer) receive(from uint64, m *wire.Comparison) {
 		return
 	}
 	// The network may repeat a message, and a replica that replays its log reports again.
-	c.reports = slices.DeleteFunc(c.reports, func(r report) bool { return r.node == from && r.Index == m.Index })
+	c.reports = slices.DeleteFunc(c.reports, func(other report) bool { return other.node == from && other.Index == m.Index })
 	c.reports = append(c.reports, report{from, m})
 	if len(c.reports) > keptReports {
 		c.reports = slices.Delete(c.reports, 0, 1)
@@ -229,18 +229,18 @@ func (c *comparer) receive(from uint64, m *wire.Comparison) {
 
 // judge acts on all the digests for the entry that this replica last hashed.
 func (c *comparer) judge() {
-	g := c.group
-	if c.ownApplier != g.applier || g.decision.sealed {
+	r := c.replica
+	if c.ownApplier != r.applier || r.decision.sealed {
 		return
 	}
 	var others []uint64
-	for _, r := range c.reports {
-		if r.Index == c.own.Index && r.Term == c.own.Term {
-			others = append(others, r.Digest)
+	for _, other := range c.reports {
+		if other.Index == c.own.Index && other.Term == c.own.Term {
+			others = append(others, other.Digest)
 		}
 	}
 	span := spanOf(c.own)
-	switch tally(c.own.Digest, others, len(g.Replicas)) {
+	switch tally(c.own.Digest, others, len(r.Replicas)) {
 	case tooFewDigests:
 	case allAgree:
 		c.agree(span)
@@ -252,7 +252,7 @@ func (c *comparer) judge() {
 	case noQuorum:
 		c.dispute(span, "no quorum agrees")
 		if !c.stopped() {
-			g.logger.Error("no quorum of replicas has the same rows; this one serves nothing until that is mended")
+			r.logger.Error("no quorum of replicas has the same rows; this one serves nothing until that is mended")
 		}
 		c.Agreement = Deadlocked
 		c.disputed = span
@@ -260,7 +260,7 @@ func (c *comparer) judge() {
 		c.dispute(span, "a quorum disagrees with this replica")
 		c.Outvoted++
 		c.Agreement = Agreeing // The dispute was about rows that are now discarded.
-		g.recover(fmt.Errorf("%w: at entry %d, a quorum had other rows from %x to %x", store.ErrCorrupt, c.own.Index, span.From, span.To))
+		r.recover(fmt.Errorf("%w: at entry %d, a quorum had other rows from %x to %x", store.ErrCorrupt, c.own.Index, span.From, span.To))
 	}
 }
 
@@ -279,13 +279,13 @@ func (c *comparer) dispute(span store.Span, finding string) {
 	if c.differs() {
 		return
 	}
-	c.group.logger.Error(DifferenceMessage, "finding", finding, "from", fmt.Sprintf("%x", span.From), "to", fmt.Sprintf("%x", span.To))
+	c.replica.logger.Error(DifferenceMessage, "finding", finding, "from", fmt.Sprintf("%x", span.From), "to", fmt.Sprintf("%x", span.To))
 	c.Agreement = Disputing
 	c.disputed = span
 	c.Differences++
 }
 
-// suspectRow is for a row that is not as the leader's patch says.
+// suspectRow is for a row that is not as the leader's write set says.
 func (c *comparer) suspectRow(key []byte) {
 	c.dispute(store.SpanOf(key), "this replica's row does not match its leader's patch")
 }

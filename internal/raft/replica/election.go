@@ -18,23 +18,23 @@ import (
 // wakes from a pause reads its mail before it gives up on its leader.
 const (
 	// A follower stops defending a silent leader, and a little later stands itself.
-	forgetTicks, standTicks = 9, 10
+	forgetTicks, campaignTicks = 9, 10
 	// ballotTicks is how long an election is left alone.
 	ballotTicks = 3
-	// handOverTicks spaces an unfit leader's attempts to pass the lead on.
-	handOverTicks = 15
+	// transferTicks spaces an unfit leader's attempts to pass the lead on.
+	transferTicks = 15
 	// reclaimTicks is how long the preferred leader must have been well before it
 	// asks for the lead, so that a node that comes and goes does not keep taking it.
 	reclaimTicks = 40
 )
 
 type election struct {
-	// silence counts the ticks since the leader was heard. At standAt the replica stands.
-	silence, standAt, attempts int
+	// silence counts the ticks since the leader was heard. At campaignAt the replica stands.
+	silence, campaignAt, attempts int
 	// fitTicks counts the ticks for which this replica has been fit to lead, and
 	// wellTicks those of them in which it was a follower in step with its leader.
 	fitTicks, wellTicks int
-	handOverIn          int
+	transferCooldown    int
 	// traits has what each of the others last said of itself.
 	traits map[uint64]traits
 	// stalled counts a leader's ticks with entries that wait, since lastCommit was committed.
@@ -47,154 +47,154 @@ type traits byte
 
 const (
 	fitToLead traits = 1 << iota
-	ableToSkip
+	ableToFastForward
 	hasHalted
 )
 
-func (r *run) ownTraits() (t traits) {
-	if r.fitTicks > 0 {
+func (rn *raftNode) ownTraits() (t traits) {
+	if rn.election.fitTicks > 0 {
 		t |= fitToLead
 	}
-	if r.maySkip() {
-		t |= ableToSkip
+	if rn.replica.mayFastForward() {
+		t |= ableToFastForward
 	}
-	if r.breaker.state == halted {
+	if rn.replica.breaker.state == halted {
 		t |= hasHalted
 	}
 	return t
 }
 
-func (r *run) preferred() bool { return r.Replicas[0] == r.host.Self }
+func (rn *raftNode) preferred() bool { return rn.replica.Replicas[0] == rn.host.Self }
 
-func (r *run) beginElections() {
-	r.traits = map[uint64]traits{}
-	r.hearLeader()
-	if r.preferred() {
-		r.stand()
+func (rn *raftNode) beginElections() {
+	rn.election.traits = map[uint64]traits{}
+	rn.hearLeader()
+	if rn.preferred() {
+		rn.campaign()
 	}
 }
 
-func (r *run) hearLeader() {
-	r.silence = 0
-	r.attempts = 0
-	r.standAt = standTicks + slices.Index(r.Replicas, r.host.Self)
+func (rn *raftNode) hearLeader() {
+	rn.election.silence = 0
+	rn.election.attempts = 0
+	rn.election.campaignAt = campaignTicks + slices.Index(rn.replica.Replicas, rn.host.Self)
 }
 
 // deposed stands again at the next tick. If there is a new leader it will have
 // been heard by then, and if not, nobody else is about to stand. But a successor
 // that this replica has just voted for needs time to win.
-func (r *run) deposed() {
-	r.silence = forgetTicks
-	r.standAt = forgetTicks + 1
-	if vote := r.raft.BasicStatus().GetVote(); vote != 0 && vote != r.host.Self {
-		r.standAt = r.silence + ballotTicks
+func (rn *raftNode) deposed() {
+	rn.election.silence = forgetTicks
+	rn.election.campaignAt = forgetTicks + 1
+	if vote := rn.raft.BasicStatus().GetVote(); vote != 0 && vote != rn.host.Self {
+		rn.election.campaignAt = rn.election.silence + ballotTicks
 	}
 }
 
-func (r *run) stand() {
-	r.attempts++
-	r.standAt = r.silence + 1 + min(r.attempts, 8) + r.host.Rand.IntN(3)
+func (rn *raftNode) campaign() {
+	rn.election.attempts++
+	rn.election.campaignAt = rn.election.silence + 1 + min(rn.election.attempts, 8) + rn.host.Rand.IntN(3)
 	// The unfit give the others a few rounds' start.
-	if r.recovery.MayStand() && !r.unborn() && (r.fit() || r.attempts > 3) {
-		_ = r.raft.Campaign()
+	if rn.replica.recovery.MayStand() && !rn.replica.uninitialized() && (rn.fit() || rn.election.attempts > 3) {
+		_ = rn.raft.Campaign()
 	}
 }
 
-func (r *run) tick() {
-	r.workOffBacklog()
-	r.notePace()
-	r.applier.rank.Store(r.rank())
-	r.fitTicks++
-	if !r.fit() {
-		r.fitTicks = 0
+func (rn *raftNode) tick() {
+	rn.workOffBacklog()
+	rn.measureDelay()
+	rn.replica.applier.applyPriority.Store(rn.applyPriority())
+	rn.election.fitTicks++
+	if !rn.fit() {
+		rn.election.fitTicks = 0
 	}
-	if r.leading {
-		r.wellTicks = 0
-		r.noteReplicated()
-		r.raft.Tick()
-		r.tickIntake()
-		r.watchStall()
-		r.handOverIn--
-		if r.fitTicks == 0 && r.handOverIn <= 0 {
-			r.handOver()
+	if rn.leading {
+		rn.election.wellTicks = 0
+		rn.updateReplicated()
+		rn.raft.Tick()
+		rn.tickIntake()
+		rn.watchStall()
+		rn.election.transferCooldown--
+		if rn.election.fitTicks == 0 && rn.election.transferCooldown <= 0 {
+			rn.transferLeadership()
 		}
 		return
 	}
 
-	r.silence++
-	if r.silence >= forgetTicks && r.leader != 0 {
-		_ = r.raft.ForgetLeader()
+	rn.election.silence++
+	if rn.election.silence >= forgetTicks && rn.leader != 0 {
+		_ = rn.raft.ForgetLeader()
 	}
-	if r.silence >= r.standAt {
-		r.stand()
+	if rn.election.silence >= rn.election.campaignAt {
+		rn.campaign()
 	}
-	r.wellTicks++
-	if r.fitTicks == 0 || r.silence > 3 || r.trouble() != "" {
-		r.wellTicks = 0
+	rn.election.wellTicks++
+	if rn.election.fitTicks == 0 || rn.election.silence > 3 || rn.replica.whyNotReady() != "" {
+		rn.election.wellTicks = 0
 	}
-	if r.preferred() && r.wellTicks >= reclaimTicks {
-		r.wellTicks = 0
-		r.raft.TransferLeader(r.host.Self)
+	if rn.preferred() && rn.election.wellTicks >= reclaimTicks {
+		rn.election.wellTicks = 0
+		rn.raft.TransferLeader(rn.host.Self)
 	}
 }
 
-// handOver passes the lead to the fit follower that has most of the log, if that
+// transferLeadership passes the lead to the fit follower that has most of the log, if that
 // is no less than this replica has on disk itself.
-func (r *run) handOver() {
+func (rn *raftNode) transferLeadership() {
 	best := uint64(0)
-	most := r.last().Index
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if r.traits[id]&fitToLead != 0 && p.Match >= most && !r.host.Mesh.Suspect(id) {
+	most := rn.replica.last().Index
+	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if rn.election.traits[id]&fitToLead != 0 && p.Match >= most && !rn.host.Mesh.Suspect(id) {
 			best = id
 			most = p.Match
 		}
 	})
 	if best != 0 {
-		r.logger.Warn("unfit to lead; handing over", "to", best, "because", r.unfitness())
-		r.handOverIn = handOverTicks
-		r.raft.TransferLeader(best)
+		rn.logger.Warn("unfit to lead; handing over", "to", best, "because", rn.unfitness())
+		rn.election.transferCooldown = transferTicks
+		rn.raft.TransferLeader(best)
 	}
 }
 
 // admitRaft notes what a message says about its sender, and reports whether Raft
 // should see it.
-func (r *run) admitRaft(m *raftpb.Message, sender traits) bool {
+func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 	from := m.GetFrom()
-	if r.recovery.Fences(from) {
+	if rn.replica.recovery.Fences(from) {
 		return false
 	}
-	r.traits[from] = sender
+	rn.election.traits[from] = sender
 
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if m.GetTerm() < r.term {
+		if m.GetTerm() < rn.term {
 			break
 		}
 		// A heartbeat commits only what this replica has acknowledged.
-		if m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > r.appended {
-			r.distrust()
+		if m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > rn.appended {
+			rn.replica.onLogFoundShort()
 			return false
 		}
-		r.hearLeader()
-		r.transfers.reportInstalled(r.group, m)
+		rn.hearLeader()
+		rn.replica.transfers.reportInstalled(rn.replica, m)
 	case raftpb.MsgSnap:
-		if m.GetSnapshot().GetMetadata().GetIndex() > r.raft.BasicStatus().GetCommit() {
-			if !r.skip(m) {
-				r.transfers.answerOffer(r.group, m)
+		if m.GetSnapshot().GetMetadata().GetIndex() > rn.raft.BasicStatus().GetCommit() {
+			if !rn.fastForward(m) {
+				rn.replica.transfers.answerOffer(rn.replica, m)
 			}
 			return false
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if from == r.leader && m.GetTerm() > r.term {
-			_ = r.raft.ForgetLeader()
+		if from == rn.leader && m.GetTerm() > rn.term {
+			_ = rn.raft.ForgetLeader()
 		}
 		if m.GetType() == raftpb.MsgVote {
-			r.standAt = max(r.standAt, r.silence+ballotTicks)
+			rn.election.campaignAt = max(rn.election.campaignAt, rn.election.silence+ballotTicks)
 		}
-		return r.recovery.MayVoteFor(recovery.Position{Index: m.GetIndex(), Term: m.GetLogTerm()})
+		return rn.replica.recovery.MayVoteFor(recovery.Position{Index: m.GetIndex(), Term: m.GetLogTerm()})
 	case raftpb.MsgTimeoutNow:
-		r.standAt = max(r.standAt, r.silence+ballotTicks)
-		return r.recovery.MayStand() && !r.unborn()
+		rn.election.campaignAt = max(rn.election.campaignAt, rn.election.silence+ballotTicks)
+		return rn.replica.recovery.MayStand() && !rn.replica.uninitialized()
 	}
 	return true
 }

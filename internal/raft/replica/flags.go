@@ -18,25 +18,25 @@ const (
 )
 
 func (a *applier) flagged(f flag) bool {
-	_, err := a.host.Store.FS.Stat(a.group.dir + string(f))
+	_, err := a.host.Store.FS.Stat(a.replica.dir + string(f))
 	return !oserror.IsNotExist(err)
 }
 
-// note sets or clears a flag, and then goes on on the control loop.
-func (a *applier) note(f flag, set bool, then func()) {
+// setFlagAsync sets or clears a flag, and then goes on on the control loop.
+func (a *applier) setFlagAsync(f flag, set bool, next func()) {
 	a.Post(func() {
 		if err := a.setFlag(f, set); err != nil {
-			a.group.logger.Error("cannot note the replica's state; trying again", "error", err)
-			a.After(retryDiskAfter, func() { a.note(f, set, then) })
+			a.replica.logger.Error("cannot note the replica's state; trying again", "error", err)
+			a.After(retryDiskAfter, func() { a.setFlagAsync(f, set, next) })
 			return
 		}
-		a.tell(func(*group) { then() })
+		a.postToControl(func(*Replica) { next() })
 	})
 }
 
 func (a *applier) setFlag(f flag, set bool) error {
 	fs := a.host.Store.FS
-	path := a.group.dir + string(f)
+	path := a.replica.dir + string(f)
 	var err error
 	if set {
 		var file vfs.File

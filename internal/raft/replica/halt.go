@@ -39,7 +39,7 @@ const (
 // PanicMessage is the message with which a replica logs a panic.
 const PanicMessage = "a replica has met a panic: its node goes on"
 
-// A Suspecter is a Machine that can say what it was doing when it panicked.
+// A Suspecter is a StateMachine that can say what it was doing when it panicked.
 type Suspecter interface {
 	// Suspect returns a sentence for the operator, or nothing. It must not use the store.
 	Suspect() string
@@ -106,7 +106,7 @@ func (b *breaker) retry(now time.Duration) {
 
 func (b *breaker) stopped() bool { return b.state != applying }
 
-func (b *breaker) trouble() string {
+func (b *breaker) whyNotReady() string {
 	if b.state == halted {
 		return fmt.Sprintf("has halted, because log entry %d makes it panic: %s. %s", b.last.entry, b.last.cause, b.last.suspect)
 	}
@@ -119,34 +119,34 @@ func (a *applier) panicked(cause any) {
 	if m, ok := a.machine.(Suspecter); ok {
 		report.suspect = m.Suspect()
 	}
-	a.group.logger.Error(PanicMessage, "entry", report.entry, "cause", fmt.Sprint(cause), "suspect", report.suspect, "stack", string(debug.Stack()))
+	a.replica.logger.Error(PanicMessage, "entry", report.entry, "cause", fmt.Sprint(cause), "suspect", report.suspect, "stack", string(debug.Stack()))
 	a.closed = true
-	a.tell(func(g *group) { g.afterPanic(report) })
+	a.postToControl(func(r *Replica) { r.afterPanic(report) })
 	// The machine's state may be so broken that this panics too. Its callers then time out.
 	defer func() { _ = recover() }()
 	a.stopLeading()
 }
 
-func (g *group) afterPanic(report panicReport) {
-	wasStopped := g.breaker.stopped()
-	// An apprentice has no part in the log, so no override could reach it once it had halted.
-	g.breaker.trip(report, g.host.Runtime.Now(), !g.apprentice())
-	if g.breaker.state == halted {
-		g.logger.Error("this replica has halted; see `millrace set-aside --help`", "entry", report.entry)
+func (r *Replica) afterPanic(report panicReport) {
+	wasStopped := r.breaker.stopped()
+	// An observer has no part in the log, so no override could reach it once it had halted.
+	r.breaker.trip(report, r.host.Runtime.Now(), !r.isObserver())
+	if r.breaker.state == halted {
+		r.logger.Error("this replica has halted; see `millrace set-aside --help`", "entry", report.entry)
 	}
 	if !wasStopped {
-		g.open(nil)
+		r.open(nil)
 	}
 }
 
 // tickBreaker ends a rest that is over, and a halt that a snapshot has carried the store past.
-func (g *group) tickBreaker() {
-	b := &g.breaker
-	rested := b.state == resting && g.host.Runtime.Now() >= b.restEnds
-	passed := b.state == halted && g.durable.Index >= b.last.entry
+func (r *Replica) tickBreaker() {
+	b := &r.breaker
+	rested := b.state == resting && r.host.Runtime.Now() >= b.restEnds
+	passed := b.state == halted && r.durable.Index >= b.last.entry
 	if rested || passed {
 		b.state = applying
-		g.open(nil)
+		r.open(nil)
 	}
 }
 

@@ -46,12 +46,12 @@ type Config struct {
 	Store store.Options
 	// A store is checkpointed at least this often.
 	CheckpointEvery time.Duration
-	// A leader sends a patch this long after the first entry in it, or with zero none.
+	// A leader sends a write set this long after the first entry in it, or with zero none.
 	WriteSetEvery time.Duration
 	// ScrubEvery is the least time between two scrubs of the same files. With zero there are none.
 	ScrubEvery time.Duration
 	// CompareEvery is the least time between two routine comparisons of a group's replicas, and
-	// AuditOneIn the share of patches whose commands the followers run. With zero there are none.
+	// AuditOneIn the share of write sets whose commands the followers run. With zero there are none.
 	CompareEvery time.Duration
 	AuditOneIn   uint64
 	// TrustDisks declares that a disk is never replaced by an older copy of itself.
@@ -59,7 +59,7 @@ type Config struct {
 	// FenceAfter is how long a replica may be silent before the other two fence it off, so that either
 	// can recover from a reboot without it. Zero is for ever.
 	FenceAfter time.Duration
-	// Established says that this node leads a move's first heir, and Abandoned that it leads a
+	// Established says that this node leads a move's first successor, and Abandoned that it leads a
 	// group that has given up a move. They are called each tick until an Arrangement has the news.
 	Established, Abandoned func(move uint64)
 	// PollMembers asks the other nodes for a later catalog. It returns those that may have one,
@@ -73,9 +73,9 @@ type Config struct {
 type GroupConfig struct {
 	ID uint64
 	// Replicas are node ids. The first leads whenever it is fit to. A node that is not
-	// among them is an apprentice.
+	// among them is an observer.
 	Replicas []uint64
-	// Open returns the machine whose state is in the seat's store.
+	// Open returns the machine whose state is in the Env's store.
 	Open func(Env) (StateMachine, error)
 	// Preamble, if set, is the first command of each term that this replica leads.
 	Preamble []byte
@@ -97,9 +97,9 @@ type Host struct {
 	// verifying reads whole files or ranges of rows, slowly, to look for damage.
 	verifying loop.Loop
 
-	groups []*group
-	byID   map[uint64]*group
-	holdings
+	groups          []*Replica
+	byID            map[uint64]*Replica
+	holdings        holdings
 	checkpointBytes atomic.Int64
 	// The apply loops set these; see turns.go.
 	crowdedUntil, burstUntil atomic.Int64
@@ -108,8 +108,8 @@ type Host struct {
 	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
 	logWasReplaced bool
 
-	turnPosted bool
-	turnFunc   func()
+	readyPosted     bool
+	handleReadyFunc func()
 	// What to do once the batch being written is durable, and the one after it.
 	writing               bool
 	afterBatch, afterNext []func()
@@ -127,37 +127,37 @@ func NewHost(config Config) (*Host, error) {
 		checkpoints: config.Runtime.NewLoop(loop.Background),
 		verifying:   config.Runtime.NewLoop(loop.Background),
 		archive:     config.Runtime.NewLoop(loop.Background),
-		byID:        map[uint64]*group{},
+		byID:        map[uint64]*Replica{},
 	}
-	h.turnFunc = h.turn
+	h.handleReadyFunc = h.handleReady
 	h.scrubber = newScrubber(h)
 	h.logWasReplaced = h.Log.RolledBack() || h.Log.Damaged()
 	h.markRolledBack()
 	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
-	h.Mesh.HandleBytes(mesh.WriteSet, h.receivePatch)
+	h.Mesh.HandleBytes(mesh.WriteSet, h.receiveWriteSet)
 	mesh.Handle(h.Mesh, mesh.Probe, func(from uint64, p *wire.Probe) {
-		if g := h.sharedWith(from, p.Group); g != nil {
-			g.receiveProbe(from, p)
+		if r := h.sharedWith(from, p.Group); r != nil {
+			r.receiveProbe(from, p)
 		}
 	})
 	mesh.Handle(h.Mesh, mesh.Chunk, func(from uint64, c *wire.Chunk) {
-		if g := h.byID[c.Group]; g != nil {
-			g.receiveChunk(from, c)
+		if r := h.byID[c.Group]; r != nil {
+			r.receiveChunk(from, c)
 		}
 	})
 	mesh.Handle(h.Mesh, mesh.LogStream, func(from uint64, t *wire.LogStream) {
-		if g := h.byID[t.Group]; g != nil {
-			g.receiveTail(from, t)
+		if r := h.byID[t.Group]; r != nil {
+			r.receiveLogStream(from, t)
 		}
 	})
 	mesh.Handle(h.Mesh, mesh.MoveProgress, func(from uint64, s *wire.MoveProgress) {
-		if g := h.byID[s.Group]; g != nil {
-			g.receiveStanding(from, s)
+		if r := h.byID[s.Group]; r != nil {
+			r.receiveMoveProgress(from, s)
 		}
 	})
 	mesh.Handle(h.Mesh, mesh.Comparison, func(from uint64, c *wire.Comparison) {
-		if g := h.sharedWith(from, c.Group); g != nil {
-			g.comparer.receive(from, c)
+		if r := h.sharedWith(from, c.Group); r != nil {
+			r.comparer.receive(from, c)
 		}
 	})
 	loop.Every(h.Loop, tick, h.tick)
@@ -166,9 +166,9 @@ func NewHost(config Config) (*Host, error) {
 }
 
 // sharedWith returns a group that both this node and another hold, or nil.
-func (h *Host) sharedWith(node, id uint64) *group {
-	if g := h.byID[id]; g != nil && slices.Contains(g.Replicas, node) {
-		return g
+func (h *Host) sharedWith(node, id uint64) *Replica {
+	if r := h.byID[id]; r != nil && slices.Contains(r.Replicas, node) {
+		return r
 	}
 	return nil
 }
@@ -179,21 +179,21 @@ func (h *Host) sharedWith(node, id uint64) *group {
 // caller has come first. So once the log has answered an attempt, no earlier attempt
 // can still take effect, and the answer is final even if it is a refusal.
 func (h *Host) Serve(call *wire.Call, reply Reply) {
-	g := h.byID[call.Group]
+	r := h.byID[call.Group]
 	write := call.Kind == wire.Call_WRITE || call.Kind == wire.Call_START
-	if g != nil && write {
-		if call.Id <= g.latestWrites[call.Caller] {
+	if r != nil && write {
+		if call.Id <= r.latestWrites[call.Caller] {
 			reply(&wire.Reply{Status: wire.Reply_NOT_YET})
 			return
 		}
-		g.latestWrites[call.Caller] = call.Id
+		r.latestWrites[call.Caller] = call.Id
 	}
-	if g != nil && g.decision.sealed {
+	if r != nil && r.decision.sealed {
 		reply(&wire.Reply{Status: wire.Reply_MOVED})
-	} else if g != nil && g.run != nil && g.run.serving && (!write || call.Term == g.run.term) {
-		g.run.serve(call, reply)
-	} else if g != nil && g.run != nil && g.run.leading && g.breaker.stopped() && (call.Kind == wire.Call_PING || call.Kind == wire.Call_OVERRIDE) {
-		g.run.serve(call, reply) // The operator must be able to find a leader that serves nobody else.
+	} else if r != nil && r.node != nil && r.node.serving && (!write || call.Term == r.node.term) {
+		r.node.serve(call, reply)
+	} else if r != nil && r.node != nil && r.node.leading && r.breaker.stopped() && (call.Kind == wire.Call_PING || call.Kind == wire.Call_OVERRIDE) {
+		r.node.serve(call, reply) // The operator must be able to find a leader that serves nobody else.
 	} else {
 		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 	}
@@ -201,8 +201,8 @@ func (h *Host) Serve(call *wire.Call, reply Reply) {
 
 // Leader returns the node that this one takes for a group's leader, or zero.
 func (h *Host) Leader(id uint64) uint64 {
-	if g := h.byID[id]; g != nil && g.run != nil && !g.decision.sealed {
-		return g.run.leader
+	if r := h.byID[id]; r != nil && r.node != nil && !r.decision.sealed {
+		return r.node.leader
 	}
 	return 0
 }
@@ -241,23 +241,23 @@ type Status struct {
 // wake or has ended.
 func (h *Host) Status() []Status {
 	var all []Status
-	for _, g := range h.groups {
-		if g.dormant() {
+	for _, r := range h.groups {
+		if r.dormant() {
 			continue
 		}
-		s := Status{Group: g.ID, Trouble: g.unreadiness(), Store: g.vitals.Health, Lateness: time.Duration(g.applier.lateness.Load())}
-		s.WriteSetEntries = g.applier.patched.Load()
-		s.Trouble = cmp.Or(g.comparer.trouble(), s.Trouble, h.scrubber.trouble(g))
-		s.Comparisons = g.comparer.Comparisons
-		s.Halted = g.breaker.stopped()
-		s.Panics = g.breaker.total
-		s.Scrubbed = g.scrub.verified
-		s.Wait = g.wait()
-		if r := g.run; r != nil {
-			s.Term = r.term
-			s.Leading = r.serving
-			s.Delay = r.delay()
-			s.Applied = r.applied
+		s := Status{Group: r.ID, Trouble: r.readinessProblem(), Store: r.vitals.Health, Lateness: time.Duration(r.applier.lateness.Load())}
+		s.WriteSetEntries = r.applier.writeSetEntries.Load()
+		s.Trouble = cmp.Or(r.comparer.whyNotReady(), s.Trouble, h.scrubber.whyNotReady(r))
+		s.Comparisons = r.comparer.Comparisons
+		s.Halted = r.breaker.stopped()
+		s.Panics = r.breaker.total
+		s.Scrubbed = r.scrub.verified
+		s.Wait = r.wait()
+		if rn := r.node; rn != nil {
+			s.Term = rn.term
+			s.Leading = rn.serving
+			s.Delay = rn.delay()
+			s.Applied = rn.applied
 		}
 		all = append(all, s)
 	}
@@ -266,10 +266,10 @@ func (h *Host) Status() []Status {
 }
 
 func (h *Host) tick() {
-	for _, g := range h.groups {
-		g.tick()
-		g.readiness.observe(h.Runtime.Now(), g.log.Verified(), g.trouble() == "")
-		g.comparer.tick()
+	for _, r := range h.groups {
+		r.tick()
+		r.readiness.observe(h.Runtime.Now(), r.log.Verified(), r.whyNotReady() == "")
+		r.comparer.tick()
 	}
 	h.scrubber.beginPassIfDue()
 	h.wake()
@@ -277,20 +277,20 @@ func (h *Host) tick() {
 
 // wake arranges a turn, after whatever else is already queued on the loop.
 func (h *Host) wake() {
-	if !h.turnPosted {
-		h.turnPosted = true
-		h.Loop.Post(h.turnFunc)
+	if !h.readyPosted {
+		h.readyPosted = true
+		h.Loop.Post(h.handleReadyFunc)
 	}
 }
 
-// turn does what the groups' Rafts ask, then writes all their entries at once.
-func (h *Host) turn() {
-	for _, g := range h.groups {
-		if g.run != nil {
-			g.run.turn()
+// handleReady does what the groups' Rafts ask, then writes all their entries at once.
+func (h *Host) handleReady() {
+	for _, r := range h.groups {
+		if r.node != nil {
+			r.node.handleReady()
 		}
 	}
-	h.turnPosted = false
+	h.readyPosted = false
 	if !h.writing && h.Log.Pending() {
 		h.writing = true
 		h.disk.writeBegan = h.Runtime.Now()
@@ -337,13 +337,13 @@ func (h *Host) afterSync(f func()) {
 
 // Close releases the node's files. The loops must have stopped.
 func (h *Host) Close() {
-	for _, g := range slices.Concat(h.groups, h.leaving) {
-		g.applier.close()
-		if f := g.transfers.fetched; f != nil && f.staged != nil {
+	for _, r := range slices.Concat(h.groups, h.holdings.leaving) {
+		r.applier.close()
+		if f := r.transfers.fetched; f != nil && f.staged != nil {
 			f.staged.Abort()
 		}
-		if g.seeding != nil {
-			g.seeding.abort()
+		if r.restoration != nil {
+			r.restoration.abort()
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
-// A StateMachine is what a group replicates. All its methods run on its Seat's loop.
+// A StateMachine is what a group replicates. All its methods run on its Env's loop.
 type StateMachine interface {
 	// Apply runs the commands of one committed entry. replies is empty, unless
 	// this replica proposed the entry: then it has one for each command.
@@ -23,7 +23,7 @@ type StateMachine interface {
 	// Follow ends that, before any entry of a later leader is applied. It must not use
 	// the store, which may have failed.
 	Follow()
-	// Seal says that the group has ended, and its heirs go on from its rows. No other method is called after it.
+	// Seal says that the group has ended, and its successors go on from its rows. No other method is called after it.
 	Seal()
 }
 
@@ -31,10 +31,10 @@ type StateMachine interface {
 type Reply func(*wire.Reply)
 
 // A Stamp bounds the time at which an entry was proposed, in milliseconds, by the
-// clocks of a majority of the replicas.
+// clocks of a quorum of the replicas.
 type Stamp struct{ Earliest, Latest int64 }
 
-// A Env is what a Machine is given to work with.
+// An Env is what a StateMachine is given to work with.
 type Env interface {
 	// Loop stops running the machine's functions once the replica is closed. A
 	// store.Failure that escapes from one has the replica reopened. For other panics, see halt.go.

@@ -9,17 +9,17 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
-// A group never changes its members. To split or to move, it ends, and its heirs begin
+// A group never changes its members. To split or to move, it ends, and its successors begin
 // from the state that it ended in. So Raft and the proof of a disk always deal with a
 // fixed set of replicas.
 //
-//  1. The catalog announces a move. The heirs are founded like any group, with nothing in
+//  1. The catalog announces a move. The successors are founded like any group, with nothing in
 //     them, and those of their nodes that lack the parent copy it and keep up (tail.go).
 //  2. Once all those nodes are ready, the parent's leader logs a seal. If one of them stays
 //     away, it logs that the move is given up. The first of the two in the log counts.
 //  3. A replica that applies the seal applies nothing after it, answers MOVED, and forks its
-//     store into the heirs on its node (heir.go).
-//  4. When each heir has a leader the catalog is told, and the parent is deleted.
+//     store into the successors on its node (successor.go).
+//  4. When each successor has a leader the catalog is told, and the parent is deleted.
 //
 // Steps 2 and 3 need no catalog.
 
@@ -27,7 +27,7 @@ import (
 type Move struct {
 	// ID is greater than that of any earlier move, or zero for none.
 	ID uint64
-	// Nodes are those that hold an heir.
+	// Nodes are those that hold a successor.
 	Nodes []uint64
 }
 
@@ -64,9 +64,9 @@ func decodeDecision(data []byte) decision {
 	return decision{binary.BigEndian.Uint64(data[1:]), binary.BigEndian.Uint64(data[9:]), data[17] == 1}
 }
 
-// loadDecision passes over the row that an heir has of its parent.
+// loadDecision passes over the row that a successor has of its parent.
 func (a *applier) loadDecision() {
-	if row := a.store.Get([]byte{tableDecision}); row != nil && decodeDecision(row).group == a.group.ID {
+	if row := a.store.Get([]byte{tableDecision}); row != nil && decodeDecision(row).group == a.replica.ID {
 		a.decision = decodeDecision(row)
 	}
 }
@@ -82,12 +82,12 @@ func (a *applier) decide(entry []byte) {
 		a.stopLeading()
 		a.machine.Seal()
 	}
-	a.tell(func(g *group) {
-		g.decision = d
+	a.postToControl(func(r *Replica) {
+		r.decision = d
 		if d.sealed {
-			g.logger.Info("sealed for a move", "move", d.move)
+			r.logger.Info("sealed for a move", "move", d.move)
 		}
-		g.bequeath()
+		r.forkIntoSuccessors()
 	})
 }
 
@@ -111,115 +111,115 @@ type standing struct {
 }
 
 // update takes in what a later catalog says of the group.
-func (g *group) update(config GroupConfig) {
-	if config.Move.ID != g.Move.ID {
-		g.moving = moving{}
+func (r *Replica) update(config GroupConfig) {
+	if config.Move.ID != r.Move.ID {
+		r.moving = moving{}
 	}
-	g.Move = config.Move
-	g.Origin.Pending = config.Origin.Pending
+	r.Move = config.Move
+	r.Origin.Pending = config.Origin.Pending
 }
 
-func (g *group) tickMove() {
-	h := g.host
-	r := g.run
-	g.tickHeir()
+func (r *Replica) tickMove() {
+	h := r.host
+	rn := r.node
+	r.tickSuccessor()
 	switch {
-	case g.decision.sealed:
-		g.bequeath()
-	case g.Move.ID == 0:
-	case g.Move.ID <= g.decision.move:
-		if r != nil && r.serving {
-			h.Abandoned(g.Move.ID)
+	case r.decision.sealed:
+		r.forkIntoSuccessors()
+	case r.Move.ID == 0:
+	case r.Move.ID <= r.decision.move:
+		if rn != nil && rn.serving {
+			h.Abandoned(r.Move.ID)
 		}
 	default:
-		if slices.Contains(g.Move.Nodes, h.Self) {
-			g.reportStage()
+		if slices.Contains(r.Move.Nodes, h.Self) {
+			r.reportStage()
 		}
-		if r != nil && r.serving {
-			r.watchMove()
+		if rn != nil && rn.serving {
+			rn.watchMove()
 		}
 	}
 }
 
-// reportStage tells the group's replicas, and the heirs on this node, how near the node is to the hand-over.
-func (g *group) reportStage() {
-	stage := g.stage()
-	for _, node := range g.Replicas {
-		g.sendStanding(node, &wire.MoveProgress{Stage: stage})
+// reportStage tells the group's replicas, and the successors on this node, how near the node is to the hand-over.
+func (r *Replica) reportStage() {
+	stage := r.stage()
+	for _, node := range r.Replicas {
+		r.sendMoveProgress(node, &wire.MoveProgress{Stage: stage})
 	}
 	if stage >= wire.MoveProgress_CURRENT {
-		for _, heir := range g.heirs(g.Move.ID) {
-			heir.readiness.observeParent(g.host.Runtime.Now())
+		for _, successor := range r.successors(r.Move.ID) {
+			successor.readiness.observeParent(r.host.Runtime.Now())
 		}
 	}
 }
 
-func (g *group) sendStanding(to uint64, s *wire.MoveProgress) {
-	s.Group = g.ID
-	s.Move = g.Move.ID
-	if to == g.host.Self {
-		g.receiveStanding(to, s)
+func (r *Replica) sendMoveProgress(to uint64, s *wire.MoveProgress) {
+	s.Group = r.ID
+	s.Move = r.Move.ID
+	if to == r.host.Self {
+		r.receiveMoveProgress(to, s)
 	} else {
-		g.host.Mesh.Send(to, mesh.MoveProgress, mesh.Batched, s)
+		r.host.Mesh.Send(to, mesh.MoveProgress, mesh.Batched, s)
 	}
 }
 
-// stage says how near this node is to taking its part in the heirs.
-func (g *group) stage() wire.MoveProgress_Stage {
-	now := g.host.Runtime.Now()
-	heirs := g.heirs(g.Move.ID)
+// stage says how near this node is to taking its part in the successors.
+func (r *Replica) stage() wire.MoveProgress_Stage {
+	now := r.host.Runtime.Now()
+	successors := r.successors(r.Move.ID)
 	switch {
-	case len(heirs) == 0 || g.host.disk.nearlyFull.Load() && g.apprentice():
+	case len(successors) == 0 || r.host.disk.nearlyFull.Load() && r.isObserver():
 		return wire.MoveProgress_STALLED
-	case slices.ContainsFunc(heirs, func(heir *group) bool { return heir.run == nil || !heir.log.Verified() }):
+	case slices.ContainsFunc(successors, func(successor *Replica) bool { return successor.node == nil || !successor.log.Verified() }):
 		return wire.MoveProgress_STALLED
-	case !g.squared || g.apprentice() && now-g.tail.currentAt > standingLife || !g.apprentice() && g.trouble() != "":
-		if g.advancing() {
+	case !r.logReconciled || r.isObserver() && now-r.logStream.currentAt > standingLife || !r.isObserver() && r.whyNotReady() != "":
+		if r.advancing() {
 			return wire.MoveProgress_COPYING
 		}
 		return wire.MoveProgress_STALLED
-	case g.tidyAt == 0 || now-g.tidyAt > tidyLife || g.durable.Index < g.tidyIndex:
+	case r.moving.tidyAt == 0 || now-r.moving.tidyAt > tidyLife || r.durable.Index < r.moving.tidyIndex:
 		return wire.MoveProgress_CURRENT
 	default:
 		return wire.MoveProgress_READY
 	}
 }
 
-func (g *group) receiveStanding(from uint64, s *wire.MoveProgress) {
-	now := g.host.Runtime.Now()
-	r := g.run
+func (r *Replica) receiveMoveProgress(from uint64, s *wire.MoveProgress) {
+	now := r.host.Runtime.Now()
+	rn := r.node
 	switch {
-	case s.Move != g.Move.ID:
+	case s.Move != r.Move.ID:
 	case s.CheckpointNow:
-		if g.tidyAt == 0 || now-g.tidyAt > tidyLife && g.durable.Index >= g.tidyIndex {
-			g.tidyIndex = g.appliedIndex()
+		if r.moving.tidyAt == 0 || now-r.moving.tidyAt > tidyLife && r.durable.Index >= r.moving.tidyIndex {
+			r.moving.tidyIndex = r.appliedIndex()
 		}
-		g.tidyAt = now
-		if g.squared && g.durable.Index < g.tidyIndex {
-			g.applier.Post(g.applier.checkpointInHaste)
+		r.moving.tidyAt = now
+		if r.logReconciled && r.durable.Index < r.moving.tidyIndex {
+			r.applier.Post(r.applier.checkpointUrgently)
 		}
-	case r != nil && r.serving && g.moving.term == r.term && slices.Contains(g.Move.Nodes, from):
+	case rn != nil && rn.serving && r.moving.term == rn.term && slices.Contains(r.Move.Nodes, from):
 		latest := standing{s.Stage, now, now}
 		if s.Stage == wire.MoveProgress_STALLED {
-			latest.activeAt = g.standings[from].activeAt
+			latest.activeAt = r.moving.standings[from].activeAt
 		}
-		g.standings[from] = latest
+		r.moving.standings[from] = latest
 	}
 }
 
 // watchMove runs on the leader.
-func (r *run) watchMove() {
-	now := r.host.Runtime.Now()
-	m := &r.moving
-	if m.term != r.term {
-		m.term = r.term
+func (rn *raftNode) watchMove() {
+	now := rn.host.Runtime.Now()
+	m := &rn.replica.moving
+	if m.term != rn.term {
+		m.term = rn.term
 		m.since = now
 		m.proposed = false
 		m.standings = map[uint64]standing{}
 	}
 	least := wire.MoveProgress_READY
 	var stalled []uint64
-	for _, node := range r.Move.Nodes {
+	for _, node := range rn.replica.Move.Nodes {
 		if now-max(m.since, m.standings[node].activeAt) > stalledAfter {
 			stalled = append(stalled, node)
 		}
@@ -231,19 +231,19 @@ func (r *run) watchMove() {
 	}
 	switch {
 	case m.proposed:
-	case least == wire.MoveProgress_READY && !r.owesPart():
-		r.proposeDecision(true)
+	case least == wire.MoveProgress_READY && !rn.owesPart():
+		rn.proposeDecision(true)
 	case now-m.since > longestMove || len(stalled) > 0:
-		r.logger.Warn("giving up a move", "move", r.Move.ID, "stalled nodes", stalled)
-		r.proposeDecision(false)
+		rn.logger.Warn("giving up a move", "move", rn.replica.Move.ID, "stalled nodes", stalled)
+		rn.proposeDecision(false)
 	case least == wire.MoveProgress_CURRENT:
-		for _, node := range r.Move.Nodes {
-			r.sendStanding(node, &wire.MoveProgress{CheckpointNow: true})
+		for _, node := range rn.replica.Move.Nodes {
+			rn.replica.sendMoveProgress(node, &wire.MoveProgress{CheckpointNow: true})
 		}
 	}
 }
 
-func (r *run) proposeDecision(seal bool) {
-	r.moving.proposed = r.raft.Propose(decision{r.ID, r.Move.ID, seal}.encode()) == nil
-	r.drain()
+func (rn *raftNode) proposeDecision(seal bool) {
+	rn.replica.moving.proposed = rn.raft.Propose(decision{rn.replica.ID, rn.replica.Move.ID, seal}.encode()) == nil
+	rn.drain()
 }

@@ -57,7 +57,7 @@ func decodeOverride(e *raftpb.Entry) (_ override, ok bool) {
 }
 
 func (o override) markerKey(group uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{tableNote}, group), o.index)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{tableControl}, group), o.index)
 }
 
 // overrides is what a replica's control loop knows of them. It outlives reopenings.
@@ -86,20 +86,20 @@ func (o *overrides) search(e *raftpb.Entry) bool {
 	return true
 }
 
-func (g *group) searchForOverride(e *raftpb.Entry) {
-	if g.overrides.search(e) {
-		g.logger.Warn("an operator's override is in the log", "index", e.GetIndex())
-		g.breaker.retry(g.host.Runtime.Now())
+func (r *Replica) searchForOverride(e *raftpb.Entry) {
+	if r.overrides.search(e) {
+		r.logger.Warn("an operator's override is in the log", "index", e.GetIndex())
+		r.breaker.retry(r.host.Runtime.Now())
 	}
 }
 
 // serveOverride runs on a leader, which may be stopped.
-func (r *run) serveOverride(command []byte, reply Reply) {
+func (rn *raftNode) serveOverride(command []byte, reply Reply) {
 	o := override{command: command}
-	if r.breaker.state == halted {
-		o.before = r.breaker.last.entry
-		for _, node := range r.others() {
-			if r.traits[node]&hasHalted == 0 && !r.host.Mesh.Suspect(node) {
+	if rn.replica.breaker.state == halted {
+		o.before = rn.replica.breaker.last.entry
+		for _, node := range rn.replica.others() {
+			if rn.election.traits[node]&hasHalted == 0 && !rn.host.Mesh.Suspect(node) {
 				// This usually passes: that replica halts too, takes the lead, or is found to be down.
 				reply(&wire.Reply{Response: api.Failure(api.Code_UNAVAILABLE,
 					"the replica on node %d is not known to have halted, and may have got past the entry: nothing was done, try again", node)})
@@ -108,23 +108,23 @@ func (r *run) serveOverride(command []byte, reply Reply) {
 		}
 	}
 	// An override that is still on its way may end the halt, and then this one would come too late.
-	settled := o.before == 0 || r.overrides.searchedTo == r.appended
-	if !settled || r.raft.Propose(o.encode()) != nil {
+	settled := o.before == 0 || rn.replica.overrides.searchedTo == rn.appended
+	if !settled || rn.raft.Propose(o.encode()) != nil {
 		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 		return
 	}
-	r.appended++
-	r.overrides.waiting = command
-	r.overrides.reply = reply
-	r.host.wake()
+	rn.appended++
+	rn.replica.overrides.waiting = command
+	rn.replica.overrides.reply = reply
+	rn.host.wake()
 }
 
 // adoptOverrides gives a new applier what the control loop knows.
 func (a *applier) adoptOverrides() {
-	g := a.group
-	a.knownOverrides = slices.Clone(g.overrides.committed)
+	r := a.replica
+	a.knownOverrides = slices.Clone(r.overrides.committed)
 	a.gate = gatedLoop{applier: a}
-	if g.breaker.stopped() {
+	if r.breaker.stopped() {
 		a.gate.opensAt = math.MaxUint64
 	} else if n := len(a.knownOverrides); n > 0 {
 		a.gate.opensAt = a.knownOverrides[n-1].index
@@ -136,7 +136,7 @@ func (a *applier) runOverridesBefore(index uint64) {
 	for _, o := range a.knownOverrides {
 		if o.before == index {
 			a.machine.Apply(Stamp{}, [][]byte{o.command}, nil)
-			a.store.Put(o.markerKey(a.group.ID), []byte{})
+			a.store.Put(o.markerKey(a.replica.ID), []byte{})
 		}
 	}
 }
@@ -144,7 +144,7 @@ func (a *applier) runOverridesBefore(index uint64) {
 // applyOverride applies an override's own entry.
 func (a *applier) applyOverride(e *raftpb.Entry) {
 	o, _ := decodeOverride(e)
-	marker := o.markerKey(a.group.ID)
+	marker := o.markerKey(a.replica.ID)
 	switch {
 	case o.before == 0:
 		a.machine.Apply(Stamp{}, [][]byte{o.command}, nil)

@@ -10,7 +10,7 @@ import (
 
 // A follower reads few of its rows, so a damaged file could lie unnoticed until the day when it
 // is the last copy. The scrubber therefore reads all of the node's files again and again, one
-// store or the log at a time. It only detects: a damaged store is handed to group.recover, as
+// store or the log at a time. It only detects: a damaged store is handed to Replica.recover, as
 // if a request had met the damage, and the log deletes a damaged segment by itself.
 //
 // Damage is likeliest while a node is down, and an operator takes readiness as leave to stop the
@@ -63,12 +63,12 @@ func newScrubber(h *Host) *scrubber {
 
 func (s *scrubber) startingUp() bool { return s.host.Runtime.Now() < startupScrubLimit }
 
-// trouble says why a replica's files keep the node from being ready, or is empty.
-func (s *scrubber) trouble(g *group) string {
+// whyNotReady says why a replica's files keep the node from being ready, or is empty.
+func (s *scrubber) whyNotReady(r *Replica) string {
 	switch {
 	case s.host.Log.Ailing():
 		return "its node is replacing a damaged part of the log"
-	case s.host.ScrubEvery > 0 && !g.scrub.verified && s.startingUp():
+	case s.host.ScrubEvery > 0 && !r.scrub.verified && s.startingUp():
 		return "verifying its files"
 	default:
 		return ""
@@ -80,12 +80,12 @@ func (s *scrubber) beginPassIfDue() {
 	if s.busy || s.host.ScrubEvery == 0 {
 		return
 	}
-	var next *group
+	var next *Replica
 	due := s.log.due
-	for _, g := range s.host.groups {
-		if g.scrub.due < due {
-			next = g
-			due = g.scrub.due
+	for _, r := range s.host.groups {
+		if r.scrub.due < due {
+			next = r
+			due = r.scrub.due
 		}
 	}
 	if due > s.host.Runtime.Now() {
@@ -104,10 +104,10 @@ func (s *scrubber) beginPassIfDue() {
 	}
 }
 
-func (s *scrubber) beginStore(g *group) {
-	a := g.applier
+func (s *scrubber) beginStore(r *Replica) {
+	a := r.applier
 	// The applier's own Post would drop this if the store has failed, and the pass would never end.
-	g.applyLoop.Post(func() {
+	r.applyLoop.Post(func() {
 		if a.closed || a.store == nil {
 			s.host.Loop.Post(func() { s.endStore(a, store.ErrClosed) })
 		} else {
@@ -131,21 +131,21 @@ func (s *scrubber) scrubStore(a *applier, scrub *store.Scrub) {
 }
 
 func (s *scrubber) endStore(a *applier, err error) {
-	g := a.group
+	r := a.replica
 	if err == nil {
-		s.endPass(&g.scrub)
+		s.endPass(&r.scrub)
 		return
 	}
 	s.busy = false
-	g.scrub.due = s.host.Runtime.Now() + retryDiskAfter
+	r.scrub.due = s.host.Runtime.Now() + retryDiskAfter
 	switch {
-	case g.applier != a || g.removed || errors.Is(err, store.ErrClosed):
+	case r.applier != a || r.removed || errors.Is(err, store.ErrClosed):
 	case errors.Is(err, store.ErrCorrupt):
 		s.DamagedFiles++
-		g.recover(err)
+		r.recover(err)
 	default:
-		g.logger.Warn("cannot verify this replica's files", "error", err)
-		g.scrub.due += s.host.ScrubEvery
+		r.logger.Warn("cannot verify this replica's files", "error", err)
+		r.scrub.due += s.host.ScrubEvery
 	}
 }
 
@@ -182,14 +182,14 @@ func (h *Host) beginPacedWork() (pace func()) {
 }
 
 // afterReading goes on on the control loop, after a pause that keeps the pass to its speed.
-func (s *scrubber) afterReading(bytes int64, then func()) {
+func (s *scrubber) afterReading(bytes int64, next func()) {
 	s.host.Loop.Post(func() {
 		s.bytes += bytes
 		s.ScrubbedBytes += uint64(bytes)
 		if s.startingUp() {
-			then()
+			next()
 		} else {
-			s.host.Loop.After(time.Duration(bytes)*time.Second/time.Duration(s.speed), then)
+			s.host.Loop.After(time.Duration(bytes)*time.Second/time.Duration(s.speed), next)
 		}
 	})
 }

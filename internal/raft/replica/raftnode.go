@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// quorumTicks is how long a leader goes on without hearing from a majority, at
+	// quorumTicks is how long a leader goes on without hearing from a quorum, at
 	// least; at most it is twice that.
 	quorumTicks = 8
 	// The most that is under way to one follower, and to the apply loop.
@@ -22,9 +22,14 @@ const (
 	maxApplyingBytes                      = 4 << 20
 )
 
-// A run is a group's Raft, from when the replica may speak until it is reopened.
-type run struct {
-	*group
+// A raftNode is a group's Raft, from when the replica may speak until it is reopened.
+type raftNode struct {
+	replica *Replica
+	// These are the replica's.
+	host   *Host
+	log    *wal.Group
+	logger *slog.Logger
+
 	raft    *raft.RawNode
 	stopped bool
 
@@ -36,153 +41,154 @@ type run struct {
 	// loop, and applied.
 	appended, committed, handed, applied uint64
 
-	election
-	intake
-	pace
-	backlog
+	election election
+	intake   intake
+	pace     pace
+	backlog  backlog
 }
 
-func (g *group) start() {
+func (r *Replica) start() {
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: g.host.Self, Storage: storage{g.log, g}, Applied: max(g.durable.Index, g.logBase()), Logger: raftLogger{g.logger},
+		ID: r.host.Self, Storage: storage{r.log, r}, Applied: max(r.durable.Index, r.logBase()), Logger: raftLogger{r.logger},
 		HeartbeatTick: 1, ElectionTick: quorumTicks, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxEntryBytes, MaxInflightBytes: maxInflightBytes, MaxInflightMsgs: maxInflightMessages,
 		MaxCommittedSizePerReady: maxApplyingBytes,
 	})
 	if err != nil {
-		g.host.Fatal(err)
+		r.host.Fatal(err)
 		return
 	}
 	status := node.BasicStatus()
-	g.run = &run{
-		group: g, raft: node, term: status.GetTerm(),
-		appended: g.last().Index, committed: status.GetCommit(), handed: g.durable.Index, applied: g.durable.Index,
+	r.node = &raftNode{
+		replica: r, host: r.host, log: r.log, logger: r.logger,
+		raft: node, term: status.GetTerm(),
+		appended: r.last().Index, committed: status.GetCommit(), handed: r.durable.Index, applied: r.durable.Index,
 	}
-	g.run.beginElections()
-	g.replayHeld()
-	g.host.wake()
+	r.node.beginElections()
+	r.replayBuffered()
+	r.host.wake()
 }
 
-func (r *run) stop() {
-	r.stopped = true
-	r.stepDown()
+func (rn *raftNode) stop() {
+	rn.stopped = true
+	rn.stepDown()
 }
 
-func (r *run) turn() {
-	r.drain()
-	r.cutIfDue()
+func (rn *raftNode) handleReady() {
+	rn.drain()
+	rn.flushBatchIfDue()
 }
 
 // drain does all that Raft asks for now.
-func (r *run) drain() {
-	for r.raft.HasReady() {
-		ready := r.raft.Ready()
-		handed := r.handed
-		r.observe()
+func (rn *raftNode) drain() {
+	for rn.raft.HasReady() {
+		ready := rn.raft.Ready()
+		handed := rn.handed
+		rn.observe()
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
-				r.append(m)
+				rn.append(m)
 			case raft.LocalApplyThread:
-				r.apply(m)
+				rn.apply(m)
 			default:
-				r.send(m, hasteOf(m, len(ready.Entries) > 0))
+				rn.send(m, priorityOf(m, len(ready.Entries) > 0))
 			}
 		}
 		for _, confirmed := range ready.ReadStates {
-			r.confirmReads(confirmed)
+			rn.confirmReads(confirmed)
 		}
-		r.releaseReads()
-		if r.leading && r.handed > handed {
-			r.applier.Post(func() { r.host.Loop.Post(r.host.Mesh.FlushHint) }) // Behind the replies.
+		rn.releaseReads()
+		if rn.leading && rn.handed > handed {
+			rn.replica.applier.Post(func() { rn.host.Loop.Post(rn.host.Mesh.FlushHint) }) // Behind the replies.
 		}
 	}
 }
 
 // observe notices a change of term, leader or role.
-func (r *run) observe() {
-	status := r.raft.BasicStatus()
+func (rn *raftNode) observe() {
+	status := rn.raft.BasicStatus()
 	leading := status.RaftState == raft.StateLeader
-	r.committed = max(r.committed, status.GetCommit())
-	if r.leading && (!leading || status.GetTerm() != r.term) {
-		r.logger.Info("no longer leading", "term", r.term)
-		r.stepDown()
-		r.deposed()
+	rn.committed = max(rn.committed, status.GetCommit())
+	if rn.leading && (!leading || status.GetTerm() != rn.term) {
+		rn.logger.Info("no longer leading", "term", rn.term)
+		rn.stepDown()
+		rn.deposed()
 	}
-	if status.GetTerm() != r.term {
-		r.pace.forget()
+	if status.GetTerm() != rn.term {
+		rn.pace.forget()
 	}
-	r.term = status.GetTerm()
-	r.leader = status.Lead
-	if leading && !r.leading {
-		r.logger.Info("leading", "term", r.term)
-		r.leading = true
-		r.intake = intake{opening: r.Preamble}
-		r.briskAt = r.host.Runtime.Now() // Its entries waited for patches, not for the core.
+	rn.term = status.GetTerm()
+	rn.leader = status.Lead
+	if leading && !rn.leading {
+		rn.logger.Info("leading", "term", rn.term)
+		rn.leading = true
+		rn.intake = intake{opening: rn.replica.Preamble}
+		rn.pace.briskAt = rn.host.Runtime.Now() // Its entries waited for write sets, not for the core.
 	}
 }
 
-func (r *run) stepDown() {
-	if r.serving {
-		r.applier.follow()
+func (rn *raftNode) stepDown() {
+	if rn.serving {
+		rn.replica.applier.follow()
 	}
-	r.leading = false
-	r.serving = false
-	r.failCalls()
+	rn.leading = false
+	rn.serving = false
+	rn.failCalls()
 }
 
-func (r *run) append(m *raftpb.Message) {
+func (rn *raftNode) append(m *raftpb.Message) {
 	if n := len(m.Entries); n > 0 {
-		r.log.Append(m.Entries)
-		r.appended = m.Entries[n-1].GetIndex()
+		rn.log.Append(m.Entries)
+		rn.appended = m.Entries[n-1].GetIndex()
 	}
 	if m.Term != nil {
-		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
+		rn.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
 	}
 	if len(m.Responses) == 0 {
 		return
 	}
-	r.host.afterSync(func() {
+	rn.host.afterSync(func() {
 		for _, response := range m.Responses {
 			switch {
-			case r.stopped:
-			case response.GetTo() == r.host.Self:
-				_ = r.raft.Step(response)
+			case rn.stopped:
+			case response.GetTo() == rn.host.Self:
+				_ = rn.raft.Step(response)
 			case response.GetType() == raftpb.MsgAppResp && len(m.Entries) == 0 && !response.GetReject():
-				r.send(response, mesh.Piggyback)
+				rn.send(response, mesh.Piggyback)
 			default:
-				r.send(response, mesh.Immediate)
+				rn.send(response, mesh.Immediate)
 			}
 		}
 	})
 }
 
-func (r *run) apply(m *raftpb.Message) {
+func (rn *raftNode) apply(m *raftpb.Message) {
 	for _, entry := range m.Entries {
-		r.searchForOverride(entry)
+		rn.replica.searchForOverride(entry)
 	}
-	if r.hollow || r.breaker.stopped() {
-		_ = r.raft.Step(m.Responses[0]) // They come again once it is reopened.
+	if rn.replica.logOnly || rn.replica.breaker.stopped() {
+		_ = rn.raft.Step(m.Responses[0]) // They come again once it is reopened.
 		return
 	}
 	for _, entry := range m.Entries {
-		e := committedEntry{Entry: entry, replies: r.takeReplies(entry)}
-		if r.leading && !r.serving && entry.GetTerm() == r.term {
-			r.serving = true
+		e := committedEntry{Entry: entry, replies: rn.takeReplies(entry)}
+		if rn.leading && !rn.serving && entry.GetTerm() == rn.term {
+			rn.serving = true
 			e.lead = true
-			r.stamp()
+			rn.stamp()
 		}
-		r.waiting = append(r.waiting, waitingEntry{committedEntry: e, until: r.expectedBy})
+		rn.backlog.waiting = append(rn.backlog.waiting, waitingEntry{committedEntry: e, until: rn.backlog.expectedBy})
 	}
-	r.waiting[len(r.waiting)-1].response = m.Responses[0]
-	r.workOffBacklog()
+	rn.backlog.waiting[len(rn.backlog.waiting)-1].response = m.Responses[0]
+	rn.workOffBacklog()
 }
 
-// hasteOf lets news of a commit wait for other traffic: only a follower's apply
+// priorityOf lets news of a commit wait for other traffic: only a follower's apply
 // loop wants it, and nobody waits for that. The answer to a heartbeat waits for the
 // answer to the entries that came with it.
-func hasteOf(m *raftpb.Message, withEntries bool) mesh.Priority {
+func priorityOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 	if m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 || m.GetType() == raftpb.MsgHeartbeatResp && withEntries {
 		return mesh.Piggyback
 	}
@@ -191,16 +197,16 @@ func hasteOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 
 // send wraps a message with its group, the sender's commit index, which Raft does
 // not show a follower that lags, how much every replica has, and the sender's traits.
-func (r *run) send(m *raftpb.Message, haste mesh.Priority) {
-	if r.recovery.Fences(m.GetTo()) {
+func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
+	if rn.replica.recovery.Fences(m.GetTo()) {
 		return
 	}
 	if m.GetType() == raftpb.MsgSnap {
-		r.transfers.offered(m.GetTo(), r.host.Runtime.Now())
+		rn.replica.transfers.offered(m.GetTo(), rn.host.Runtime.Now())
 	}
-	r.host.Mesh.SendBytes(m.GetTo(), mesh.Raft, haste, func(frame []byte) []byte {
-		frame = binary.AppendUvarint(binary.AppendUvarint(frame, r.ID), r.committed)
-		frame = append(binary.AppendUvarint(frame, r.replicated), byte(r.ownTraits()))
+	rn.host.Mesh.SendBytes(m.GetTo(), mesh.Raft, priority, func(frame []byte) []byte {
+		frame = binary.AppendUvarint(binary.AppendUvarint(frame, rn.replica.ID), rn.committed)
+		frame = append(binary.AppendUvarint(frame, rn.replica.replicated), byte(rn.ownTraits()))
 		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
 		return frame
 	})
@@ -217,18 +223,18 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 		*field = value
 		payload = payload[n:]
 	}
-	g := h.sharedWith(from, id)
+	r := h.sharedWith(from, id)
 	msg := new(raftpb.Message)
-	if g == nil || g.hold(from, whole) || g.run == nil || proto.Unmarshal(payload[1:], msg) != nil || msg.GetFrom() != from {
+	if r == nil || r.bufferRaftMessage(from, whole) || r.node == nil || proto.Unmarshal(payload[1:], msg) != nil || msg.GetFrom() != from {
 		return
 	}
-	r := g.run
-	r.committed = max(r.committed, committed)
-	if from == r.leader && msg.GetType() == raftpb.MsgHeartbeat {
-		r.replicated = replicated
+	rn := r.node
+	rn.committed = max(rn.committed, committed)
+	if from == rn.leader && msg.GetType() == raftpb.MsgHeartbeat {
+		rn.replica.replicated = replicated
 	}
-	if r.admitRaft(msg, traits(payload[0])) {
-		_ = r.raft.Step(msg)
+	if rn.admitRaft(msg, traits(payload[0])) {
+		_ = rn.raft.Step(msg)
 	}
 	h.wake()
 }
@@ -236,31 +242,31 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 // storage is the log as Raft wants it.
 type storage struct {
 	*wal.Group
-	group *group
+	replica *Replica
 }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	hard := s.HardState()
 	return &raftpb.HardState{
-		Term: new(hard.GetTerm()), Vote: new(hard.GetVote()), Commit: new(max(hard.GetCommit(), s.group.durable.Index)),
+		Term: new(hard.GetTerm()), Vote: new(hard.GetVote()), Commit: new(max(hard.GetCommit(), s.replica.durable.Index)),
 	}, s.members(), nil
 }
 
 func (s storage) members() *raftpb.ConfState {
-	return raftpb.EnsureConfState(&raftpb.ConfState{Voters: s.group.Replicas})
+	return raftpb.EnsureConfState(&raftpb.ConfState{Voters: s.replica.Replicas})
 }
 
 // Snapshot only names the last checkpoint. The follower fetches the rows itself.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
-	at := s.group.durable
-	if at.Index == 0 || s.group.hollow {
+	at := s.replica.durable
+	if at.Index == 0 || s.replica.logOnly {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: s.members()}}, nil
 }
 
 // raftLogger passes on only Raft's warnings. Its news of each vote is noise beside
-// the changes of leader that a run logs itself.
+// the changes of leader that a raftNode logs itself.
 type raftLogger struct{ *slog.Logger }
 
 func (raftLogger) Debug(...any)                  {}

@@ -13,7 +13,7 @@ const (
 	burstDelay, throttledDelay = 400 * time.Millisecond, 120 * time.Millisecond
 	// The allowance is cut by this share in each busy tick, and raised by this one in
 	// each other. It rises slowly because most of a start's work comes seconds later.
-	throttleCut, throttleRise = 0.07, 0.015
+	throttleDecrease, throttleRise = 0.07, 0.015
 	// minAllowance lets a group that was idle when it became busy find its feet.
 	minAllowance = 5.0
 	// burstTicks is how much unused allowance is saved up.
@@ -53,7 +53,7 @@ func (t *throttle) tick(busy bool) {
 		t.allowance = max(t.usual, minAllowance)
 		t.tokens = t.allowance
 	case busy:
-		t.allowance = max(t.allowance*(1-throttleCut), minAllowance)
+		t.allowance = max(t.allowance*(1-throttleDecrease), minAllowance)
 	case t.allowance > 2*t.usual+minAllowance:
 		t.allowance = 0
 	case t.allowance > 0:

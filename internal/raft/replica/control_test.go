@@ -13,7 +13,7 @@ import (
 func TestEntriesOfANewerBuildAreRefused(t *testing.T) {
 	later, err := (&record.ControlEntry{ClusterVersion: record.ClusterVersion + 1}).MarshalVT()
 	require.NoError(t, err)
-	for _, data := range [][]byte{{entryFormat + 1, 0, 0}, append([]byte{noteFormat}, later...)} {
+	for _, data := range [][]byte{{entryFormat + 1, 0, 0}, append([]byte{controlFormat}, later...)} {
 		require.ErrorContains(t, new(applier).applyEntry(committedEntry{Entry: &raftpb.Entry{Data: data}}), "run a newer build")
 	}
 }

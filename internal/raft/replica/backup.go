@@ -38,65 +38,65 @@ type capture struct {
 	released atomic.Bool
 }
 
-// cutting is what the control loop knows of its replica's writing.
-type cutting struct {
+// backupProgress is what the control loop knows of its replica's writing.
+type backupProgress struct {
 	// wroteAt is when that last got anywhere, and outcome is how it ended.
 	wroteAt time.Duration
 	outcome *record.ControlEntry
 }
 
-// proposeCut reports whether the log is past the cut of every backup that this node has heard of.
-func (r *run) proposeCut() bool {
-	latest := r.host.Mesh.LatestBackup()
-	if r.CreatePart == nil || latest <= max(r.noted.GetBackup(), r.noting.cut) {
+// proposeBackupBarrier reports whether the log is past the cut of every backup that this node has heard of.
+func (rn *raftNode) proposeBackupBarrier() bool {
+	latest := rn.host.Mesh.LatestBackup()
+	if rn.replica.CreatePart == nil || latest <= max(rn.replica.controlState.GetBackup(), rn.intake.proposedControl.barrier) {
 		return true
 	}
-	if r.proposeNote(&record.ControlEntry{Backup: latest}) {
-		r.noting.cut = latest
+	if rn.proposeControlEntry(&record.ControlEntry{Backup: latest}) {
+		rn.intake.proposedControl.barrier = latest
 	}
-	return r.noting.cut == latest
+	return rn.intake.proposedControl.barrier == latest
 }
 
-// owesPart reports whether the group must not end yet, since its heirs would have no capture.
-func (r *run) owesPart() bool {
-	return r.CreatePart != nil && (r.host.Mesh.LatestBackup() > r.noted.GetBackup() || r.noted.GetBackup() != 0 && !r.noted.Ended)
+// owesPart reports whether the group must not end yet, since its successors would have no capture.
+func (rn *raftNode) owesPart() bool {
+	return rn.replica.CreatePart != nil && (rn.host.Mesh.LatestBackup() > rn.replica.controlState.GetBackup() || rn.replica.controlState.GetBackup() != 0 && !rn.replica.controlState.Ended)
 }
 
-func (r *run) tickCut() {
-	id := r.noted.GetBackup()
-	now := r.host.Runtime.Now()
-	a := r.applier
+func (rn *raftNode) tickBackup() {
+	id := rn.replica.controlState.GetBackup()
+	now := rn.host.Runtime.Now()
+	a := rn.replica.applier
 	switch {
-	case id == 0 || r.noted.Ended || r.noting.ended == id:
-	case r.outcome.GetBackup() == id:
-		if r.proposeNote(r.outcome) {
-			r.noting.ended = id
+	case id == 0 || rn.replica.controlState.Ended || rn.intake.proposedControl.ended == id:
+	case rn.replica.barrier.outcome.GetBackup() == id:
+		if rn.proposeControlEntry(rn.replica.barrier.outcome) {
+			rn.intake.proposedControl.ended = id
 		}
-	case r.noting.asked != id:
-		r.noting.asked = id
-		r.wroteAt = now
+	case rn.intake.proposedControl.asked != id:
+		rn.intake.proposedControl.asked = id
+		rn.replica.barrier.wroteAt = now
 		a.Post(func() { a.beginPart(id) })
-	case now-r.wroteAt > stuckWriteAfter:
+	case now-rn.replica.barrier.wroteAt > stuckWriteAfter:
 		a.endPart(id, fmt.Errorf("its writing has been stuck for %s", stuckWriteAfter))
 	}
 }
 
-// withCut returns the sum of the notes after one more, as far as backups go. A later backup
+// applyBackupEntry returns the sum of the notes after one more, as far as backups go. A later backup
 // takes the place of one that has not ended.
-func (a *applier) withCut(note *record.ControlEntry) *record.ControlEntry {
-	switch was := a.noted; {
-	case note.Backup > was.Backup:
+func (a *applier) applyBackupEntry(entry *record.ControlEntry) *record.ControlEntry {
+	switch was := a.controlState; {
+	case entry.Backup > was.Backup:
 		a.releaseCapture()
 		rows, err := a.store.Capture(a.applied, forBackup)
 		if err == nil { // Otherwise the store has failed, as its next use will show.
-			a.capture = &capture{backup: note.Backup, rows: rows}
+			a.capture = &capture{backup: entry.Backup, rows: rows}
 		}
-	case note.Backup == was.Backup && note.Ended && !was.Ended:
+	case entry.Backup == was.Backup && entry.Ended && !was.Ended:
 		a.releaseCapture()
 	default:
-		note = was
+		entry = was
 	}
-	return &record.ControlEntry{Backup: note.Backup, Ended: note.Ended, Failure: note.Failure}
+	return &record.ControlEntry{Backup: entry.Backup, Ended: entry.Ended, Failure: entry.Failure}
 }
 
 // forBackup leaves out what only means something in this cluster.
@@ -104,10 +104,10 @@ func forBackup(key, value []byte) []byte {
 	switch key[0] {
 	case tableDecision:
 		return nil
-	case tableNote:
-		var note record.ControlEntry
-		_ = note.UnmarshalVT(value) // It was read when the replica was opened.
-		value, _ = (&record.ControlEntry{ClusterVersion: note.ClusterVersion}).MarshalVT()
+	case tableControl:
+		var entry record.ControlEntry
+		_ = entry.UnmarshalVT(value) // It was read when the replica was opened.
+		value, _ = (&record.ControlEntry{ClusterVersion: entry.ClusterVersion}).MarshalVT()
 	}
 	return value
 }
@@ -127,9 +127,9 @@ func (a *applier) releaseCapture() {
 
 func (a *applier) beginPart(id uint64) {
 	c := a.capture
-	create := a.group.CreatePart
+	create := a.replica.CreatePart
 	switch {
-	case a.noted.Backup != id || a.noted.Ended:
+	case a.controlState.Backup != id || a.controlState.Ended:
 	case c == nil:
 		a.endPart(id, errNoCapture)
 	case !c.begun:
@@ -165,7 +165,7 @@ func (a *applier) writePart(c *capture) {
 		a.endPart(c.backup, err)
 		return
 	}
-	a.tell(func(g *group) { g.wroteAt = g.host.Runtime.Now() })
+	a.postToControl(func(r *Replica) { r.barrier.wroteAt = r.host.Runtime.Now() })
 	if pacer := a.host.Store.Pacer; pacer != nil {
 		pacer.YieldToLoops()
 	}
@@ -174,14 +174,14 @@ func (a *applier) writePart(c *capture) {
 
 // endPart is safe on any loop.
 func (a *applier) endPart(id uint64, err error) {
-	a.tell(func(g *group) {
-		if id < g.outcome.GetBackup() {
+	a.postToControl(func(r *Replica) {
+		if id < r.barrier.outcome.GetBackup() {
 			return
 		}
-		g.outcome = (&record.ControlEntry{Backup: id, Ended: true})
+		r.barrier.outcome = (&record.ControlEntry{Backup: id, Ended: true})
 		if err != nil {
-			g.logger.Error("cannot write this shard's part of a backup", "backup", id, "error", err)
-			g.outcome.Failure = fmt.Sprintf("node %d: %v", g.host.Self, err)
+			r.logger.Error("cannot write this shard's part of a backup", "backup", id, "error", err)
+			r.barrier.outcome.Failure = fmt.Sprintf("node %d: %v", r.host.Self, err)
 		}
 	})
 }

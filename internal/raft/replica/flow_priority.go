@@ -15,36 +15,36 @@ const (
 	crowdedDelay, crowdedFor = 50 * time.Millisecond, 50 * time.Millisecond
 )
 
-// A rank says whether a replica's apply loop goes before the node's others in a burst, or after.
-type rank = int32
+// A applyPriority says whether a replica's apply loop goes before the node's others in a burst, or after.
+type applyPriority = int32
 
 const (
-	ordinary rank = iota
-	rushed
-	unhurried
+	normalPriority applyPriority = iota
+	highPriority
+	lowPriority
 )
 
-func (r *run) rank() rank {
+func (rn *raftNode) applyPriority() applyPriority {
 	switch {
-	case r.leading:
-		return rushed
-	case r.leader != 0 && r.silence <= spareSilence && r.traits[r.leader]&fitToLead != 0 && r.Move.ID == 0 &&
-		r.caughtUp && r.delay() < spareDelay:
-		return unhurried
+	case rn.leading:
+		return highPriority
+	case rn.leader != 0 && rn.election.silence <= spareSilence && rn.election.traits[rn.leader]&fitToLead != 0 && rn.replica.Move.ID == 0 &&
+		rn.pace.caughtUp && rn.delay() < spareDelay:
+		return lowPriority
 	default:
-		return ordinary
+		return normalPriority
 	}
 }
 
-// inTurn runs f, which applies an entry that was handed over at a given time.
-func (a *applier) inTurn(handed time.Duration, f func()) {
+// withPriority runs f, which applies an entry that was handed over at a given time.
+func (a *applier) withPriority(handed time.Duration, f func()) {
 	runtime := a.host.Runtime
 	a.handed = handed
-	a.noteWait()
-	switch rank := a.rank.Load(); {
-	case rank == ordinary || !a.host.bursting():
+	a.measureWait()
+	switch applyPriority := a.applyPriority.Load(); {
+	case applyPriority == normalPriority || !a.host.bursting():
 		f()
-	case rank == rushed:
+	case applyPriority == highPriority:
 		runtime.RunHigh(f)
 	default:
 		runtime.RunLow(func(giveWay func()) {
@@ -56,7 +56,7 @@ func (a *applier) inTurn(handed time.Duration, f func()) {
 }
 
 func (a *applier) Yield() {
-	a.noteWait()
+	a.measureWait()
 	if a.giveWay != nil {
 		a.giveWay()
 	} else {
@@ -64,7 +64,7 @@ func (a *applier) Yield() {
 	}
 }
 
-func (a *applier) noteWait() {
+func (a *applier) measureWait() {
 	if now := a.host.Runtime.Now(); now-a.handed > crowdedDelay {
 		a.host.crowdedUntil.Store(int64(now + crowdedFor))
 	}

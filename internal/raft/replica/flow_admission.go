@@ -27,7 +27,7 @@ const (
 
 	// A disk crawls after two slow syncs in a row, or during one that is stuck.
 	slowSync, stuckSync = 250 * time.Millisecond, time.Second
-	crawlsFor           = 5 * time.Second
+	slowFor             = 5 * time.Second
 
 	// Below the lesser of these, the disk is nearly full.
 	reserveBytes, reserveShare = 1 << 30, 10
@@ -54,84 +54,84 @@ type pace struct {
 // forget drops a mark that a new leader may never commit.
 func (p *pace) forget() { p.mark = 0 }
 
-func (r *run) notePace() {
-	now := r.host.Runtime.Now()
-	if r.mark != 0 && r.applied < r.mark {
+func (rn *raftNode) measureDelay() {
+	now := rn.host.Runtime.Now()
+	if rn.pace.mark != 0 && rn.applied < rn.pace.mark {
 		return
 	}
-	if r.mark == 0 || now-r.markAt < r.briskDelay() {
-		r.briskAt = now
+	if rn.pace.mark == 0 || now-rn.pace.markAt < rn.briskDelay() {
+		rn.pace.briskAt = now
 	}
-	if r.leader != 0 && (r.applied >= r.committed || r.mark != 0 && now-r.markAt < currentDelay) {
-		r.caughtUp = true
+	if rn.leader != 0 && (rn.applied >= rn.committed || rn.pace.mark != 0 && now-rn.pace.markAt < currentDelay) {
+		rn.pace.caughtUp = true
 	}
-	r.mark = r.committed
-	r.markAt = now
-	if r.leading {
-		r.mark = r.appended
+	rn.pace.mark = rn.committed
+	rn.pace.markAt = now
+	if rn.leading {
+		rn.pace.mark = rn.appended
 	}
-	if r.applied >= r.mark {
-		r.mark = 0
+	if rn.applied >= rn.pace.mark {
+		rn.pace.mark = 0
 	}
 }
 
-func (r *run) briskDelay() time.Duration {
-	if r.host.bursting() {
+func (rn *raftNode) briskDelay() time.Duration {
+	if rn.host.bursting() {
 		return stormDelay
 	}
 	return busyDelay
 }
 
-func (r *run) delay() time.Duration {
-	if r.mark == 0 {
+func (rn *raftNode) delay() time.Duration {
+	if rn.pace.mark == 0 {
 		return 0
 	}
-	return r.host.Runtime.Now() - r.markAt
+	return rn.host.Runtime.Now() - rn.pace.markAt
 }
 
-func (r *run) current() bool { return r.caughtUp && r.delay() < currentDelay }
+func (rn *raftNode) current() bool { return rn.pace.caughtUp && rn.delay() < currentDelay }
 
-func (r *run) busy() bool { return r.host.Runtime.Now()-r.briskAt > busyFor }
+func (rn *raftNode) busy() bool { return rn.host.Runtime.Now()-rn.pace.briskAt > busyFor }
 
 // refusal says why a write cannot be taken now, or is empty.
-func (r *run) refusal(call *wire.Call) string {
-	delay := r.delay()
+func (rn *raftNode) refusal(call *wire.Call) string {
+	delay := rn.delay()
 	switch {
-	case delay > writeDelay || r.queuedSize > writeQueued:
+	case delay > writeDelay || rn.intake.queuedSize > writeQueued:
 		return "its queue is full"
-	case r.vitals.backedUp && len(call.Body) > largeWrite:
+	case rn.replica.vitals.backedUp && len(call.Body) > largeWrite:
 		return "its disk is not keeping up"
 	case call.Kind != wire.Call_START:
 		return ""
-	case time.Duration(r.applier.lateness.Load()) > startLateness:
+	case time.Duration(rn.replica.applier.lateness.Load()) > startLateness:
 		return "its timers are running late"
-	case r.vitals.backedUp || r.vitals.L0Sublevels > startSublevels:
+	case rn.replica.vitals.backedUp || rn.replica.vitals.L0Sublevels > startSublevels:
 		return "its disk is not keeping up"
-	case r.host.disk.nearlyFull.Load():
+	case rn.host.disk.nearlyFull.Load():
 		return "its disk is nearly full"
-	case !r.throttle.admit(delay):
+	case !rn.intake.throttle.admit(delay):
 		return "it has more work than it can do in time"
 	default:
 		return ""
 	}
 }
 
-func (r *run) fit() bool { return r.unfitness() == "" }
+func (rn *raftNode) fit() bool { return rn.unfitness() == "" }
 
 // unfitness says why another replica had better lead, or is empty.
-func (r *run) unfitness() string {
-	switch now := r.host.Runtime.Now(); {
-	case r.hollow:
+func (rn *raftNode) unfitness() string {
+	switch now := rn.host.Runtime.Now(); {
+	case rn.replica.logOnly:
 		return "it has the log, and is still fetching the rest"
-	case r.breaker.stopped():
+	case rn.replica.breaker.stopped():
 		return "it has stopped after a panic"
-	case r.host.resigned:
+	case rn.host.resigned:
 		return "its node is stopping"
-	case now < r.host.disk.crawlsUntil || r.host.writing && now-r.host.disk.writeBegan > stuckSync:
+	case now < rn.host.disk.slowUntil || rn.host.writing && now-rn.host.disk.writeBegan > stuckSync:
 		return "its disk is slow"
-	case r.delay() > unfitDelay && r.applied < r.handed:
+	case rn.delay() > unfitDelay && rn.applied < rn.handed:
 		return "it is behind in applying the log"
-	case r.timeless > stuckTicks:
+	case rn.intake.timeless > stuckTicks:
 		return "it cannot find a majority of clocks that agree"
 	default:
 		return ""
@@ -149,15 +149,15 @@ func (h *Host) LogWrites() LogWrites { return h.disk.LogWrites }
 
 type diskWatch struct {
 	LogWrites
-	writeBegan, crawlsUntil time.Duration
-	wasSlow                 bool
+	writeBegan, slowUntil time.Duration
+	wasSlow               bool
 	// nearlyFull is shared with the other loops.
 	nearlyFull atomic.Bool
 }
 
 func (d *diskWatch) wrote(took, now time.Duration) {
 	if took > stuckSync || took > slowSync && d.wasSlow {
-		d.crawlsUntil = now + crawlsFor
+		d.slowUntil = now + slowFor
 	}
 	d.wasSlow = took > slowSync
 	d.Syncs = d.Syncs + 1
