@@ -7,25 +7,25 @@ import (
 	"time"
 )
 
-// A turn (a wake-up, a packet, an fsync) costs as much as dozens of requests. An
-// idle node can afford many, and a busy one is better off making its requests wait
-// for each other. The beat goes from one to the other as the load rises.
+// A wake-up, a packet or an fsync costs as much as dozens of requests. An idle node can afford one
+// for each request, but a busy node does better to batch them. So the batch interval grows from the
+// shortest to the longest as the load rises.
 const (
-	shortBeat, longBeat = 2 * time.Millisecond, 20 * time.Millisecond
-	// loadWindow is how often the load is worked out.
+	shortestBatchInterval, longestBatchInterval = 2 * time.Millisecond, 20 * time.Millisecond
+	// loadWindow is how often the load is computed.
 	loadWindow = 100 * time.Millisecond
 
-	// Bulk work that is told to yield waits up to yieldSteps of yieldStep.
+	// YieldToLoops sleeps for yieldStep at a time, at most yieldSteps times.
 	yieldStep, yieldSteps = time.Millisecond, 12
 )
 
 // A gauge measures the share of time in which some of its loops have work.
 // Unlike CPU time, that also rises when other processes take the core.
 type gauge struct {
-	// Between these shares it asks for a beat between the shortest and the longest.
-	light, heavy float64
-	busy         atomic.Int32
-	beat         atomic.Int64
+	// As the share rises from light to heavy, the gauge asks for an ever longer batch interval.
+	light, heavy  float64
+	busy          atomic.Int32
+	extraInterval atomic.Int64
 
 	mu                sync.Mutex
 	busySince, opened time.Duration
@@ -52,12 +52,12 @@ func (g *gauge) end(now time.Duration) {
 		g.busyFor = 0
 		g.opened = now
 		along := min(1, max(0, (g.share-g.light)/(g.heavy-g.light)))
-		g.beat.Store(int64(along * float64(longBeat-shortBeat)))
+		g.extraInterval.Store(int64(along * float64(longestBatchInterval-shortestBatchInterval)))
 	}
 }
 
-// gauges returns those that the work of a kind of loop counts for. Applying is the better
-// sign of load: the rest is mostly turns, and shrinks as soon as the beat grows.
+// gauges returns the gauges that count the work of a kind of loop. Applying is the better sign of
+// load: the rest is mostly overhead for each batch, which shrinks as the interval grows.
 func (s *System) gauges(kind Kind) []*gauge {
 	switch kind {
 	case Control:
@@ -71,11 +71,11 @@ func (s *System) gauges(kind Kind) []*gauge {
 
 // BatchInterval implements Runtime.
 func (s *System) BatchInterval() time.Duration {
-	return shortBeat + time.Duration(max(s.working.beat.Load(), s.applying.beat.Load()))
+	return shortestBatchInterval + time.Duration(max(s.working.extraInterval.Load(), s.applying.extraInterval.Load()))
 }
 
-// Yield implements Runtime. Go would let a goroutine keep its thread for 10 ms, at
-// each of a request's several hops.
+// Yield implements Runtime. Without it Go would let a goroutine keep its thread for 10 ms, and a
+// request could wait that long at each of its hand-offs.
 func (*System) Yield() { runtime.Gosched() }
 
 // YieldToLoops is for bulk work to call every millisecond or so. It waits a little while

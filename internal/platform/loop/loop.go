@@ -14,15 +14,17 @@ type Runtime interface {
 	Now() time.Duration
 	// Wall is the machine's clock, which may be wrong and may jump.
 	Wall() time.Time
-	// BatchInterval is how long work should gather before a turn is spent on it. It grows with the load.
+	// BatchInterval is how long work should gather before it is sent or proposed. It grows with the
+	// load.
 	BatchInterval() time.Duration
 	// Yield is for a long function to call every millisecond or so, to let other loops run.
 	Yield()
-	// RunHigh runs f, for which callers wait.
+	// RunHigh runs f at high priority. It is for work that a client is waiting for.
 	RunHigh(f func())
-	// RunLow runs f, for which nobody waits. It calls giveWay in place of Breathe, and is then
-	// kept waiting a little while every core has such a function or a rushed one.
-	RunLow(f func(giveWay func()))
+	// RunLow runs f at low priority. It is for work that no client is waiting for. f calls the
+	// yield that it is given in place of Yield, and that blocks for a short while if every core is
+	// taken by calls of RunHigh or RunLow.
+	RunLow(f func(yield func()))
 	// NewLoop starts a loop.
 	NewLoop(kind Kind) Loop
 }
@@ -31,7 +33,8 @@ type Runtime interface {
 type Kind int
 
 const (
-	// Control loops never wait for a disk.
+	// Control loops handle messages and timers. They do not write to the disk, and read it only
+	// rarely, as when a lagging follower needs old entries of the log.
 	Control Kind = iota
 	// Apply loops run a state machine, and may wait for reads.
 	Apply

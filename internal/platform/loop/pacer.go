@@ -8,29 +8,30 @@ import (
 )
 
 const (
-	// easyShare is how much of the cores bulk work gets while none of it is behind.
-	// That is a little more than it needs on a node at its limit.
-	easyShare = 0.15
-	// Bulk work goes in turns. One that lasts longer has mostly waited, for the disk or the core.
-	shortestTurn, longestTurn = time.Millisecond, 3 * time.Millisecond
-	pressureLife              = 1500 * time.Millisecond
+	// baseShare is the share of the cores that bulk work gets while none of it is behind. That is a
+	// little more than it needs on a node at its limit.
+	baseShare = 0.15
+	// Bulk work runs in time slices with pauses between them. A slice that lasts longer than
+	// longestSlice has mostly waited for the disk or for a core, and counts as no longer than that.
+	shortestSlice, longestSlice = time.Millisecond, 3 * time.Millisecond
+	pressureLife                = 1500 * time.Millisecond
 )
 
-// A Pacer spreads a node's checkpoints and compactions evenly over time. They are a tenth
-// of its work, but come several at once, and would then take all that a busy core has to
-// spare for seconds: every request of those seconds would be slow.
+// A Pacer spreads a node's checkpoints and compactions evenly over time. They are a tenth of its
+// work, but several come at once. Unpaced, they would take all that a busy core has to spare for
+// seconds, and every request in those seconds would be slow.
 type Pacer struct {
 	system *System
 	cores  float64
 
 	mu sync.Mutex
-	// paidAt is when the turns so far will have had their rests.
-	paidAt    time.Duration
-	pressure  float64
-	pressedAt time.Duration
+	// pausedUntil is when the pauses that the time slices so far have earned will be over.
+	pausedUntil time.Duration
+	pressure    float64
+	pressedAt   time.Duration
 }
 
-// NewPacer returns a pacer that also gives way to the system's loops.
+// NewPacer returns a pacer whose work also yields to the system's loops.
 func NewPacer(s *System) *Pacer { return &Pacer{system: s, cores: float64(runtime.NumCPU())} }
 
 // Begin returns the function for one piece of work to call many times a millisecond. It is safe
@@ -40,29 +41,29 @@ func (p *Pacer) Begin() (pace func()) {
 	began.Store(int64(p.system.Now()))
 	return func() {
 		now := p.system.Now()
-		turn := now - time.Duration(began.Load())
-		if turn < shortestTurn || p.system.stopped.Load() {
+		slice := now - time.Duration(began.Load())
+		if slice < shortestSlice || p.system.stopped.Load() {
 			return
 		}
-		time.Sleep(p.restAfter(min(turn, longestTurn), now))
+		time.Sleep(p.pauseAfter(min(slice, longestSlice), now))
 		p.YieldToLoops()
 		began.Store(int64(p.system.Now()))
 	}
 }
 
-func (p *Pacer) restAfter(turn, now time.Duration) time.Duration {
+func (p *Pacer) pauseAfter(slice, now time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	share := easyShare
+	share := baseShare
 	if now-p.pressedAt < pressureLife {
-		share += p.pressure * (1 - easyShare)
+		share += p.pressure * (1 - baseShare)
 	}
-	p.paidAt = max(p.paidAt, now-turn) + time.Duration(float64(turn)/(share*p.cores))
-	return p.paidAt - now
+	p.pausedUntil = max(p.pausedUntil, now-slice) + time.Duration(float64(slice)/(share*p.cores))
+	return p.pausedUntil - now
 }
 
-// Press says how far some bulk work is behind, from 0 to 1, where it gets no more rests.
-// The greatest pressure of the last second or so counts.
+// Press says how far some bulk work is behind, from 0 to 1. At 1 there are no more pauses. The
+// greatest pressure of the last second or so counts.
 func (p *Pacer) Press(pressure float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -72,5 +73,5 @@ func (p *Pacer) Press(pressure float64) {
 	}
 }
 
-// YieldToLoops is the system's, for work that needs no rests.
+// YieldToLoops calls System.YieldToLoops. It is for work that needs no pauses.
 func (p *Pacer) YieldToLoops() { p.system.YieldToLoops() }

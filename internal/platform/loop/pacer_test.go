@@ -31,15 +31,15 @@ func TestBulkWorkSharesOneBudgetThatPressureRaisesForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := NewPacer(NewSystem())
 		p.cores = 1
-		require.InEpsilon(t, easyShare, shareTaken(p, 1), 0.05)
-		require.InEpsilon(t, easyShare, shareTaken(p, 4), 0.05)
+		require.InEpsilon(t, baseShare, shareTaken(p, 1), 0.05)
+		require.InEpsilon(t, baseShare, shareTaken(p, 4), 0.05)
 
 		p.Press(1)
 		p.Press(0)
 		require.InEpsilon(t, 1, shareTaken(p, 1), 0.05)
 		time.Sleep(pressureLife)
-		require.InEpsilon(t, easyShare, shareTaken(p, 1), 0.05)
+		require.InEpsilon(t, baseShare, shareTaken(p, 1), 0.05)
 		p.Press(0.5)
-		require.InEpsilon(t, (1+easyShare)/2, shareTaken(p, 2), 0.05)
+		require.InEpsilon(t, (1+baseShare)/2, shareTaken(p, 2), 0.05)
 	})
 }

@@ -13,7 +13,7 @@ type System struct {
 	stopped           atomic.Bool
 	stop              chan struct{}
 	running           sync.WaitGroup
-	precedence        precedence
+	gate              priorityGate
 	working, applying gauge
 }
 
@@ -56,7 +56,7 @@ type goroutine struct {
 
 	mu    sync.Mutex
 	queue []func()
-	// awake holds from a Post until the queue is found empty again.
+	// awake is true from a Post until the queue is found empty again.
 	awake bool
 }
 
@@ -104,7 +104,7 @@ func (l *goroutine) run() {
 	}
 }
 
-// take swaps the queue for a batch that has been run.
+// take returns the queued functions, and reuses a batch that has been run as the new queue.
 func (l *goroutine) take(spent []func()) []func() {
 	clear(spent)
 	l.mu.Lock()

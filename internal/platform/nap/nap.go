@@ -1,4 +1,4 @@
-// Package nap sleeps in a way that a context can cut short.
+// Package nap provides a sleep that a context can interrupt.
 package nap
 
 import (
@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// For reports whether ctx outlasted d.
+// For sleeps for d, or until ctx ends. It reports whether ctx is still live.
 func For(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):

@@ -43,7 +43,7 @@ func TestTwoClocksMustAgreeWhenTheThirdIsSilent(t *testing.T) {
 	require.False(t, known(), "its own clock is no majority")
 	r.chat(time.Second)
 	r.nodes[3].mute = true
-	r.chat(readingLife + tick)
+	r.chat(maxReadingAge + tick)
 	requireTrue(t, r)
 
 	for _, skew := range []time.Duration{2 * maxDisagreement, -2 * maxDisagreement} {
@@ -52,7 +52,7 @@ func TestTwoClocksMustAgreeWhenTheThirdIsSilent(t *testing.T) {
 	}
 	r.nodes[1].skew = 0
 	r.nodes[2].mute = true
-	r.chat(readingLife + tick)
+	r.chat(maxReadingAge + tick)
 	require.False(t, known(), "the readings are stale")
 }
 
@@ -81,7 +81,7 @@ func TestALateFrameDoesNotRenewAnOldReading(t *testing.T) {
 	longAgo := now - 15*time.Second
 	wrongThen := time.Duration(r.Wall().UnixNano()) - 15*time.Second - 200*time.Millisecond
 	old := &node.peers[3].clock
-	*old = clock{readAt: longAgo}
+	*old = clockBounds{readAt: longAgo}
 	old.sample(wrongThen, longAgo, longAgo)
 	old.sample(wrongThen, longAgo, now)
 	_, _, ok := node.Time([]uint64{1, 3})

@@ -5,14 +5,14 @@ import (
 	"time"
 )
 
-// Version is the first byte of every frame. Other first bytes on the same links
-// are not the mesh's.
+// Version is the first byte of every frame of the mesh. The same links also carry the greetings of
+// nodes that are not members yet, which begin with another byte.
 const Version = 1
 
 // A Kind says which handler a message is for.
 type Kind byte
 
-// The kinds of message. Their numbers are on the wire.
+// The kinds of message. Their numbers are part of the wire format.
 const (
 	ping Kind = iota
 	Raft
@@ -32,21 +32,24 @@ const (
 	kinds
 )
 
-// A frame is a header, then messages: a kind, four bytes of length and a payload.
+// A header begins each frame. Messages follow it, each as a kind, a length of four bytes and a
+// payload.
 type header struct {
 	cluster, from, to uint64
-	// boot tells one run of the sender from the next, whose monotonic clock begins anew.
+	// boot identifies one run of the sender's process. Its monotonic clock restarts with each run.
 	boot uint64
+	// sent and wall are the sender's monotonic clock and wall clock when the frame left.
 	sent time.Duration
 	wall time.Duration
-	// The boot and sent of the receiver's latest frame, and how long ago the sender read it.
+	// echoBoot and echo repeat the boot and sent of the latest frame that the sender has had from
+	// the receiver, and so acknowledge it. held is how long ago that frame arrived.
 	echoBoot   uint64
 	echo, held time.Duration
-	// previous is the sent of the frame before this one, by which the receiver notices
-	// a gap, and gaps counts those that the sender has noticed.
+	// previous is the sent of the frame before this one, by which the receiver notices a lost
+	// frame. gaps counts the losses that the sender has noticed in the other direction.
 	previous time.Duration
 	gaps     uint64
-	// backup is the latest that the sender has heard of.
+	// backup is the id of the latest backup that the sender has heard of.
 	backup uint64
 }
 
@@ -78,6 +81,7 @@ func parseHeader(frame []byte) (h header, ok bool) {
 	}, true
 }
 
+// nextMessage splits the first message off b. It returns false if b does not hold a whole one.
 func nextMessage(b []byte) (kind Kind, payload, rest []byte, ok bool) {
 	if len(b) < prefixSize {
 		return 0, nil, nil, false

@@ -1,11 +1,17 @@
-// Package mesh carries messages between nodes. It packs them into few frames,
-// notices peers that do not answer, and reads their clocks.
+// Package mesh carries messages between nodes. It has three jobs:
 //
-// A message may be lost, late or repeated. Whoever needs more asks again.
+//   - It packs messages into few frames, because a packet costs far more than the bytes in it. See
+//     flush.go and relay.go.
+//   - It detects peers that do not answer. See peer.go.
+//   - It puts bounds on the peers' clocks. See clock.go.
+//
+// Delivery is best effort: a message may be lost, late or repeated. A caller that needs an answer
+// must retry.
 package mesh
 
 import (
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -18,26 +24,25 @@ type Network interface {
 	Send(address string, frame []byte)
 }
 
-// Priority says how long a message may wait for company. A packet costs far more
-// than the bytes in it.
+// Priority says how long a message may wait for others to share its frame.
 type Priority int
 
 const (
-	// Immediate leaves once the loop has run what is already queued.
+	// Immediate messages are sent as soon as the loop has run what is already queued.
 	Immediate Priority = iota
-	// Batched leaves now on a quiet link, and otherwise with the next frame.
+	// Batched messages are sent with the next flush, which on a quiet node is at once.
 	Batched
-	// Piggyback leaves with the next frame, or the next tick.
+	// Piggyback messages are sent with the next frame to that peer, or at the next tick.
 	Piggyback
 )
 
 const (
-	tick                = 100 * time.Millisecond
-	fullFrame           = 1 << 20
-	maxDraft, maxDrafts = 512 << 10, 32
+	tick                       = 100 * time.Millisecond
+	fullFrame                  = 1 << 20
+	maxBufferBytes, maxBuffers = 512 << 10, 32
 )
 
-// Config is what a Mesh is handed.
+// Config holds the dependencies of a Mesh.
 type Config struct {
 	Runtime loop.Runtime
 	Loop    loop.Loop
@@ -47,40 +52,42 @@ type Config struct {
 	Cluster, Self, Boot uint64
 	// Address returns where a node is, or "" if that is not known yet.
 	Address func(node uint64) string
-	// Relay returns the node by way of which another is best reached, which may be that one.
+	// Relay returns the relay through which a node is best reached, or the node itself.
 	Relay func(node uint64) uint64
-	// RelayFrom is how many peers a round must have for relays to be used.
+	// RelayFrom is how many peers an average flush must go to before relays are used.
 	RelayFrom float64
 }
 
-// A Mesh belongs to its loop.
+// A Mesh is one node's end of the mesh. It must be used only on Config.Loop.
 type Mesh struct {
 	Config
 	handlers [kinds]func(from uint64, payload []byte)
 	peers    map[uint64]*peer
-	// all is peers in the order first met, since map order would spoil a replay.
-	all    []*peer
-	urgent []*peer
-	rounds
+	// all has the peers in the order in which they were first met. Iterating over the map would
+	// make the simulation nondeterministic.
+	all []*peer
+	// immediate has the peers for which an Immediate message is queued.
+	immediate []*peer
+	flushSchedule
 	relaying
-	// drafts are buffers to build frames in. Nobody knows a frame's size beforehand,
-	// and one exact copy costs less than growing a new buffer each time.
-	drafts      [][]byte
-	flushUrgent func()
-	nextWarning time.Duration
-	backup      uint64
-	startedAt   time.Duration
+	// buffers are spare buffers to build frames in. A frame's size is not known beforehand, and one
+	// exact copy costs less than growing a new buffer each time.
+	buffers       [][]byte
+	sendImmediate func()
+	nextWarning   time.Duration
+	backup        uint64
+	startedAt     time.Duration
 }
 
 // New returns a mesh that ticks on config.Loop.
 func New(config Config) *Mesh {
 	m := &Mesh{Config: config, peers: map[uint64]*peer{}, startedAt: config.Runtime.Now()}
-	m.flushUrgent = func() {
-		for _, p := range m.urgent {
-			p.isUrgent = false
-			m.flushIfAny(p)
+	m.sendImmediate = func() {
+		for _, p := range m.immediate {
+			p.hasImmediate = false
+			m.sendFrameIfAny(p)
 		}
-		m.urgent = m.urgent[:0]
+		m.immediate = m.immediate[:0]
 	}
 	loop.Every(m.Loop, tick, m.tick)
 	return m
@@ -93,12 +100,16 @@ type Message interface {
 	UnmarshalVT([]byte) error
 }
 
-// HandleBytes sets the handler of a kind.
+// HandleBytes sets the handler for a kind of message.
 func (m *Mesh) HandleBytes(kind Kind, handle func(from uint64, payload []byte)) {
+	if kind == ping || kind == relayed || kind >= kinds {
+		panic(fmt.Sprintf("mesh: kind %d is the mesh's own or unknown, and cannot have a handler", kind))
+	}
 	m.handlers[kind] = handle
 }
 
-// Handle sets the handler of a kind whose messages are of type T.
+// Handle sets the handler for a kind whose messages are of type T. A message that cannot be decoded
+// is dropped.
 func Handle[T any, P interface {
 	*T
 	Message
@@ -111,24 +122,24 @@ func Handle[T any, P interface {
 }
 
 // Send queues a message for another node.
-func (m *Mesh) Send(to uint64, kind Kind, haste Priority, msg Message) {
-	m.SendBytes(to, kind, haste, func(frame []byte) []byte {
+func (m *Mesh) Send(to uint64, kind Kind, priority Priority, msg Message) {
+	m.SendBytes(to, kind, priority, func(frame []byte) []byte {
 		at := len(frame)
 		size := msg.SizeVT()
 		frame = slices.Grow(frame, size)[:at+size]
-		_, _ = msg.MarshalToSizedBufferVT(frame[at:]) // Generated code fails only for want of room.
+		_, _ = msg.MarshalToSizedBufferVT(frame[at:]) // Generated code fails only if the buffer is too small.
 		return frame
 	})
 }
 
-// SendBytes queues the message that write appends.
-func (m *Mesh) SendBytes(to uint64, kind Kind, haste Priority, write func(frame []byte) []byte) {
+// SendBytes queues a message whose payload is what write appends to the frame.
+func (m *Mesh) SendBytes(to uint64, kind Kind, priority Priority, write func(frame []byte) []byte) {
 	p := m.peer(to)
 	if p == nil {
 		return
 	}
 	if p.frame == nil {
-		p.frame = m.draft()
+		p.frame = m.takeBuffer()
 	}
 	at := len(p.frame)
 	p.frame = write(append(p.frame, byte(kind), 0, 0, 0, 0))
@@ -137,71 +148,73 @@ func (m *Mesh) SendBytes(to uint64, kind Kind, haste Priority, write func(frame 
 	switch {
 	case len(p.frame) >= fullFrame:
 		p.directUntil = m.Runtime.Now() + directFor
-		m.flush(p)
-	case haste == Immediate:
-		m.hasten(p)
-	case haste == Batched && !p.isUrgent && !p.lingers:
-		m.joinRound(p)
+		m.sendFrame(p)
+	case priority == Immediate:
+		m.sendSoon(p)
+	case priority == Batched && !p.hasImmediate && !p.awaitsFlush:
+		m.addToFlush(p)
 	}
 }
 
-func (m *Mesh) draft() []byte {
-	n := len(m.drafts) - 1
+func (m *Mesh) takeBuffer() []byte {
+	n := len(m.buffers) - 1
 	if n < 0 {
 		return make([]byte, headerSize, 1024)
 	}
-	draft := m.drafts[n]
-	m.drafts = m.drafts[:n]
-	return draft[:headerSize]
+	buffer := m.buffers[n]
+	m.buffers = m.buffers[:n]
+	return buffer[:headerSize]
 }
 
-func (m *Mesh) hasten(p *peer) {
-	if p.isUrgent {
+// sendSoon has p's frame sent once the loop has run what is already queued.
+func (m *Mesh) sendSoon(p *peer) {
+	if p.hasImmediate {
 		return
 	}
-	if len(m.urgent) == 0 {
-		m.Loop.Post(m.flushUrgent)
+	if len(m.immediate) == 0 {
+		m.Loop.Post(m.sendImmediate)
 	}
-	p.urgentAt = m.Runtime.Now()
-	p.directUntil = p.urgentAt + directFor
-	m.urgent = append(m.urgent, p)
-	p.isUrgent = true
+	p.lastImmediate = m.Runtime.Now()
+	p.directUntil = p.lastImmediate + directFor
+	m.immediate = append(m.immediate, p)
+	p.hasImmediate = true
 }
 
-func (m *Mesh) flushIfAny(p *peer) {
+func (m *Mesh) sendFrameIfAny(p *peer) {
 	if p.frame != nil {
-		m.flush(p)
+		m.sendFrame(p)
 	}
 }
 
-func (m *Mesh) flush(p *peer) { m.Network.Send(m.Address(p.id), m.seal(p)) }
+func (m *Mesh) sendFrame(p *peer) { m.Network.Send(m.Address(p.id), m.finishFrame(p)) }
 
-// seal makes a frame of what is queued for p, or a bare echo.
-func (m *Mesh) seal(p *peer) []byte {
+// finishFrame returns a frame with all that is queued for p. If nothing is queued, the frame is
+// only a header, which acknowledges p's frames and needs no acknowledgement itself.
+func (m *Mesh) finishFrame(p *peer) []byte {
 	frame := p.frame
 	now := m.Runtime.Now()
 	if frame == nil {
 		frame = make([]byte, headerSize)
 	} else {
-		if p.asked <= p.echoed {
+		if p.awaited <= p.echoed {
 			p.waitingSince = now
 		}
-		p.asked = now
+		p.awaited = now
 		frame = slices.Clone(frame)
-		if cap(p.frame) <= maxDraft && len(m.drafts) < maxDrafts {
-			m.drafts = append(m.drafts, p.frame)
+		if cap(p.frame) <= maxBufferBytes && len(m.buffers) < maxBuffers {
+			m.buffers = append(m.buffers, p.frame)
 		}
 	}
 	h := header{
 		cluster: m.Cluster, from: m.Self, to: p.id, boot: m.Boot,
 		sent: now, wall: time.Duration(m.Runtime.Wall().UnixNano()),
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
-		previous: p.lastFlush, gaps: p.gaps, backup: m.backup,
+		previous: p.lastSent, gaps: p.gaps, backup: m.backup,
 	}
 	p.frame = nil
-	p.lastFlush = now
+	p.lastSent = now
 	p.owedEcho = false
-	p.carries = false
+	p.carriesRelayed = false
 	h.put(frame)
 	return frame
 }
@@ -224,7 +237,7 @@ func (m *Mesh) receive(frame []byte, direct bool) {
 	}
 	m.HearOfBackup(h.backup)
 	p := m.peer(h.from)
-	if p == nil || !m.hear(p, &h, now) {
+	if p == nil || !m.acceptHeader(p, &h, now) {
 		return
 	}
 	for rest := frame[headerSize:]; ; {
@@ -249,24 +262,29 @@ func (m *Mesh) warn(message string, about ...any) {
 	}
 }
 
-// HearOfBackup has every later frame carry the news of a backup; replica/cut.go says why.
+// HearOfBackup makes every later frame carry the id of a backup. A node thus learns of a backup no
+// later than it receives anything that was sent after a backup barrier, which keeps the shards'
+// parts consistent with each other.
 func (m *Mesh) HearOfBackup(id uint64) { m.backup = max(m.backup, id) }
 
-// LatestBackup is no earlier than what the sender of any frame so far had heard of.
+// LatestBackup returns the highest backup id that this node, or the sender of any frame that it has
+// received, has heard of.
 func (m *Mesh) LatestBackup() uint64 { return m.backup }
 
+// tick sends pings, Piggyback messages, and acknowledgements that no other frame has carried.
 func (m *Mesh) tick() {
 	now := m.Runtime.Now()
 	for _, p := range m.all {
-		quiet := now - p.lastFlush
-		// A lost frame is never echoed, so a peer is asked again before it is blamed.
-		unanswered := p.asked > p.echoed && (now-p.waitingSince < pingFor || now-p.wantedAt < pingFor)
+		quiet := now - p.lastSent
+		// A lost frame is never echoed, so a peer is pinged before it is suspected.
+		unanswered := p.awaited > p.echoed && (now-p.waitingSince < pingFor || now-p.queriedAt < pingFor)
 		if unanswered && quiet >= pingEvery {
 			m.SendBytes(p.id, ping, Piggyback, func(frame []byte) []byte { return frame })
 		}
-		// A frame that is about to leave anyway might go by a relay, and should not pass those that did.
-		if p.frame != nil && !p.lingers || p.frame == nil && p.owedEcho && quiet >= tick {
-			m.flush(p)
+		// A frame that awaits the next flush is left to it. It might go through a relay, and should
+		// not overtake the earlier frames that did.
+		if p.frame != nil && !p.awaitsFlush || p.frame == nil && p.owedEcho && quiet >= tick {
+			m.sendFrame(p)
 		}
 	}
 }

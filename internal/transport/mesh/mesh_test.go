@@ -22,7 +22,7 @@ func TestMessagesShareFramesAndKeepTheirOrder(t *testing.T) {
 
 	a.say(2, Batched, "quiet")
 	r.Advance(0)
-	require.Len(t, a.sent, 2, "the first round waits for nothing")
+	require.Len(t, a.sent, 2, "the first flush waits for nothing")
 	a.sent = a.sent[1:]
 	a.say(2, Batched, "three")
 	r.Advance(a.BatchInterval() - 1)

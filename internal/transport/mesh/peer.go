@@ -2,46 +2,69 @@ package mesh
 
 import "time"
 
+// Failure detection.
+//
+// Callers need to know soon that a peer is unreachable, in order to elect another leader or try
+// another replica. Heartbeats between all pairs of nodes would cost too much in a large cluster, so
+// the mesh watches only the traffic that there is anyway. The rule is that a peer is suspect only
+// while it owes us an acknowledgement: an idle peer is never suspect.
+//
+//  1. Every frame echoes the send time of the latest frame received from its destination. A node
+//     with nothing to say sends a bare header within a tick or two.
+//  2. When a frame with messages has not been echoed, the sender pings, since the frame or its echo
+//     may simply have been lost.
+//  3. When no newer echo has come for suspectAfter, the peer is suspect. The next echo clears it.
+//
+// An echo needs both directions to work, so a one-way partition is detected too. Suspicion is only
+// a hint: a slow peer looks the same as a dead one.
+
 const (
-	// suspectAfter allows for a tick before the peer acknowledges, and for a busy core.
+	// suspectAfter is how long an echo may take. It allows for the tick that the peer waits before
+	// it acknowledges, and for a busy core.
 	suspectAfter = 600 * time.Millisecond
-	// A suspect is pinged for as long as somebody keeps asking after it.
+	// A peer that owes an echo is pinged every pingEvery. That ends once pingFor has passed both
+	// since the wait began and since anybody last called Suspect for it.
 	pingEvery, pingFor = 250 * time.Millisecond, 10 * time.Second
-	// staleAfter is how late an overtaken frame may be. A trickle of old heartbeats
-	// would keep followers from replacing a dead leader.
+	// staleAfter is how late a frame that was overtaken may be and still be delivered. A trickle of
+	// old heartbeats would keep followers from replacing a dead leader.
 	staleAfter = 500 * time.Millisecond
 )
 
+// A peer is what the mesh knows of one other node. Its times are on our monotonic clock, except for
+// sent.
 type peer struct {
 	id uint64
 
-	frame             []byte
-	lastFlush         time.Duration
-	isUrgent, lingers bool
-	// carries says that the frame holds frames of others, and so must not be relayed itself.
-	carries               bool
-	urgentAt, directUntil time.Duration
+	// frame is the next frame, as far as it has been built, or nil.
+	frame                     []byte
+	lastSent                  time.Duration
+	hasImmediate, awaitsFlush bool
+	// carriesRelayed says that the frame holds other nodes' frames, and so must not be relayed.
+	carriesRelayed             bool
+	lastImmediate, directUntil time.Duration
 
-	// Its latest frame, to be echoed.
+	// boot and sent identify the peer's latest frame, which is to be echoed. It came at heardAt.
 	boot          uint64
 	sent, heardAt time.Duration
 	owedEcho      bool
-	// The gaps that we have seen in its frames and it in ours, and when the last came to light.
-	gaps, itsGaps uint64
-	lossAt        time.Duration
+	// gaps counts the losses that we have noticed in the peer's frames, and remoteGaps those that
+	// it has noticed in ours. lossAt is when the latest loss or restart was noticed.
+	gaps, remoteGaps uint64
+	lossAt           time.Duration
 
-	// The latest of our frames that needs an echo, the latest that got one, and
-	// since when we have waited without the second moving.
-	asked, echoed, waitingSince time.Duration
-	wantedAt                    time.Duration
-	// echoedBy is the boot that sent that echo.
+	// awaited is the send time of our latest frame that needs an echo, and echoed that of the
+	// latest which got one. waitingSince is when we began to wait for echoed to advance.
+	awaited, echoed, waitingSince time.Duration
+	queriedAt                     time.Duration
+	// echoedBy is the peer's boot that sent the latest echo.
 	echoedBy uint64
 
-	clock clock
+	clock clockBounds
 }
 
-// peer returns nil for a node without an address, so that ids from the network
-// cannot take up memory. One that has just joined is soon known, and asks again.
+// peer returns the state for a node, and creates it if need be. It returns nil for a node without
+// an address, so that ids from the network cannot use up memory. A node that has just joined is
+// soon known, and retries.
 func (m *Mesh) peer(id uint64) *peer {
 	p := m.peers[id]
 	if p == nil && m.Address(id) != "" {
@@ -52,24 +75,25 @@ func (m *Mesh) peer(id uint64) *peer {
 	return p
 }
 
-// hear learns what a frame's header says of its sender, and reports whether the
-// frame is fresh enough to be read.
-func (m *Mesh) hear(p *peer, h *header, now time.Duration) bool {
+// acceptHeader records what a frame's header says about its sender, and reports whether the frame
+// is recent enough to be delivered.
+func (m *Mesh) acceptHeader(p *peer, h *header, now time.Duration) bool {
 	if h.boot == p.boot && h.sent <= p.sent {
 		return now-p.heardAt+p.sent-h.sent <= staleAfter
 	}
-	// The run that has heard from us last is the one alive. Late heartbeats of an earlier
-	// one would keep followers from replacing it. A new run that has only heard something
-	// old is sent something new.
+	// Boots have no order, so the peer's live run is taken to be the one that has echoed our latest
+	// frame. Frames of another run are dropped, because late heartbeats from a dead one would keep
+	// followers from replacing it. In case that run is in fact new and has only heard something
+	// old, it is sent a new frame to echo.
 	if h.boot != p.echoedBy && h.echoBoot == m.Boot && h.echo <= p.echoed {
 		p.owedEcho = true
 		return false
 	}
-	p.noteLoss(h, now)
+	p.detectLoss(h, now)
 	p.boot = h.boot
 	p.sent = h.sent
 	p.heardAt = now
-	if h.echoBoot == m.Boot && h.echo <= p.lastFlush {
+	if h.echoBoot == m.Boot && h.echo <= p.lastSent {
 		p.clock.sample(h.wall, h.echo+h.held, now)
 		if h.echo > p.echoed {
 			p.echoed = h.echo
@@ -80,15 +104,15 @@ func (m *Mesh) hear(p *peer, h *header, now time.Duration) bool {
 	return true
 }
 
-// Suspect reports whether a node has lately failed to acknowledge what it was
-// sent. It may be dead, paused or cut off in either direction.
+// Suspect reports whether a node has recently failed to acknowledge what it was sent. It may be
+// dead, paused, or partitioned in either direction. Calling Suspect keeps the pings going.
 func (m *Mesh) Suspect(node uint64) bool {
 	p := m.peers[node]
 	if p == nil {
 		return false
 	}
-	p.wantedAt = m.Runtime.Now()
-	return p.suspect(p.wantedAt)
+	p.queriedAt = m.Runtime.Now()
+	return p.suspect(p.queriedAt)
 }
 
 // Silence returns how long nothing has been heard from a node, or how long the mesh has run if that is shorter.
@@ -106,28 +130,28 @@ func (m *Mesh) EverHeard(node uint64) bool {
 	return p != nil && p.heardAt != 0
 }
 
-// LostSince reports whether it came to light after some time that a node had restarted,
-// or that a frame to or from it was missing. Either can be over too soon for suspicion.
+// LostSince reports whether the mesh has noticed, after time t, that a node restarted or that a
+// frame to or from it was lost. Either can be over too soon for the node to become suspect.
 func (m *Mesh) LostSince(node uint64, t time.Duration) bool {
 	p := m.peers[node]
 	return p != nil && p.lossAt > t
 }
 
-// noteLoss compares a peer's newest frame with the one before.
-func (p *peer) noteLoss(h *header, now time.Duration) {
+// detectLoss compares a peer's newest frame with the one before, to find losses and restarts.
+func (p *peer) detectLoss(h *header, now time.Duration) {
 	if h.previous > p.sent {
 		p.gaps++
 	}
-	missing := h.previous > p.sent || h.gaps != p.itsGaps
+	missing := h.previous > p.sent || h.gaps != p.remoteGaps
 	if missing {
-		p.directUntil = now + directFor // It may be a relay that cannot reach one of the two.
+		p.directUntil = now + directFor // The cause may be a relay that cannot reach one end.
 	}
 	if missing || h.boot != p.boot {
-		p.itsGaps = h.gaps
+		p.remoteGaps = h.gaps
 		p.lossAt = now
 	}
 }
 
 func (p *peer) suspect(now time.Duration) bool {
-	return p.asked > p.echoed && now-p.waitingSince > suspectAfter
+	return p.awaited > p.echoed && now-p.waitingSince > suspectAfter
 }

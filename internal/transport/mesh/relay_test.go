@@ -59,7 +59,7 @@ func TestADeadRelayIsGoneAroundBeforeThePeerIsBlamed(t *testing.T) {
 	require.Greater(t, relay.Relayed(), before+100)
 }
 
-func TestWhatIsUrgentGoesStraight(t *testing.T) {
+func TestImmediateMessagesAreNotRelayed(t *testing.T) {
 	r, from, relay, to := relayingRig()
 	from.say(to.Self, Immediate, "vote")
 	r.Advance(tick)
@@ -69,7 +69,7 @@ func TestWhatIsUrgentGoesStraight(t *testing.T) {
 	require.Zero(t, relay.Relayed())
 }
 
-func TestAPromptBringsARoundForwardButNotTwiceInHalfABeat(t *testing.T) {
+func TestAHintBringsAFlushForwardButNotTwiceInHalfAnInterval(t *testing.T) {
 	r := newRig(0)
 	a := r.nodes[1]
 	r.Advance(tick / 2)
@@ -81,7 +81,7 @@ func TestAPromptBringsARoundForwardButNotTwiceInHalfABeat(t *testing.T) {
 	a.say(2, Batched, "three")
 	a.FlushHint()
 	r.Advance(a.BatchInterval())
-	require.Len(t, a.sent, 2, "the next prompt may be a little late")
+	require.Len(t, a.sent, 2, "the next hint may be a little late")
 	r.Advance(a.BatchInterval() / 2)
 	require.Len(t, a.sent, 3)
 }

@@ -73,8 +73,8 @@ func (n *node) Send(address string, frame []byte) {
 	}
 }
 
-func (n *node) say(to uint64, haste Priority, text string) {
-	n.SendBytes(to, Raft, haste, func(frame []byte) []byte { return append(frame, text...) })
+func (n *node) say(to uint64, priority Priority, text string) {
+	n.SendBytes(to, Raft, priority, func(frame []byte) []byte { return append(frame, text...) })
 }
 
 // chat has node 1 send heartbeats for a while, as a leader does.

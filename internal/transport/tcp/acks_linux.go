@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ackDelayer returns a function to call before each read. On a socket that hardly ever
-// answers, Linux sends a packet of its own for every one that is read. This has it wait for
-// a second one, and the setting lapses whenever none comes.
+// ackDelayer returns a function to call before each read. On a socket that hardly ever answers,
+// Linux acknowledges every packet with a packet of its own. The function makes it wait for a second
+// packet. It must be called again and again, because the kernel resets the option.
 func ackDelayer(socket net.Conn) func() {
 	raw, _ := socket.(*net.TCPConn).SyscallConn() // It fails only for a nil socket.
 	set := func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }

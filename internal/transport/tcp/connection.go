@@ -12,9 +12,10 @@ import (
 	"time"
 )
 
-// patience is how long a connection may owe an answer. After a partition TCP would
-// retransmit ever more rarely, where a new connection works as soon as it heals.
-const patience = 2 * time.Second
+// ackTimeout is how long a connection may wait for an acknowledgement before it is replaced. During
+// a partition TCP retransmits ever more rarely, whereas a new connection works as soon as the
+// partition heals.
+const ackTimeout = 2 * time.Second
 
 var errSilent = errors.New("the peer stopped acknowledging")
 
@@ -26,11 +27,11 @@ type connection struct {
 
 	socket net.Conn
 	out    *bufio.Writer
-	// ending counts the goroutines that end with the connection.
-	ending sync.WaitGroup
+	// goroutines counts those that end with the connection.
+	goroutines sync.WaitGroup
 
-	// watchdog runs during the handshake, and while sent exceeds acknowledged. Both
-	// count bytes, so that a large frame on a slow network shows progress.
+	// The watchdog fails the connection. It runs during the handshake, and while sent exceeds
+	// acknowledged. Both count bytes, so that a large frame on a slow network shows progress.
 	mu                 sync.Mutex
 	watchdog           *time.Timer
 	sent, acknowledged uint64
@@ -39,13 +40,13 @@ type connection struct {
 func newConnection(ctx context.Context, socket net.Conn) *connection {
 	c := &connection{socket: socket}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
-	c.watchdog = time.AfterFunc(patience, func() { c.fail(errSilent) })
-	c.ending.Go(c.resetOnFailure)
+	c.watchdog = time.AfterFunc(ackTimeout, func() { c.fail(errSilent) })
+	c.goroutines.Go(c.resetOnFailure)
 	return c
 }
 
-// resetOnFailure ends any read or write. After an orderly close the kernel would
-// deliver stale frames once the network is back.
+// resetOnFailure waits for the connection to fail and then resets it, which ends any read or write.
+// After an orderly close, the kernel would deliver stale frames once the network is back.
 func (c *connection) resetOnFailure() {
 	<-c.ctx.Done()
 	if socket, ok := c.socket.(*net.TCPConn); ok {
@@ -54,7 +55,8 @@ func (c *connection) resetOnFailure() {
 	_ = c.socket.Close()
 }
 
-// open holds the far end to the host in address, unless mutual is nil.
+// open performs the handshake. Unless mutual is nil it uses TLS, and requires the far end's
+// certificate to name the host in address.
 func (c *connection) open(address string, mutual func() *tls.Config) error {
 	stream := c.socket
 	if mutual != nil {
@@ -68,7 +70,7 @@ func (c *connection) open(address string, mutual func() *tls.Config) error {
 	}
 	c.watchdog.Stop()
 	c.out = bufio.NewWriterSize(stream, bufferBytes)
-	c.ending.Go(func() { c.fail(c.readAcknowledgements(stream)) })
+	c.goroutines.Go(func() { c.fail(c.readAcknowledgements(stream)) })
 	return nil
 }
 
@@ -89,7 +91,7 @@ func (c *connection) expectAcknowledgement(bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.sent == c.acknowledged {
-		c.watchdog.Reset(patience)
+		c.watchdog.Reset(ackTimeout)
 	}
 	c.sent += uint64(bytes)
 }
@@ -111,13 +113,14 @@ func (c *connection) acknowledge(count uint64) {
 	if count == c.sent {
 		c.watchdog.Stop()
 	} else {
-		c.watchdog.Reset(patience)
+		c.watchdog.Reset(ackTimeout)
 	}
 }
 
-// close releases a connection that has failed, and returns the reason.
+// close releases a connection that has failed. It returns whether the peer ever acknowledged
+// anything on it, and why it failed.
 func (c *connection) close() (worked bool, cause error) {
-	c.ending.Wait()
+	c.goroutines.Wait()
 	c.watchdog.Stop()
 	return c.acknowledged > 0, context.Cause(c.ctx)
 }

@@ -23,7 +23,7 @@ import (
 // MaxFrameBytes is the size of the largest frame that Send accepts.
 const MaxFrameBytes = 16 << 20
 
-// unusedAfter is how often links are closed that carried nothing since the last time.
+// unusedAfter is the interval at which links are closed that carried nothing during it.
 const unusedAfter = 2 * time.Minute
 
 // A Network is one node's end of its links. It is safe on any goroutine.
@@ -72,7 +72,7 @@ func Listen(address string, mutual func() *tls.Config, receive func(frame []byte
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(n.serve)
-	n.goroutines.Go(n.sweep)
+	n.goroutines.Go(n.closeUnusedPeriodically)
 	return n, nil
 }
 
@@ -105,7 +105,7 @@ func (n *Network) Stats() (framesSent, bytesSent uint64, peers int) {
 	return n.framesSent.Load(), n.bytesSent.Load(), int(n.connected.Load())
 }
 
-// Close drops what is queued, and waits for calls of receive to return.
+// Close drops the queued frames, and waits for running calls of receive to return.
 func (n *Network) Close() {
 	n.mu.Lock()
 	n.peers = nil
@@ -115,7 +115,7 @@ func (n *Network) Close() {
 	n.goroutines.Wait()
 }
 
-func (n *Network) sweep() {
+func (n *Network) closeUnusedPeriodically() {
 	for nap.For(n.ctx, unusedAfter) {
 		n.closeUnused()
 	}

@@ -173,11 +173,11 @@ func TestBlackHoleIsReplaced(t *testing.T) {
 	require.EqualValues(t, 3, r.count.Load())
 }
 
-func TestFrameMayTakeLongerThanPatience(t *testing.T) {
+func TestFrameMayTakeLongerThanTheAckTimeout(t *testing.T) {
 	from, to := pair(t)
 	const size = 2 << 20
 	r := startRelay(t, to.Address(), func(_ int64, data []byte) []byte {
-		time.Sleep(patience * 3 / 2 * time.Duration(len(data)) / size)
+		time.Sleep(ackTimeout * 3 / 2 * time.Duration(len(data)) / size)
 		return data
 	})
 	from.Send(r.address, noise(size))
@@ -192,7 +192,7 @@ func TestQuietLinkIsKept(t *testing.T) {
 	require.Never(t, func() bool {
 		_, _, peers := from.Stats()
 		return peers != 1
-	}, patience+2*acknowledgeAfter, 5*time.Millisecond)
+	}, ackTimeout+2*acknowledgeAfter, 5*time.Millisecond)
 }
 
 func TestCorruptFrameIsNotDelivered(t *testing.T) {

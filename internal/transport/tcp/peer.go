@@ -30,7 +30,8 @@ func (n *Network) startPeer(address string) *peer {
 	return p
 }
 
-// run dials only while frames wait, so a peer that has left costs nothing.
+// run sends until ctx ends. It dials only while frames are queued, so a peer that has left the
+// cluster costs nothing.
 func (p *peer) run(ctx context.Context) {
 	var backoff time.Duration
 	for p.queue.wait(ctx) {

@@ -10,8 +10,8 @@ const (
 	queueBytes = 32 << 20
 	// frameOverheadBytes makes queueBytes bound a queue of tiny frames too.
 	frameOverheadBytes = 64
-	// maxWait is the age at which a frame is dropped. Its sender has tried again by
-	// then, and it would only delay the fresh ones.
+	// maxWait is the age at which a queued frame is dropped. Its sender has retried by then, and it
+	// would only delay newer frames.
 	maxWait = 2 * time.Second
 )
 
@@ -30,7 +30,7 @@ type queued struct {
 
 func newQueue() *queue { return &queue{pushed: make(chan struct{}, 1)} }
 
-// push drops the frame if the queue is full.
+// push adds a frame, or drops it if the queue is full.
 func (q *queue) push(frame []byte, now time.Time) {
 	q.mu.Lock()
 	q.expire(now)
@@ -59,7 +59,7 @@ func (q *queue) empty(now time.Time) bool {
 	return len(q.frames) == 0
 }
 
-// wait reports whether a frame was waiting before ctx ended.
+// wait blocks until a frame is queued. It returns false if ctx ends first.
 func (q *queue) wait(ctx context.Context) bool {
 	for q.empty(time.Now()) {
 		select {
@@ -85,7 +85,7 @@ func (q *queue) removeFirst() []byte {
 	return frame
 }
 
-// signal wakes whoever waits on c, now or next. The channel needs a buffer of one.
+// signal wakes the goroutine that waits on c, now or later. The channel needs a buffer of one.
 func signal(c chan<- struct{}) {
 	select {
 	case c <- struct{}{}:

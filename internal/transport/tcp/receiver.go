@@ -15,21 +15,21 @@ import (
 const (
 	// acknowledgeAfter is how long an acknowledgement waits to cover more bytes.
 	acknowledgeAfter = 500 * time.Millisecond
-	// acceptPause lets a shortage of file descriptors pass.
+	// acceptPause follows a failed Accept, to let a shortage of file descriptors pass.
 	acceptPause = 100 * time.Millisecond
 )
 
 func (n *Network) serve() {
 	for n.ctx.Err() == nil {
 		if socket, err := n.listener.Accept(); err == nil {
-			n.goroutines.Go(func() { n.logger.Debug("link from a peer ended", "error", n.listenTo(socket)) })
+			n.goroutines.Go(func() { n.logger.Debug("link from a peer ended", "error", n.receiveFrom(socket)) })
 		} else if nap.For(n.ctx, acceptPause) {
 			n.logger.Warn("cannot accept a link from a peer", "error", err)
 		}
 	}
 }
 
-func (n *Network) listenTo(socket net.Conn) error {
+func (n *Network) receiveFrom(socket net.Conn) error {
 	ctx, stop := context.WithCancel(n.ctx)
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -38,7 +38,7 @@ func (n *Network) listenTo(socket net.Conn) error {
 	if n.mutual != nil {
 		r.stream = tls.Server(socket, n.mutual())
 	}
-	_ = socket.SetDeadline(time.Now().Add(patience)) // It fails only if the socket is closed.
+	_ = socket.SetDeadline(time.Now().Add(ackTimeout)) // It fails only if the socket is closed.
 	if err := readPreface(r.stream); err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func (n *Network) listenTo(socket net.Conn) error {
 	}
 }
 
-// A receiver is the far end of a connection.
+// A receiver is the receiving end of a connection. It counts the bytes that it reads.
 type receiver struct {
 	stream    net.Conn
 	delayAcks func()
@@ -70,7 +70,8 @@ func (r *receiver) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// acknowledge sleeps while nothing arrives, so that an idle link costs no wake-ups.
+// acknowledge reports the count to the sender. It sleeps while nothing arrives, so that an idle
+// link costs no wake-ups.
 func (r *receiver) acknowledge(ctx context.Context) {
 	for {
 		select {

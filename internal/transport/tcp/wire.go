@@ -23,7 +23,7 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 	errCorrupt  = errors.New("corrupt message; check the network between the nodes")
-	errStranger = errors.New("it is not a node, or only one of the two has --certs")
+	errNotANode = errors.New("it is not a node, or only one of the two has --certs")
 )
 
 func readPreface(r io.Reader) error {
@@ -32,7 +32,7 @@ func readPreface(r io.Reader) error {
 		return err
 	}
 	if string(got[:]) != preface {
-		return errStranger
+		return errNotANode
 	}
 	return nil
 }

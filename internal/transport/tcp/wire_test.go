@@ -17,5 +17,5 @@ func TestMalformedFramesAreRefused(t *testing.T) {
 		_, err := readFrame(strings.NewReader(data))
 		require.ErrorContains(t, err, problem)
 	}
-	require.ErrorIs(t, readPreface(strings.NewReader("GET / HTTP/1.1\r\nHost: x\r\n")), errStranger)
+	require.ErrorIs(t, readPreface(strings.NewReader("GET / HTTP/1.1\r\nHost: x\r\n")), errNotANode)
 }

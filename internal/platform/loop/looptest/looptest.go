@@ -64,4 +64,4 @@ func (*Manual) Yield() {}
 func (*Manual) RunHigh(f func()) { f() }
 
 // RunLow implements loop.Runtime.
-func (*Manual) RunLow(f func(giveWay func())) { f(func() {}) }
+func (*Manual) RunLow(f func(yield func())) { f(func() {}) }

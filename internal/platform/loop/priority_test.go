@@ -10,7 +10,7 @@ import (
 func TestACoreThatComesFreeGoesToWhoWaitedLongest(t *testing.T) {
 	first := make(chan struct{})
 	second := make(chan struct{})
-	p := precedence{running: runtime.NumCPU() + 1, waiting: []chan struct{}{first, second}}
+	p := priorityGate{running: runtime.NumCPU() + 1, waiting: []chan struct{}{first, second}}
 	p.leave()
 	require.Len(t, p.waiting, 2, "every core is still taken")
 	p.leave()
@@ -19,13 +19,13 @@ func TestACoreThatComesFreeGoesToWhoWaitedLongest(t *testing.T) {
 	require.Equal(t, runtime.NumCPU(), p.running)
 }
 
-func TestUnhurriedWorkEndsThoughEveryCoreStaysTaken(t *testing.T) {
+func TestLowPriorityWorkEndsThoughEveryCoreStaysTaken(t *testing.T) {
 	s := NewSystem()
 	defer s.Stop()
 	for range runtime.NumCPU() {
-		s.precedence.enter()
+		s.gate.enter()
 	}
-	s.RunLow(func(giveWay func()) { giveWay() })
-	require.Empty(t, s.precedence.waiting)
-	require.Equal(t, runtime.NumCPU(), s.precedence.running)
+	s.RunLow(func(yield func()) { yield() })
+	require.Empty(t, s.gate.waiting)
+	require.Equal(t, runtime.NumCPU(), s.gate.running)
 }
