@@ -7,7 +7,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// An ActiveElement lets a reader see a token. It is valid until the next step.
+// An ActiveElement is a read-only view of a token. It is valid until the next step.
 type ActiveElement struct{ token *token }
 
 // Breadth returns how many elements and waits are open.
@@ -33,19 +33,19 @@ func (inst *Instance) Scopes() iter.Seq[ActiveElement] {
 	}
 }
 
-// Holder returns the element that the wait ends with.
+// Holder returns the element that owns the wait. The wait closes when that element ends.
 func (w *Wait) Holder() ActiveElement { return ActiveElement{w.token} }
 
 // Element returns the element of the model.
 func (a ActiveElement) Element() *bpmn.Element { return a.token.element }
 
-// Version returns that of the event which activated it, or zero for the process.
+// Version returns the version of the event that activated the element, or zero for the process.
 func (a ActiveElement) Version() uint64 { return a.token.id }
 
 // Key returns the key by which clients address it, or zero.
 func (a ActiveElement) Key() uint64 { return a.token.key }
 
-// HasIncident reports whether it is stuck.
+// HasIncident reports whether the element has an open incident.
 func (a ActiveElement) HasIncident() bool { return a.token.incident != nil }
 
 // Variables yields the names and values of its own variables.
@@ -54,7 +54,8 @@ func (a ActiveElement) Variables() iter.Seq2[[]byte, []byte] { return a.token.va
 // Variable returns the value of one of its own variables, or nil.
 func (a ActiveElement) Variable(name string) []byte { return a.token.variables.get(name) }
 
-// Describe returns it as a reader gets it, less its start, which only the journal has.
+// Describe returns the element as the API shows it. The start time is missing, because only the
+// journal has it.
 func (a ActiveElement) Describe() *api.ElementInstance {
 	t := a.token
 	shown := &api.ElementInstance{Key: t.key, ElementId: t.element.ID, Name: t.element.Name, Type: t.element.Type}

@@ -7,8 +7,9 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// apply folds one event into the instance; nothing else changes it. It reports
-// false for an event that cannot follow the ones before it.
+// apply folds one event into the instance. It is the only way in which an instance's state changes,
+// both in a live step and on replay. It reports false for an event that cannot follow the ones
+// before it: on replay that means a corrupt journal, and in a live step a bug.
 func (inst *Instance) apply(e *event, now int64) bool {
 	if inst.State != api.State_ACTIVE || (inst.Version == 0) != (e.kind == instanceStarted) {
 		return false
@@ -22,7 +23,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		inst.DefinitionKey = e.number
 		inst.BusinessID = e.text
 		inst.StartedAt = now
-		if e.element.Kind == bpmn.Root { // It has start instructions.
+		if e.element.Kind == bpmn.Root { // The request had start instructions, so no start event runs.
 			inst.put(&inst.root, e.destination, e.variables)
 		} else {
 			inst.applyResult(inst.addToken(inst.Version, e.element, &inst.root), e.destination, e.variables)
@@ -75,7 +76,7 @@ func (inst *Instance) applyToWait(w *Wait, e *event) bool {
 		inst.closeWait(w)
 	case w.Pending:
 		w.Pending = false
-		inst.course.pending--
+		inst.outlook.pending--
 	}
 	return true
 }
@@ -120,8 +121,8 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		inst.setIncident(t, nil)
 	case loopStarted:
 		return inst.applyLoopStart(t, e.variables)
-	case loopCut:
-		return inst.applyLoopCut(t)
+	case completionConditionMet:
+		return inst.applyCompletionCondition(t)
 	case itemCollected:
 		return inst.applyResultOfItem(t, e.variables)
 	case compensationThrown:
@@ -227,7 +228,8 @@ func (inst *Instance) applyTrigger(e *event, doc []byte) bool {
 	return inst.applyCatch(w.token, w.element, e.destination, doc)
 }
 
-// applyCatch folds the happening of an event that t had, or was.
+// applyCatch folds the triggering of a catch event. That is either t's own element, or an event
+// that t listens for, such as a boundary event.
 func (inst *Instance) applyCatch(t *token, catch *bpmn.Element, to destination, doc []byte) bool {
 	scope := t.parent
 	switch {
@@ -255,10 +257,10 @@ func (inst *Instance) applyCatch(t *token, catch *bpmn.Element, to destination, 
 func (inst *Instance) applyMessage(e *event) bool {
 	switch {
 	case e.kind == messageConsumed:
-		doc, ok := inst.takeLetter(e.name)
+		doc, ok := inst.takeFromInbox(e.name)
 		return ok && inst.applyTrigger(e, doc)
 	case e.element.Kind == bpmn.Root:
-		inst.addLetter(e.name, letter{inst.Version, e.variables})
+		inst.addToInbox(e.name, inboxMessage{inst.Version, e.variables})
 	case inst.startedBy(e):
 		inst.StartMessage = e.name
 		inst.StartCorrelationKey = e.correlationKey
@@ -313,7 +315,7 @@ func (inst *Instance) withdrawJob(t *token) {
 }
 
 func (inst *Instance) openWait(t *token, kind WaitKind, e *event, now int64) *Wait {
-	w := cut(&inst.room.waits)
+	w := allocate(&inst.arena.waits)
 	*w = Wait{
 		ID: inst.Version, Kind: kind, OpenedAt: now, DueAt: e.dueAt, Name: e.name, CorrelationKey: e.correlationKey,
 		Pending: e.kind == signalWaitRequested, token: t, element: e.element,

@@ -7,16 +7,19 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 )
 
-// Most instances keep passing moments at which they are one token on a flow of the
-// process itself. All that is left of their past then is how they started, and their
-// variables, which lie in the journal. A bookmark names the last such moment, so that a
-// load folds only what came after it. It is, in varints:
+// A bookmark shortens the loading of an instance from its journal.
 //
-//	version | last key xor instance key | flow | offset of the step | offset of the event in it |
-//	(gap before a document of variables | its length)...
+// Most instances often pass a resume point: a moment at which the whole state is one token on a
+// top-level sequence flow. Only two things from the past matter then: how the instance started, and
+// its variables, whose bytes are in the journal already. A bookmark records the last such point, so
+// a load folds the first events, restores the point, and folds only what follows it.
+//
+// The encoding is these varints: the version, the last key xor the instance key, the flow's index,
+// the step's offset in the journal, the event's offset in the step, and then for each document of
+// variables the gap before it and its length.
 
 const (
-	// originEvents say how an instance started.
+	// originEvents is how many events at the head of a journal say how the instance started.
 	originEvents = 2
 	// minBookmarked is the version below which a bookmark saves less than it costs.
 	minBookmarked = 6
@@ -24,31 +27,34 @@ const (
 	MaxBookmark = 5*binary.MaxVarintLen64 + maxLayers*2*3
 )
 
-// A strait is such a moment. Its zero value is none.
-type strait struct {
+// A resumePoint is a moment that a bookmark can record. The zero value means that there is none.
+type resumePoint struct {
 	version, lastKey uint64
 	flow             *bpmn.Flow
-	// event is the offset of the next in its step, and layers counts the variables' documents.
+	// event is the offset of the next event in its step. layers is the number of documents of
+	// variables that the instance had then.
 	event, layers int
 }
 
-// noteStrait is called before an arrival is taken.
-func (r *Runner) noteStrait() {
+// noteResumePoint remembers the present moment if it is a resume point. It is called before an
+// arrival is taken.
+func (r *Runner) noteResumePoint() {
 	inst := r.inst
 	root := &r.inst.root
 	alone := root.children == 1 && root.arrivals == 1 && len(inst.waits) == 0 && len(inst.inbox) == 0
 	plain := !root.interrupted && root.incident == nil && len(root.undo) == 0 && len(inst.migrations) == 0
 	if alone && plain && inst.Version >= minBookmarked {
-		inst.strait = strait{inst.Version, inst.lastKey, inst.arrivals[0].flow, len(r.step) - lengthRoom, len(root.variables.layers)}
+		inst.resumePoint = resumePoint{inst.Version, inst.lastKey, inst.arrivals[0].flow, len(r.step) - lengthRoom, len(root.variables.layers)}
 	}
 }
 
-// AppendBookmark appends a bookmark into the latest step, given the whole journal and where
-// that step begins. If the step has no place for one, earlier bookmarks stay good.
+// AppendBookmark appends a bookmark for the last resume point of the latest step, given the whole
+// journal and the step's offset. It reports false if the step has no usable resume point; an
+// earlier bookmark is still valid then.
 func (inst *Instance) AppendBookmark(dst, journal []byte, stepAt int) (_ []byte, ok bool) {
-	s := inst.strait
+	s := inst.resumePoint
 	variables := &inst.root.variables
-	inst.strait = strait{}
+	inst.resumePoint = resumePoint{}
 	if s.flow == nil || variables.index != nil {
 		return dst, false
 	}
@@ -56,7 +62,7 @@ func (inst *Instance) AppendBookmark(dst, journal []byte, stepAt int) (_ []byte,
 	for _, doc := range variables.layers[:s.layers] {
 		gap := bytes.Index(journal, doc)
 		if gap < 0 {
-			return dst, false // It was held back, and written after a later one.
+			return dst, false // The document was applied out of journal order, which a bookmark cannot express.
 		}
 		b = appendNumbers(b, uint64(gap), uint64(len(doc)))
 		journal = journal[gap+len(doc):]
@@ -64,7 +70,8 @@ func (inst *Instance) AppendBookmark(dst, journal []byte, stepAt int) (_ []byte,
 	return b, true
 }
 
-// Resume is Replay for a whole journal, by way of a bookmark that may be empty.
+// Resume loads a whole journal like Replay, but skips the part that the bookmark covers. The
+// bookmark may be empty.
 func (inst *Instance) Resume(journal, bookmark []byte) error {
 	if len(bookmark) == 0 {
 		return inst.Replay(journal)
@@ -73,7 +80,7 @@ func (inst *Instance) Resume(journal, bookmark []byte) error {
 		return err
 	}
 	inst.execution = execution{spare: inst.spare}
-	inst.root = token{variables: store{layers: inst.room.layers}}
+	inst.root = token{variables: store{layers: inst.arena.layers}}
 	inst.init(inst.Key, inst.Model)
 
 	b := reader{data: bookmark}

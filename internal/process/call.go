@@ -6,7 +6,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 )
 
-// maxCallDepth ends a process that calls itself without end.
+// maxCallDepth stops a process that calls itself recursively without end.
 const maxCallDepth = 1000
 
 // A Caller is a call activity's wait, as its child knows it.
@@ -33,11 +33,12 @@ func (r *Runner) enterCall(t *token) *failure {
 	}
 	r.emitStaged()
 	r.emitAbout(t, r.withOwnKey(t, &event{kind: childRequested, name: id}))
-	// The variables are taken now. At the end of the step they may be far larger than what it has paid for.
+	// Copy the variables now. By the end of the step they may have grown far beyond the work that the
+	// step was charged for.
 	variables := t.passedDown()
 	r.passedDown[r.inst.Version] = variables
 	r.work += len(variables) / bytesPerWork
-	r.takeMail()
+	r.drainInbox()
 	return nil
 }
 
@@ -72,7 +73,7 @@ func (r *Runner) StartByCall(inst *Instance, definitionKey uint64, c Cause, call
 
 // ChildStarted notes the child of a ChildWait, which must exist.
 func (r *Runner) ChildStarted(inst *Instance, c Cause, waitID, child uint64) []byte {
-	w := inst.Wait(waitID)
+	w := inst.mustWait(waitID)
 	r.begin(inst, &c)
 	r.emit(&event{kind: childStarted, element: w.element, subject: w.ID, key: child, name: w.Name})
 	return r.finish()
@@ -80,7 +81,7 @@ func (r *Runner) ChildStarted(inst *Instance, c Cause, waitID, child uint64) []b
 
 // ChildCompleted ends a ChildWait, which must exist, with its child's variables.
 func (r *Runner) ChildCompleted(inst *Instance, c Cause, waitID uint64, variables []byte) []byte {
-	w := inst.Wait(waitID)
+	w := inst.mustWait(waitID)
 	if !w.element.Call.AllUp && len(w.element.Outputs) == 0 {
 		variables = nil
 	}
@@ -91,14 +92,14 @@ func (r *Runner) ChildCompleted(inst *Instance, c Cause, waitID uint64, variable
 
 // CallFailed ends a ChildWait, which must exist, with an incident.
 func (r *Runner) CallFailed(inst *Instance, c Cause, waitID uint64, reason string) []byte {
-	w := inst.Wait(waitID)
+	w := inst.mustWait(waitID)
 	r.begin(inst, &c)
 	r.emitAbout(w.token, &event{kind: callFailed, key: w.Child, name: w.Name})
 	r.raise(w.token, fail(calledElementError, "the call of process %q has failed, because %s: mend that, then resolve this to call it again", w.Name, reason))
 	return r.finish()
 }
 
-// A Thrown is an error or an escalation that has left its instance.
+// A Thrown is an error or an escalation that a child passes to its parent.
 type Thrown struct {
 	Escalation    bool
 	Code, Message string
@@ -110,14 +111,14 @@ func (r *Runner) throwToParent(t *token, th thrown, message string) {
 	r.host.Throw(r.inst, r.inst.Version, Thrown{th.kind == bpmn.Escalation, th.code, message, th.variables})
 }
 
-// CatchFromChild throws again at a ChildWait, which must exist. There is no step if
-// nothing in this instance catches it.
+// CatchFromChild rethrows a child's error or escalation at its ChildWait, which must exist. It
+// returns nil, and changes nothing, if no event in this instance catches it.
 func (r *Runner) CatchFromChild(inst *Instance, c Cause, waitID uint64, from Thrown) []byte {
 	th := thrown{bpmn.Error, from.Code, from.Variables}
 	if from.Escalation {
 		th.kind = bpmn.Escalation
 	}
-	catcher := inst.Wait(waitID).token.catcher(th)
+	catcher := inst.mustWait(waitID).token.catcher(th)
 	if catcher == nil {
 		return nil
 	}
@@ -126,9 +127,10 @@ func (r *Runner) CatchFromChild(inst *Instance, c Cause, waitID uint64, from Thr
 	return r.finish()
 }
 
-// ThrowReturned ends a ParentWait, which must exist, whose throw has interrupted nothing.
+// ThrowReturned ends a ParentWait, which must exist, when no ancestor was interrupted by the throw.
+// An error then becomes an incident, and an escalation's throw event completes.
 func (r *Runner) ThrowReturned(inst *Instance, c Cause, waitID uint64, message string) []byte {
-	w := inst.Wait(waitID)
+	w := inst.mustWait(waitID)
 	r.begin(inst, &c)
 	r.emit(&event{kind: throwReturned, element: w.element, subject: w.ID, name: w.Name})
 	switch t := w.token; {

@@ -7,7 +7,7 @@ func (r *Runner) enterCatch(t *token) *failure {
 		return f
 	}
 	r.emitStaged()
-	r.takeMail()
+	r.drainInbox()
 	return nil
 }
 
@@ -38,17 +38,17 @@ func (r *Runner) stageWaits(t *token, catches []*bpmn.Element) (f *failure) {
 	return f
 }
 
-// trigger emits the event that w waited for, and moves on from its element. The
-// size freed is that of a message which leaves the inbox.
+// trigger emits the event that w waited for, and continues from its element. freed is the size of
+// the message that leaves the inbox, if there is one.
 func (r *Runner) trigger(w *Wait, e *event, doc []byte, freed int) {
 	e.subject = w.ID
 	r.react(w.token, w.element, e, doc, freed)
 }
 
-// react emits e, by which a catch of t's happens, and moves on from there.
+// react emits e, which triggers one of t's catch events, and continues from that catch event.
 func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, freed int) {
 	r.work += elementWork
-	// A timer needs no such bound: it fires once, or else fireCycle looks for room.
+	// A timer is exempt from this limit. Either it fires only once, or fireCycle has checked for room.
 	if e.kind != timerFired && r.inst.tooFullFor(catch) {
 		r.recordWithoutPath(t, catch, e)
 		return
@@ -76,8 +76,8 @@ func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, free
 	r.completeWith(caught, e.destination)
 }
 
-// scopeFor returns the innermost scope that the variables of a catch can go to.
-// Those of a boundary event pass its activity by.
+// scopeFor returns the innermost scope that the variables of a catch event can go to. A boundary
+// event's variables skip the activity that it is attached to.
 func (t *token) scopeFor(catch *bpmn.Element) *token {
 	if catch == t.element || catch.Kind == bpmn.StartEvent {
 		return t

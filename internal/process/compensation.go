@@ -7,9 +7,8 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 )
 
-// An undoList counts the completions of activities that have a compensation handler.
-// Counts keep it no longer than the model, however often a loop has run. It is in
-// the order of the model.
+// An undoList counts the completions of activities that have a compensation handler, in the order
+// of the model. Because it counts, it never grows longer than the model, however often a loop runs.
 type undoList []undoable
 
 type undoable struct {
@@ -26,7 +25,8 @@ func (l *undoList) add(u undoable) {
 	}
 }
 
-// take moves over from another list what is within an activity, or all for nil.
+// take moves the entries within the activity only from another list to this one. A nil activity
+// moves all entries.
 func (l *undoList) take(from *undoList, only *bpmn.Element) {
 	*from = slices.DeleteFunc(*from, func(u undoable) bool {
 		chosen := only == nil || u.activity.Within(only)
@@ -49,7 +49,8 @@ func (l *undoList) dropNext() {
 	}
 }
 
-// noteUndoable makes a completed activity, and what completed inside it, its scope's to compensate.
+// noteUndoable hands a completed activity, and all that completed inside it, to its scope for later
+// compensation.
 func (t *token) noteUndoable() {
 	if t.element.Kind == bpmn.EventSubProcess || t.parent.element.Kind == bpmn.Compensate {
 		return
@@ -60,8 +61,8 @@ func (t *token) noteUndoable() {
 	}
 }
 
-// enterCompensate makes the handlers children of the throw event, which so waits
-// for them, and takes them along if it is interrupted.
+// enterCompensate runs the handlers as children of the throw event. The event therefore waits for
+// them, and they are terminated if it is interrupted.
 func (r *Runner) enterCompensate(t *token) {
 	r.emitStaged()
 	r.emitAbout(t, &event{kind: compensationThrown})

@@ -18,13 +18,14 @@ func (w *Wait) IsDeadline() bool {
 	return w.Kind == TimerWait && w.element != w.token.element && !w.element.NonInterrupting
 }
 
-// spares reports whether a deadline leaves open a wait of its own token or of one inside it. An
-// event subprocess takes its scope over, so the boundary events of that scope go on waiting.
+// spares reports whether the deadline leaves w open, where w belongs to the deadline's token or to
+// one inside it. An event subprocess takes its scope over, so the boundary events of that scope go
+// on waiting.
 func (deadline *Wait) spares(w *Wait) bool {
 	return deadline.element.Kind == bpmn.StartEvent && w.token == deadline.token && w.element.Kind != bpmn.StartEvent
 }
 
-// HasDeadline reports whether some timer would take a wait away.
+// HasDeadline reports whether a timer in this instance, or in one that called it, would close w.
 func (inst *Instance) HasDeadline(w *Wait) bool {
 	if inst.Caller.HasDeadline {
 		return true

@@ -5,8 +5,8 @@ import (
 	"github.com/millrace-io/millrace/internal/model/dmn"
 )
 
-// enterDecision only asks for the decision. Which version is meant is for the
-// catalog to say, and no replica may ask that while it runs a step.
+// enterDecision only requests the decision. The catalog says which version is meant, and a step
+// must not read the catalog, because replicas' caches differ. The answer comes with Decide.
 func (r *Runner) enterDecision(t *token) *failure {
 	id, f := r.evaluateName("id of the called decision", t.element.Decision.ID)
 	if f == nil {
@@ -17,7 +17,7 @@ func (r *Runner) enterDecision(t *token) *failure {
 	}
 	r.emitStaged()
 	r.emitAbout(t, &event{kind: decisionRequested, name: id})
-	r.takeMail()
+	r.drainInbox()
 	return nil
 }
 
@@ -27,7 +27,7 @@ func (w *Wait) Binding() bpmn.Binding { return w.element.Decision.Binding }
 // Decide ends a DecisionWait, which must exist, with the result of the decision that
 // has this key. A nil decision says that there is no such version.
 func (r *Runner) Decide(inst *Instance, c Cause, waitID, key uint64, decision *dmn.Decision) []byte {
-	w := inst.Wait(waitID)
+	w := inst.mustWait(waitID)
 	t := w.token
 	id := w.Name
 	r.begin(inst, &c)

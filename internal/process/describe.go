@@ -7,8 +7,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// Job returns a job as a worker gets it, less its definition and lease, or nil
-// if there is no such job. An empty fetch means all variables.
+// Job returns a job as a worker gets it, but without its definition and lease, or nil if there is
+// no such job. An empty fetch means all variables.
 func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 	t, refusal := inst.jobToken(jobKey)
 	if refusal != nil {
@@ -81,7 +81,8 @@ func (inst *Instance) Summary() Summary {
 	}
 }
 
-// View returns the summary of the instance with a key as a reader gets it, less its definition.
+// View returns the summary as the API shows it for the instance with this key, but without the
+// definition.
 func (s Summary) View(key uint64) *api.View {
 	return &api.View{
 		InstanceKey: key, JournalVersion: s.Version, State: s.State, BusinessId: s.BusinessID,
@@ -90,9 +91,9 @@ func (s Summary) View(key uint64) *api.View {
 	}
 }
 
-// Describe returns the instance's variables, its waits and then its incidents.
-// A job that cannot be activated shows its key and retries in its back-off,
-// which is a timer, or its retries in its incident.
+// Describe returns the instance's variables, its waits and then its incidents. A job in back-off
+// appears as a timer with the job's key and retries. A job with an incident shows its retries in
+// the incident.
 func (inst *Instance) Describe() *api.Instance {
 	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.root.visible(), Elements: inst.countElements()}
 	for _, w := range inst.waits {

@@ -2,12 +2,12 @@ package process
 
 import "github.com/millrace-io/millrace/internal/model/bpmn"
 
-// maxLoad bounds an instance's tokens, waits and arrivals together. It is checked
-// only where one token turns into several, so that a full instance can drain.
-// It has room for a multi-instance of 10,000 subprocesses, each with a task and a boundary event.
+// maxLoad bounds the sum of an instance's tokens, waits and arrivals. It is checked only where one
+// token turns into several, so a full instance can still run to its end. It allows a multi-instance
+// of 10,000 subprocesses, each with a task and a boundary event.
 const maxLoad = 50_000
 
-// eventLoad is the most that a non-interrupting event adds by happening.
+// eventLoad is the most that triggering a non-interrupting event adds to the load.
 const eventLoad = 2
 
 func (r *Runner) arrive(a arrival) {
@@ -24,7 +24,8 @@ func (r *Runner) arrive(a arrival) {
 	}
 }
 
-// prepare begins what is all or nothing in entering an element.
+// prepare begins to enter an element by staging its input mappings. Staged events are emitted only
+// when nothing can fail any more, so an element is entered completely or not at all.
 func (r *Runner) prepare(t *token) *failure {
 	r.scope.reset(t)
 	r.staged = r.staged[:0]
@@ -82,7 +83,7 @@ func (r *Runner) emitStaged() {
 
 // deliver emits the event that brings t its result, and completes t.
 func (r *Runner) deliver(t *token, e *event) {
-	e.destination, _ = r.route(t.element, t, e.variables, t.keeps())
+	e.destination, _ = r.route(t.element, t, e.variables, t.localBytes())
 	r.emitAbout(t, e)
 	r.completeWith(t, e.destination)
 }
@@ -107,7 +108,7 @@ func (r *Runner) complete(t *token) {
 	r.depart(t)
 }
 
-// depart leaves an element, and the scopes that end with it.
+// depart leaves an element, and completes each enclosing scope that has nothing else to do.
 func (r *Runner) depart(t *token) {
 	scope := t.parent
 	if f := r.endLoan(t, r.leave(t)); f != nil {
@@ -117,7 +118,8 @@ func (r *Runner) depart(t *token) {
 	}
 }
 
-// leave does all or nothing, like enter.
+// leave maps the outputs, chooses the outgoing flows and completes the element. Like enter, it
+// emits nothing if any of that fails.
 func (r *Runner) leave(t *token) (f *failure) {
 	e := event{kind: elementCompleted}
 	switch element := t.element; {

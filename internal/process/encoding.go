@@ -63,7 +63,7 @@ func (r *reader) int() int64 {
 	return int64(v>>1) ^ -int64(v&1)
 }
 
-// below reads an index into something of the given length.
+// below reads a number that must be less than length, such as an index.
 func (r *reader) below(length int) int {
 	if v := r.uint(); v < uint64(length) {
 		return int(v)

@@ -46,7 +46,7 @@ const (
 	flowsDiscarded
 	joinOpened
 	loopStarted
-	loopCut
+	completionConditionMet
 	itemCollected
 	activationDeferred
 	errorThrown
@@ -81,95 +81,97 @@ const (
 
 var eventKinds = [...]struct {
 	name string
-	// request marks the kinds that stand for a request and show its id. A step
-	// has at most one such event.
+	// request marks the kinds that record a client's request and show its id. A step has at most one
+	// such event.
 	request bool
-	// named marks the kinds whose name is left out if the model fixes it.
+	// named marks the kinds whose name is not stored if the model gives it as a constant.
 	named bool
 }{
-	instanceStarted:     {name: "INSTANCE_STARTED", request: true},
-	instanceCompleted:   {name: "INSTANCE_COMPLETED"},
-	instanceTerminated:  {name: "INSTANCE_TERMINATED", request: true},
-	elementActivated:    {name: "ELEMENT_ACTIVATED"},
-	elementCompleted:    {name: "ELEMENT_COMPLETED"},
-	elementTerminated:   {name: "ELEMENT_TERMINATED"},
-	joinReached:         {name: "JOIN_REACHED"},
-	variablesSet:        {name: "VARIABLES_SET"},
-	variablesUpdated:    {name: "VARIABLES_UPDATED", request: true},
-	scriptEvaluated:     {name: "SCRIPT_EVALUATED"},
-	jobCreated:          {name: "JOB_CREATED", named: true},
-	jobCompleted:        {name: "JOB_COMPLETED", request: true},
-	jobFailed:           {name: "JOB_FAILED", request: true},
-	jobErrorThrown:      {name: "JOB_ERROR_THROWN", request: true},
-	jobUpdated:          {name: "JOB_UPDATED", request: true},
-	jobBackOffStarted:   {name: "JOB_BACKOFF_STARTED"},
-	jobRetried:          {name: "JOB_RETRIED"},
-	timerScheduled:      {name: "TIMER_SCHEDULED"},
-	timerFired:          {name: "TIMER_FIRED"},
-	messageWaitOpened:   {name: "MESSAGE_WAIT_OPENED", named: true},
-	messageReceived:     {name: "MESSAGE_RECEIVED", named: true, request: true},
-	messageConsumed:     {name: "MESSAGE_CONSUMED", named: true},
-	signalWaitOpened:    {name: "SIGNAL_WAIT_OPENED", named: true},
-	signalWaitRequested: {name: "SIGNAL_WAIT_REQUESTED", named: true},
-	signalWaitConfirmed: {name: "SIGNAL_WAIT_OPENED", named: true},
-	signalReceived:      {name: "SIGNAL_RECEIVED", named: true, request: true},
-	incidentRaised:      {name: "INCIDENT_RAISED"},
-	incidentResolved:    {name: "INCIDENT_RESOLVED", request: true},
-	executionPaused:     {name: "EXECUTION_PAUSED"},
-	executionResumed:    {name: "EXECUTION_RESUMED"},
-	elementPlaced:       {name: "ELEMENT_ACTIVATED"},
-	flowsDiscarded:      {name: "FLOWS_DISCARDED"},
-	joinOpened:          {name: "JOIN_OPENED"},
-	loopStarted:         {name: "MULTI_INSTANCE_STARTED"},
-	loopCut:             {name: "COMPLETION_CONDITION_MET"},
-	itemCollected:       {name: "OUTPUT_COLLECTED"},
-	activationDeferred:  {name: "ACTIVATION_DEFERRED"},
-	errorThrown:         {name: "ERROR_THROWN", named: true},
-	errorCaught:         {name: "ERROR_CAUGHT", named: true},
-	escalationThrown:    {name: "ESCALATION_THROWN", named: true},
-	escalationCaught:    {name: "ESCALATION_CAUGHT", named: true},
-	compensationThrown:  {name: "COMPENSATION_THROWN"},
-	timerSkipped:        {name: "TIMER_SKIPPED"},
-	instanceModified:    {name: "INSTANCE_MODIFIED", request: true},
-	instanceEmptied:     {name: "INSTANCE_TERMINATED"},
-	instanceMigrated:    {name: "INSTANCE_MIGRATED", request: true},
-	waitClosed:          {name: "WAIT_CLOSED", named: true},
-	callReceived:        {name: "CALL_RECEIVED"},
-	childRequested:      {name: "CHILD_REQUESTED"},
-	childStarted:        {name: "CHILD_STARTED"},
-	childCompleted:      {name: "CHILD_COMPLETED"},
-	callFailed:          {name: "CALL_FAILED"},
-	thrownToParent:      {name: "THROWN_TO_PARENT"},
-	throwReturned:       {name: "THROW_RETURNED"},
-	signalThrown:        {name: "SIGNAL_THROWN", named: true},
-	userTaskCreated:     {name: "USER_TASK_CREATED"},
-	userTaskAssigned:    {name: "USER_TASK_ASSIGNED", request: true},
-	userTaskUpdated:     {name: "USER_TASK_UPDATED", request: true},
-	userTaskCompleted:   {name: "USER_TASK_COMPLETED", request: true},
-	userTaskCanceled:    {name: "USER_TASK_CANCELED"},
-	decisionRequested:   {name: "DECISION_REQUESTED"},
-	decisionEvaluated:   {name: "DECISION_EVALUATED"},
-	decisionFailed:      {name: "DECISION_FAILED"},
-	pathSkipped:         {name: "PATH_SKIPPED"},
+	instanceStarted:        {name: "INSTANCE_STARTED", request: true},
+	instanceCompleted:      {name: "INSTANCE_COMPLETED"},
+	instanceTerminated:     {name: "INSTANCE_TERMINATED", request: true},
+	elementActivated:       {name: "ELEMENT_ACTIVATED"},
+	elementCompleted:       {name: "ELEMENT_COMPLETED"},
+	elementTerminated:      {name: "ELEMENT_TERMINATED"},
+	joinReached:            {name: "JOIN_REACHED"},
+	variablesSet:           {name: "VARIABLES_SET"},
+	variablesUpdated:       {name: "VARIABLES_UPDATED", request: true},
+	scriptEvaluated:        {name: "SCRIPT_EVALUATED"},
+	jobCreated:             {name: "JOB_CREATED", named: true},
+	jobCompleted:           {name: "JOB_COMPLETED", request: true},
+	jobFailed:              {name: "JOB_FAILED", request: true},
+	jobErrorThrown:         {name: "JOB_ERROR_THROWN", request: true},
+	jobUpdated:             {name: "JOB_UPDATED", request: true},
+	jobBackOffStarted:      {name: "JOB_BACKOFF_STARTED"},
+	jobRetried:             {name: "JOB_RETRIED"},
+	timerScheduled:         {name: "TIMER_SCHEDULED"},
+	timerFired:             {name: "TIMER_FIRED"},
+	messageWaitOpened:      {name: "MESSAGE_WAIT_OPENED", named: true},
+	messageReceived:        {name: "MESSAGE_RECEIVED", named: true, request: true},
+	messageConsumed:        {name: "MESSAGE_CONSUMED", named: true},
+	signalWaitOpened:       {name: "SIGNAL_WAIT_OPENED", named: true},
+	signalWaitRequested:    {name: "SIGNAL_WAIT_REQUESTED", named: true},
+	signalWaitConfirmed:    {name: "SIGNAL_WAIT_OPENED", named: true},
+	signalReceived:         {name: "SIGNAL_RECEIVED", named: true, request: true},
+	incidentRaised:         {name: "INCIDENT_RAISED"},
+	incidentResolved:       {name: "INCIDENT_RESOLVED", request: true},
+	executionPaused:        {name: "EXECUTION_PAUSED"},
+	executionResumed:       {name: "EXECUTION_RESUMED"},
+	elementPlaced:          {name: "ELEMENT_ACTIVATED"},
+	flowsDiscarded:         {name: "FLOWS_DISCARDED"},
+	joinOpened:             {name: "JOIN_OPENED"},
+	loopStarted:            {name: "MULTI_INSTANCE_STARTED"},
+	completionConditionMet: {name: "COMPLETION_CONDITION_MET"},
+	itemCollected:          {name: "OUTPUT_COLLECTED"},
+	activationDeferred:     {name: "ACTIVATION_DEFERRED"},
+	errorThrown:            {name: "ERROR_THROWN", named: true},
+	errorCaught:            {name: "ERROR_CAUGHT", named: true},
+	escalationThrown:       {name: "ESCALATION_THROWN", named: true},
+	escalationCaught:       {name: "ESCALATION_CAUGHT", named: true},
+	compensationThrown:     {name: "COMPENSATION_THROWN"},
+	timerSkipped:           {name: "TIMER_SKIPPED"},
+	instanceModified:       {name: "INSTANCE_MODIFIED", request: true},
+	instanceEmptied:        {name: "INSTANCE_TERMINATED"},
+	instanceMigrated:       {name: "INSTANCE_MIGRATED", request: true},
+	waitClosed:             {name: "WAIT_CLOSED", named: true},
+	callReceived:           {name: "CALL_RECEIVED"},
+	childRequested:         {name: "CHILD_REQUESTED"},
+	childStarted:           {name: "CHILD_STARTED"},
+	childCompleted:         {name: "CHILD_COMPLETED"},
+	callFailed:             {name: "CALL_FAILED"},
+	thrownToParent:         {name: "THROWN_TO_PARENT"},
+	throwReturned:          {name: "THROW_RETURNED"},
+	signalThrown:           {name: "SIGNAL_THROWN", named: true},
+	userTaskCreated:        {name: "USER_TASK_CREATED"},
+	userTaskAssigned:       {name: "USER_TASK_ASSIGNED", request: true},
+	userTaskUpdated:        {name: "USER_TASK_UPDATED", request: true},
+	userTaskCompleted:      {name: "USER_TASK_COMPLETED", request: true},
+	userTaskCanceled:       {name: "USER_TASK_CANCELED"},
+	decisionRequested:      {name: "DECISION_REQUESTED"},
+	decisionEvaluated:      {name: "DECISION_EVALUATED"},
+	decisionFailed:         {name: "DECISION_FAILED"},
+	pathSkipped:            {name: "PATH_SKIPPED"},
 
 	messageMayHaveBeenMissed: {name: "MESSAGE_MAY_HAVE_BEEN_MISSED", named: true},
 }
 
-// An event holds what a reader is shown without needing the state before it,
-// and what the fold needs besides.
+// An event is one record of a journal. It holds what the fold needs, and enough for a reader to be
+// shown it without the state before it.
 type event struct {
 	kind eventKind
 	// element is the process itself for an event about the whole instance.
 	element *bpmn.Element
 	// subject is the ID of the token or wait that the event is about.
 	subject uint64
-	// key is a job's, an incident's, a message's, a signal's, a user task's, a decision's, a new
-	// scope's, or that of the other instance in a call or of the definition migrated to.
+	// key depends on the kind. It is the key of a job, an incident, a message, a signal, a user task,
+	// a decision or a new scope; of the other instance in a call; or of the target definition of a
+	// migration.
 	key uint64
 	// tokenKey is set by the event that gives the subject its key.
 	tokenKey uint64
-	// number is a start's definition key, the position from 1 of the flow that an
-	// exclusive gateway took, 1 for an incident in leaving an element, a caller's wait, or withoutPath.
+	// number depends on the kind. It is a start's definition key, the 1-based position of the flow
+	// that an exclusive gateway took, 1 for an incident raised while leaving an element, a caller's
+	// wait ID, or withoutPath.
 	number               uint64
 	dueAt                int64
 	retries              int32
@@ -181,8 +183,8 @@ type event struct {
 	destination destination
 }
 
-// An event is stored as its kind, its element's index, a set of these bits, and
-// the fields that they name. The commonest seven fit the set's first byte.
+// An event is stored as its kind, its element's index, a set of these bits, and the fields whose
+// bits are set. The seven commonest bits fit in the first byte of the set.
 const (
 	hasSubject = 1 << iota
 	hasKey
@@ -198,8 +200,7 @@ const (
 	allFields = 1<<iota - 1
 )
 
-// A position is what an event's fields are stored relative to, which makes most
-// of them one byte.
+// A position is the base that an event's fields are stored relative to, so that most take one byte.
 type position struct {
 	instanceKey, version uint64
 	time                 int64
@@ -314,7 +315,7 @@ func (e *event) shown(at position, requestID []byte) *api.Event {
 	switch e.kind {
 	case instanceStarted, elementCompleted, jobCreated:
 	case callReceived:
-		shown.Retries = 0 // They stand for its depth.
+		shown.Retries = 0 // The field holds the call's depth here.
 		shown.DueAt = 0   // It only says whether the call has a deadline.
 	case userTaskCreated, userTaskAssigned, userTaskUpdated, userTaskCompleted, userTaskCanceled:
 		shown.UserTask = describeTask(e.text, at.instanceKey, e.element, e.key)

@@ -14,7 +14,7 @@ type expressionScope struct {
 	token *token
 	// mapped holds the results of the mappings so far.
 	mapped store
-	// lent holds variables that stand in for the token's own; see loan.
+	// lent holds variables that are visible as the token's own, but not journalled; see loan.
 	lent store
 	seed feel.Seed
 	// result is what the token is about to add to its body's output collection.
@@ -41,7 +41,8 @@ func (s *expressionScope) Variable(name string) ([]byte, bool) {
 // Seed implements feel.Seeded.
 func (s *expressionScope) Seed() feel.Seed { return s.seed }
 
-// seededScope is for one evaluation, since each adds to the step's work.
+// seededScope returns the scope with a deterministic seed for FEEL's random functions. Each
+// evaluation adds to the step's work, so each gets a different seed.
 func (r *Runner) seededScope() *expressionScope {
 	r.scope.seed = feel.Seed{r.inst.Key, r.inst.Version, uint64(r.work)}
 	return &r.scope
@@ -133,7 +134,8 @@ func textOf(value feel.Value) string {
 	return ""
 }
 
-// wrongType takes a nil expression for a static value.
+// wrongType returns the failure for a value of the wrong type. expression is nil for a static
+// value.
 func wrongType(what string, expression *feel.Expression, value feel.Value, want string) *failure {
 	got := feel.TypeName(value)
 	if text := textOf(value); text != "" || value == "" {

@@ -27,8 +27,8 @@ func noFlow() *failure {
 	return fail(conditionError, "no condition holds and there is no default flow: change the variables so that one does")
 }
 
-// mustJoin reports whether a reaches a parallel gateway that still lacks a
-// token on another flow, or an inclusive one that joins.
+// mustJoin reports whether the arrival has to wait at its target: a parallel gateway that still
+// lacks a token on another flow, or a joining inclusive gateway.
 func (a arrival) mustJoin() bool {
 	if target := a.flow.Target; target.Kind != bpmn.ParallelGateway {
 		return target.Kind == bpmn.InclusiveGateway && target.Entry != nil && a.flow != target.Entry

@@ -256,7 +256,7 @@ func (h *harness) checkChains(events []*api.Event) {
 }
 
 func counts(inst *Instance) []any {
-	return []any{inst.kept, inst.incidents, inst.incidentBytes, inst.waiting, inst.course, inst.root.children}
+	return []any{inst.localBytes, inst.incidents, inst.incidentBytes, inst.waiting, inst.outlook, inst.root.children}
 }
 
 func (h *harness) checkState() {

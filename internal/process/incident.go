@@ -34,7 +34,7 @@ type failure struct{ kind, message string }
 type incident struct {
 	key      uint64
 	raisedAt int64
-	// leaving says that only leaving the element is to be tried again.
+	// leaving says that the element's work is done, so resolving retries only the step of leaving it.
 	leaving bool
 	failure
 }

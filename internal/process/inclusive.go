@@ -31,8 +31,8 @@ func (r *Runner) chooseFlows(t *token) (string, *failure) {
 	return string(fallback), nil
 }
 
-// openJoins lets go on each inclusive gateway of a scope that has nothing more to
-// wait for. If more tokens wait there, their turn comes when it completes.
+// openJoins fires each inclusive gateway of a scope that has nothing more to wait for. If further
+// tokens wait at a gateway, they are considered when it completes.
 func (r *Runner) openJoins(scope *token) {
 	for _, gateway := range scope.element.Joins {
 		if r.mayJoin(scope, gateway) {
@@ -41,8 +41,8 @@ func (r *Runner) openJoins(scope *token) {
 	}
 }
 
-// mayJoin reports whether a token waits at a gateway, and no other in the scope
-// can still reach a flow into it on which none does.
+// mayJoin reports whether an inclusive gateway can fire: a token waits at it, and no other token in
+// the scope can still reach one of its empty incoming flows.
 func (r *Runner) mayJoin(scope *token, gateway *bpmn.Element) bool {
 	var empty []*bpmn.Flow
 	for _, flow := range gateway.Incoming {

@@ -1,14 +1,28 @@
-// Package process runs one process instance. An input becomes a step: a run of
-// events, encoded, that the caller appends to the instance's journal.
+// Package process runs one process instance. Each input, such as a start, a completed job or a
+// fired timer, becomes a step: a sequence of encoded events that the caller appends to the
+// instance's journal.
 //
-// The journal is the instance. A [Runner] only decides which events happen; the
-// state changes in one place, Instance.apply, whether the events are being
-// decided or replayed. Expressions are never evaluated on replay, so a later
-// release folds an old journal to the same state.
+// The journal is the source of truth, and an [Instance] is the result of folding it. A [Runner]
+// only decides which events happen. The state changes in one place, Instance.apply, both in a live
+// step and on replay. Expressions are never evaluated on replay, so a later release folds an old
+// journal to the same state.
 //
-// Variables are not copied. An instance keeps slices of the documents, journals
-// and snapshots that it is given, which must not change afterwards, and what it
-// returns may alias them.
+// A step goes like this:
+//  1. A method of Runner checks the input, calls begin, and emits the event that records the input.
+//  2. Completing an element puts an arrival on each sequence flow that it takes.
+//  3. Runner.finish takes the arrivals in order and enters their elements, until every token waits
+//     or the step's work budget is spent. In that case a timer that is due at once resumes the
+//     rest.
+//  4. The [Host] is told which waits the step has closed and opened.
+//
+// These invariants hold between steps:
+//   - Every event raises the version by one. A token's or a wait's ID is the version of the event
+//     that created it, so IDs are unique and ascending.
+//   - The tokens form a tree under the root, and every wait belongs to a live token.
+//   - An instance has arrivals only while it is paused, and no tokens or waits once it has ended.
+//
+// Variables are not copied. An instance keeps slices of the documents, journals and snapshots that
+// it is given, which must not change afterwards, and what it returns may alias them.
 package process
 
 import (
@@ -23,7 +37,7 @@ type Instance struct {
 	Model         *bpmn.Process
 	DefinitionKey uint64
 	BusinessID    string
-	// Version is that of the last event.
+	// Version is the version of the last event. The first event has version 1.
 	Version            uint64
 	State              api.State
 	StartedAt, EndedAt int64
@@ -32,8 +46,8 @@ type Instance struct {
 	// Caller is zero unless a call activity started it.
 	Caller Caller
 
-	// Models returns a definition's model, or nil. It is for the caller to set, and
-	// needed by an instance that is or was migrated.
+	// Models returns a definition's model, or nil. The caller sets it. Only an instance that is being
+	// migrated, or has been, needs it.
 	Models func(definitionKey uint64) *bpmn.Process
 
 	migrations []migration
@@ -41,21 +55,22 @@ type Instance struct {
 	// root is the outermost scope. Its variables outlast the execution.
 	root token
 	execution
-	room room
+	arena arena
 	// closings is set while a step runs.
 	closings *closings
 }
 
-// room is memory that Reset keeps. An instance that is folded for every step would
-// otherwise spend more on allocating than on folding.
-type room struct {
-	// The first waits and tokens are cut from these, and none is used twice.
+// An arena is memory that Reset keeps for reuse. Without it, an instance that is folded anew for
+// every step would spend more time allocating than folding.
+type arena struct {
+	// The first waits and tokens are allocated from these. No element is handed out twice before a
+	// Reset.
 	waits  []Wait
 	tokens []token
 	layers [][]byte
 }
 
-func cut[T any](room *[]T) *T {
+func allocate[T any](room *[]T) *T {
 	n := len(*room)
 	if n == cap(*room) {
 		return new(T)
@@ -73,18 +88,19 @@ type execution struct {
 	// first. Between steps there are none, unless a step was cut short.
 	arrivals []arrival
 	inbox    inbox
-	// kept is the exact size of all variables outside the root scope.
-	kept int
-	// These spare a step from looking at every token and wait.
+	// localBytes is the exact size of all data outside the root scope: local variables, held results,
+	// user tasks, loop state and the inbox.
+	localBytes int
+	// These counters save a step from scanning every token and wait.
 	incidents, incidentBytes int
 	waiting                  [len(waitKindNames)]int
-	course                   course
-	// byKey has the IDs of tokens, once there are too many to search.
+	outlook                  outlook
+	// byKey maps keys to token IDs. It is built only when there are too many tokens to scan.
 	byKey map[uint64]uint64
 	// pause is the timer after which a step that was cut short goes on.
 	pause *Wait
-	// strait is the last that the latest step passed.
-	strait strait
+	// resumePoint is the last one that the latest step passed; see bookmark.go.
+	resumePoint resumePoint
 
 	// spare is the last token removed, which the next element will use.
 	spare *token
@@ -106,13 +122,13 @@ func New(key uint64, model *bpmn.Process) *Instance {
 // Reset makes inst what New would return, in the same memory and with the same Models.
 // Nothing that was taken from it before may be used again.
 func (inst *Instance) Reset(key uint64, model *bpmn.Process) {
-	r := inst.room
+	r := inst.arena
 	if r.waits == nil {
-		r = room{make([]Wait, 0, 6), make([]token, 0, 2), make([][]byte, 0, maxLayers)}
+		r = arena{make([]Wait, 0, 6), make([]token, 0, 2), make([][]byte, 0, maxLayers)}
 	}
 	clear(r.tokens)
 	clear(r.layers[:maxLayers])
-	*inst = Instance{Models: inst.Models, room: room{r.waits[:0], r.tokens[:0], r.layers}}
+	*inst = Instance{Models: inst.Models, arena: arena{r.waits[:0], r.tokens[:0], r.layers}}
 	inst.root.variables.layers = r.layers
 	inst.init(key, model)
 }
@@ -132,16 +148,17 @@ func (inst *Instance) init(key uint64, model *bpmn.Process) {
 // so replicas must not decide anything by it.
 func (inst *Instance) Size() int {
 	const instanceSize, tokenSize, waitSize, arrivalSize = 700, 260, 160, 16
-	return instanceSize + inst.root.variables.bound + inst.kept + inst.incidentBytes +
+	return instanceSize + inst.root.variables.bound + inst.localBytes + inst.incidentBytes +
 		len(inst.tokens)*tokenSize + len(inst.waits)*waitSize + len(inst.arrivals)*arrivalSize
 }
 
-// Weight estimates the instance's memory more roughly than Size, but is the same on every replica.
+// Weight estimates the instance's memory more roughly than Size, but is the same on every replica,
+// so replicated decisions may depend on it.
 func (inst *Instance) Weight() int {
 	const elementSize = 200
 	// A store that is larger than its layers can be has an index, and then its bound is exact.
 	rootVariables := max(0, inst.root.variables.bound-maxLayerBytes)
-	return rootVariables + inst.kept + inst.incidentBytes + inst.load()*elementSize
+	return rootVariables + inst.localBytes + inst.incidentBytes + inst.load()*elementSize
 }
 
 func (inst *Instance) end(state api.State, now int64) {

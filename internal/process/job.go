@@ -36,7 +36,7 @@ func (r *Runner) enterJobTask(t *token) *failure {
 	}
 	r.emitStaged()
 	r.emitAbout(t, r.withKeys(t, &event{kind: jobCreated, name: kind, retries: retries, text: task}))
-	r.takeMail()
+	r.drainInbox()
 	return nil
 }
 
@@ -60,8 +60,8 @@ func (inst *Instance) jobToken(jobKey uint64) (*token, *Refusal) {
 	return nil, refuse(api.Code_NOT_FOUND, "there is no job %d: it may have been completed, or cancelled with its task", jobKey)
 }
 
-// workedOn returns the token of a job that can take a result. One in back-off
-// can: the worker whose lease ran out may still be the first to succeed.
+// workedOn returns the token of a job that can accept a result. A job in back-off can, because a
+// worker whose lease ran out may still be the first to succeed.
 func (inst *Instance) workedOn(jobKey uint64) (*token, *Refusal) {
 	t, refusal := inst.jobToken(jobKey)
 	if refusal == nil && t.incident != nil {
@@ -80,7 +80,7 @@ func (r *Runner) CompleteJob(inst *Instance, c Cause, req *api.CompleteJob) ([]b
 		return nil, refusal
 	}
 	r.begin(inst, &c)
-	to, fits := r.route(t.element, t, req.Variables, t.keeps())
+	to, fits := r.route(t.element, t, req.Variables, t.localBytes())
 	if !fits {
 		return nil, tooLarge()
 	}
@@ -119,8 +119,8 @@ func (r *Runner) retryJob(t *token) {
 	r.emitAbout(t, &event{kind: jobRetried, key: t.job.key, retries: t.job.retries})
 }
 
-// ThrowError passes an error to the event that catches it. If none does, it raises
-// an incident, resolving which offers the job again.
+// ThrowError passes a job's error to the event that catches it, or to the parent instance. If
+// nothing catches it, it raises an incident, and resolving that offers the job again.
 func (r *Runner) ThrowError(inst *Instance, c Cause, req *api.ThrowError) ([]byte, *Refusal) {
 	t, refusal := inst.workedOn(req.JobKey)
 	if refusal != nil {

@@ -16,8 +16,8 @@ type Cause struct {
 	Time      int64
 	RequestID string
 	Receipt   Receipt
-	// Brief leaves all that follows the step's own element to a later step. It is for a
-	// caller that has used up its batch, and cannot put the step off.
+	// Brief makes the step pause right after the element that the input addresses. A caller sets it
+	// when its batch has no work budget left, but the input cannot be postponed.
 	Brief bool
 	// Repeat says that a signal has just been delivered to another wait of the same instance.
 	Repeat bool
@@ -27,7 +27,7 @@ type Cause struct {
 type Receipt struct {
 	// Target is the key that the request addressed.
 	Target uint64
-	// Fingerprint stands for the request's content. Zero means no receipt.
+	// Fingerprint is a hash of the request's content. Zero means that there is no receipt.
 	Fingerprint uint64
 }
 
@@ -42,7 +42,8 @@ type step struct {
 	events    reader
 }
 
-// lengthRoom is left before a step for its length, which is known last.
+// lengthRoom is the space reserved in front of a step for its length, which is known only at the
+// end.
 const lengthRoom = binary.MaxVarintLen32
 
 func beginStep(b []byte, instanceKey uint64, c *Cause) []byte {
@@ -57,7 +58,7 @@ func beginStep(b []byte, instanceKey uint64, c *Cause) []byte {
 	return b
 }
 
-func sealStep(b []byte) []byte {
+func endStep(b []byte) []byte {
 	var length [lengthRoom]byte
 	n := binary.PutUvarint(length[:], uint64(len(b)-lengthRoom))
 	b = b[lengthRoom-n:]
@@ -122,11 +123,12 @@ func (c *cursor) corrupt() error {
 
 const allVersions = math.MaxUint64
 
-// Replay folds the steps that follow the instance's version. After an error the
-// instance is of no use.
+// Replay folds the steps that follow the instance's version. After an error the instance must be
+// discarded.
 func (inst *Instance) Replay(steps []byte) error { return inst.ReplayUntil(steps, allVersions) }
 
-// ReplayUntil stops at a version. If that is inside a step, the instance is only fit to be described.
+// ReplayUntil is like Replay, but stops at a version. If that lies inside a step, the instance may
+// be described, but must not run further steps.
 func (inst *Instance) ReplayUntil(steps []byte, version uint64) error {
 	c := inst.cursor(steps, inst.Version+1)
 	return inst.fold(&c, version)

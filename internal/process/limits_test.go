@@ -183,7 +183,7 @@ func TestOversizeSignalsCannotPileUp(t *testing.T) {
 	for range 6 {
 		h.must(end(h.live.waits[0], bulk("e")))
 	}
-	require.LessOrEqual(t, h.live.kept, api.MaxInstanceVariables)
+	require.LessOrEqual(t, h.live.localBytes, api.MaxInstanceVariables)
 	require.Contains(t, h.lastIncident().ErrorMessage, "only in the journal")
 }
 
@@ -200,7 +200,7 @@ func TestOversizeMappingsAndScriptsAreIncidents(t *testing.T) {
 }
 
 func TestDeepInboxDrainsInOrderOverSeveralSteps(t *testing.T) {
-	const letters = 1200
+	const messages = 1200
 	h, _ := started(t, `
 gate: serviceTask; job gate
 work: serviceTask; job work
@@ -211,18 +211,18 @@ item -> check`, `{"seen":0}`)
 	send := func(n int) {
 		h.must(request((*Runner).Send, &api.SendMessage{Name: "item", Variables: fmt.Appendf(nil, `{"n":%d}`, n)}))
 	}
-	for n := range letters {
+	for n := range messages {
 		send(n + 1)
 	}
 	h.must(end(h.live.waits[0], nil))
 	require.True(t, h.live.paused())
-	send(letters + 1) // It finds an open wait, but must not overtake.
+	send(messages + 1) // It finds an open wait, but must not overtake.
 	for h.live.paused() {
 		h.resume()
 	}
 	require.False(t, h.live.Summary().HasIncident)
-	require.Equal(t, fmt.Sprint(letters+1), string(h.live.root.lookup("seen")))
-	require.Zero(t, h.live.kept)
+	require.Equal(t, fmt.Sprint(messages+1), string(h.live.root.lookup("seen")))
+	require.Zero(t, h.live.localBytes)
 }
 
 func TestWaitsFollowsStepsRunMeanwhile(t *testing.T) {

@@ -85,8 +85,8 @@ func (r *Runner) enterLoop(t *token) *failure {
 	return nil
 }
 
-// evaluatePath takes a variable that is only named as it is, so that its size is
-// no matter for FEEL's budget.
+// evaluatePath evaluates an expression. If that is just a path into a variable, it reads the JSON
+// directly, so that a large collection does not exhaust FEEL's budget.
 func (r *Runner) evaluatePath(expression *feel.Expression, path []string) ([]byte, *failure) {
 	if path == nil {
 		return r.evaluateJSON(expression)
@@ -125,9 +125,10 @@ func (inst *Instance) applyLoopStart(t *token, doc []byte) bool {
 	}
 	list := variables.Get(doc, inputCollection)
 	t.loop = &loop{items: itemsOf(list), total: countItems(list)}
-	inst.kept += t.loop.size()
+	inst.localBytes += t.loop.size()
 	if name := t.element.Loop.Results; name != "" {
-		// This only catches writes to the name, as from a worker that returns all it was given.
+		// This local variable only absorbs writes to the name, such as from a worker that returns all
+		// that it was given.
 		inst.put(t, toLocals, variables.Append(nil, []byte(name), null))
 	}
 	inst.queueChild(t)
@@ -139,7 +140,7 @@ func (inst *Instance) beginItem(t *token) {
 	l := t.parent.loop
 	model := t.parent.element.Loop
 	item, rest := variables.CutItem(l.items)
-	inst.kept -= len(l.items) - len(rest)
+	inst.localBytes -= len(l.items) - len(rest)
 	l.items = rest
 	l.begun++
 	t.item = int32(l.begun)
@@ -169,12 +170,13 @@ func (r *Runner) leaveItem(t *token, writes []write) (f *failure) {
 		if f != nil {
 			return f
 		}
-		// Checked at the depth that it will have, since the collection could not be mended.
+		// Check the value at the nesting depth that it will have in the collection, which cannot be
+		// repaired later.
 		_, f = document(model.Results, fmt.Appendf(nil, "[%s]", result))
 		if f != nil {
 			return f
 		}
-		if growth := len(result) - t.keeps(); growth > 0 && !r.inst.hasRoom(growth) {
+		if growth := len(result) - t.localBytes(); growth > 0 && !r.inst.hasRoom(growth) {
 			return noRoom()
 		}
 		doc = variables.Append(nil, []byte(outputElement), result)
@@ -188,7 +190,7 @@ func (r *Runner) leaveItem(t *token, writes []write) (f *failure) {
 		r.emitAbout(t, &event{kind: itemCollected, variables: doc, destination: nowhere})
 	}
 	if done {
-		r.emitAbout(body, &event{kind: loopCut})
+		r.emitAbout(body, &event{kind: completionConditionMet})
 	}
 	r.emitAbout(t, &event{kind: elementCompleted})
 	if done {
@@ -236,14 +238,14 @@ func (inst *Instance) collect(l *loop, item int, result []byte) {
 	growth := len(result) - len(l.results[item-1])
 	l.results[item-1] = result
 	l.resultBytes = l.resultBytes + growth
-	inst.kept = inst.kept + growth
+	inst.localBytes = inst.localBytes + growth
 }
 
-func (inst *Instance) applyLoopCut(t *token) bool {
+func (inst *Instance) applyCompletionCondition(t *token) bool {
 	if t.loop == nil {
 		return false
 	}
-	inst.kept -= len(t.loop.items)
+	inst.localBytes -= len(t.loop.items)
 	t.loop.items = nil
 	return true
 }

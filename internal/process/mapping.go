@@ -24,8 +24,8 @@ func (r *Runner) stageInputs(t *token) *failure {
 	return nil
 }
 
-// resultWrites returns what an element leaves behind, unless that has gone straight
-// to the instance. For an item of a multi-instance, r.scope then sees it.
+// resultWrites returns the writes that leaving an element makes, apart from a result that went
+// straight to the instance. For an item of a multi-instance, r.scope sees them afterwards.
 func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 	if len(t.element.Outputs) == 0 && t.held == nil && t.item == 0 && t.loop == nil {
 		return nil, nil
@@ -56,7 +56,7 @@ func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 		return nil, f
 	}
 	writes := r.spread(from, doc)
-	if len(writes) > 0 && !r.inst.fits(writes, t.keeps()) {
+	if len(writes) > 0 && !r.inst.fits(writes, t.localBytes()) {
 		return nil, noRoom()
 	}
 	return writes, nil

@@ -29,7 +29,7 @@ func (r *Runner) awaitMessage(e *event, trigger *bpmn.Trigger) (f *failure) {
 
 // Correlate delivers a message to a MessageWait, which must exist.
 func (r *Runner) Correlate(inst *Instance, c Cause, waitID uint64, m Message) []byte {
-	w := inst.Wait(waitID)
+	w := inst.mustWait(waitID)
 	r.begin(inst, &c)
 	e := m.received()
 	e.name = w.Name
@@ -37,8 +37,8 @@ func (r *Runner) Correlate(inst *Instance, c Cause, waitID uint64, m Message) []
 	return r.finish()
 }
 
-// Returns reports whether, after a MessageWait has taken a message, its instance may open
-// another without anything having come from outside.
+// Returns reports whether the instance may open another message wait after this one has taken a
+// message, without any further input.
 func (w *Wait) Returns() bool { return w.Leads()&bpmn.ToMessage != 0 }
 
 // StaysOpen reports whether a wait goes on after its event has happened.
@@ -53,9 +53,10 @@ func (r *Runner) Send(inst *Instance, c Cause, req *api.SendMessage) ([]byte, *R
 	r.begin(inst, &c)
 	e := event{kind: messageReceived, name: req.Name, variables: req.Variables}
 	i := slices.IndexFunc(inst.waits, func(w *Wait) bool { return w.Kind == MessageWait && w.Name == req.Name })
-	// A paused or overfull instance can have both a wait and mail for it, which goes first.
+	// A paused or overfull instance can have both an open wait and older messages for it. Those go
+	// first, so this one joins the inbox.
 	if i < 0 || len(inst.inbox[req.Name]) > 0 || inst.tooFullFor(inst.waits[i].element) {
-		if !inst.hasRoom(letterSize(req.Name, req.Variables)) {
+		if !inst.hasRoom(inboxSize(req.Name, req.Variables)) {
 			return nil, tooLarge()
 		}
 		e.destination = nowhere
@@ -70,66 +71,67 @@ func (r *Runner) Send(inst *Instance, c Cause, req *api.SendMessage) ([]byte, *R
 	return r.finish(), nil
 }
 
-// takeMail delivers the oldest message in the inbox that has a wait. It stops at
-// one, so that each message's path runs before the next overwrites its variables.
-func (r *Runner) takeMail() {
-	r.mailDue = false
-	r.mailNeedsRoom = false
+// drainInbox delivers the oldest message in the inbox that has a wait. It delivers only one, so
+// that each message's path runs before the next message overwrites its variables.
+func (r *Runner) drainInbox() {
+	r.inboxDue = false
+	r.inboxNeedsRoom = false
 	if len(r.inst.inbox) == 0 || !r.inst.Awaits(MessageWait) {
 		return
 	}
 	r.work += len(r.inst.waits)
-	var taker *Wait
-	var oldest letter
+	var receiver *Wait
+	var oldest inboxMessage
 	for _, w := range r.inst.waits {
-		letters := r.inst.inbox[w.Name]
-		if w.Kind != MessageWait || len(letters) == 0 {
+		messages := r.inst.inbox[w.Name]
+		if w.Kind != MessageWait || len(messages) == 0 {
 			continue
 		}
 		if r.inst.tooFullFor(w.element) {
-			r.mailNeedsRoom = true
-		} else if taker == nil || letters[0].version < oldest.version {
-			taker = w
-			oldest = letters[0]
+			r.inboxNeedsRoom = true
+		} else if receiver == nil || messages[0].version < oldest.version {
+			receiver = w
+			oldest = messages[0]
 		}
 	}
-	if taker != nil {
-		r.trigger(taker, &event{kind: messageConsumed, name: taker.Name}, oldest.variables, letterSize(taker.Name, oldest.variables))
-		r.mailDue = true
+	if receiver != nil {
+		r.trigger(receiver, &event{kind: messageConsumed, name: receiver.Name}, oldest.variables, inboxSize(receiver.Name, oldest.variables))
+		r.inboxDue = true
 	}
 }
 
 // An inbox holds, by name and oldest first, the messages sent to an instance
 // that no catch has taken yet.
-type inbox map[string][]letter
+type inbox map[string][]inboxMessage
 
-type letter struct {
+type inboxMessage struct {
 	version   uint64
 	variables []byte
 }
 
-// letterSize is more than zero, so that the size limit bounds empty messages too.
-func letterSize(name string, variables []byte) int { return 32 + len(name) + len(variables) }
+// inboxSize is what a message counts against the instance's size limit. It is never zero, so the
+// limit bounds the number of empty messages too.
+func inboxSize(name string, variables []byte) int { return 32 + len(name) + len(variables) }
 
-func (inst *Instance) addLetter(name string, l letter) {
+func (inst *Instance) addToInbox(name string, l inboxMessage) {
 	if inst.inbox == nil {
 		inst.inbox = inbox{}
 	}
 	inst.inbox[name] = append(inst.inbox[name], l)
-	inst.kept += letterSize(name, l.variables)
+	inst.localBytes += inboxSize(name, l.variables)
 }
 
-func (inst *Instance) takeLetter(name string) (variables []byte, ok bool) {
-	letters := inst.inbox[name]
-	if len(letters) == 0 {
+func (inst *Instance) takeFromInbox(name string) (variables []byte, ok bool) {
+	messages := inst.inbox[name]
+	if len(messages) == 0 {
 		return nil, false
 	}
-	variables = letters[0].variables
-	letters[0] = letter{}
-	inst.inbox[name] = letters[1:]
-	if len(letters) == 1 {
+	variables = messages[0].variables
+	messages[0] = inboxMessage{}
+	inst.inbox[name] = messages[1:]
+	if len(messages) == 1 {
 		delete(inst.inbox, name)
 	}
-	inst.kept -= letterSize(name, variables)
+	inst.localBytes -= inboxSize(name, variables)
 	return variables, true
 }

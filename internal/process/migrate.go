@@ -11,7 +11,7 @@ import (
 
 const maxMigrations = 1000
 
-// A migration says which definition the events up to a version were of.
+// A migration records that the events up to version belong to the definition from.
 type migration struct{ version, from uint64 }
 
 // ModelAt returns the model whose elements the event with some version names.
@@ -30,11 +30,11 @@ func (r *Runner) Migrate(inst *Instance, c Cause, req *api.Migrate) ([]byte, *Re
 	if inst.State != api.State_ACTIVE {
 		return nil, inst.hasEnded()
 	}
-	p, refusal := inst.plan(req)
+	p, refusal := inst.planMigration(req)
 	if refusal != nil {
 		return nil, refusal
 	}
-	return r.rehearsed(inst, c, func(r *Runner) ([]uint64, *Refusal) {
+	return r.withDryRun(inst, c, func(r *Runner) ([]uint64, *Refusal) {
 		reopened := r.closeUnmapped(p)
 		r.emitAbout(&r.inst.root, &event{kind: instanceMigrated, key: req.DefinitionKey, name: p.to.ID, variables: p.doc, destination: nowhere})
 		for i := range reopened {
@@ -44,9 +44,9 @@ func (r *Runner) Migrate(inst *Instance, c Cause, req *api.Migrate) ([]byte, *Re
 	})
 }
 
-// closeUnmapped also closes the waits that the shard has filed under something that
-// is about to change, and returns the events that open those again.
-func (r *Runner) closeUnmapped(p *plan) (reopened []event) {
+// closeUnmapped closes the waits whose events have no mapping. It also closes those that the shard
+// has indexed by something that the migration changes, and returns the events that reopen them.
+func (r *Runner) closeUnmapped(p *migrationPlan) (reopened []event) {
 	goals := bpmn.ToSignal | bpmn.ToChild
 	if r.inst.Caller.Instance != 0 || r.inst.StartCorrelationKey != "" {
 		goals |= bpmn.ToParent
@@ -70,7 +70,7 @@ func (r *Runner) closeUnmapped(p *plan) (reopened []event) {
 }
 
 // subscribeAnew opens the waits for the events that are not the target of a mapping.
-func (r *Runner) subscribeAnew(p *plan) *Refusal {
+func (r *Runner) subscribeAnew(p *migrationPlan) *Refusal {
 	for _, t := range append([]*token{&r.inst.root}, r.inst.tokens...) {
 		if !t.listens() {
 			continue
@@ -112,17 +112,17 @@ func (inst *Instance) applyMigration(e *event) bool {
 	if len(inst.arrivals) > 0 {
 		return false
 	}
-	p := newPlan(inst.Model, inst.Models(e.key))
+	p := newMigrationPlan(inst.Model, inst.Models(e.key))
 	for source, target := range variables.All(e.variables) {
 		p.add(string(source), idOf(target))
 	}
 	for _, w := range inst.waits {
-		inst.course.count(w, -1)
+		inst.outlook.count(w, -1)
 		w.element = p.element(w.element)
 		if w.element == nil {
 			return false
 		}
-		inst.course.count(w, 1)
+		inst.outlook.count(w, 1)
 	}
 	if !p.move(&inst.root) || slices.ContainsFunc(inst.tokens, func(t *token) bool { return !p.move(t) }) {
 		return false
@@ -133,7 +133,7 @@ func (inst *Instance) applyMigration(e *event) bool {
 	return true
 }
 
-func (p *plan) move(t *token) bool {
+func (p *migrationPlan) move(t *token) bool {
 	target := p.element(t.element)
 	if target == nil || target.Kind != t.element.Kind {
 		return false

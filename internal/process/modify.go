@@ -13,9 +13,9 @@ func (r *Runner) Modify(inst *Instance, c Cause, req *api.Modify) ([]byte, *Refu
 	if inst.State != api.State_ACTIVE {
 		return nil, inst.hasEnded()
 	}
-	return r.rehearsed(inst, c, func(r *Runner) ([]uint64, *Refusal) {
+	return r.withDryRun(inst, c, func(r *Runner) ([]uint64, *Refusal) {
 		r.emitAbout(&r.inst.root, &event{kind: instanceModified})
-		doomed, refusal := r.inst.terminations(req.Terminate)
+		toTerminate, refusal := r.inst.terminations(req.Terminate)
 		if refusal != nil {
 			return nil, refusal
 		}
@@ -23,7 +23,7 @@ func (r *Runner) Modify(inst *Instance, c Cause, req *api.Modify) ([]byte, *Refu
 		if refusal != nil {
 			return nil, refusal
 		}
-		return placed, r.terminateAll(doomed, placed)
+		return placed, r.terminateAll(toTerminate, placed)
 	})
 }
 
@@ -32,7 +32,7 @@ func (r *Runner) startBefore(inst *Instance, definitionKey uint64, c Cause, req 
 	for _, id := range req.StartBefore {
 		activations = append(activations, &api.Activation{ElementId: id})
 	}
-	return r.rehearsed(inst, c, func(r *Runner) ([]uint64, *Refusal) {
+	return r.withDryRun(inst, c, func(r *Runner) ([]uint64, *Refusal) {
 		root := &r.inst.root
 		r.emitAbout(root, &event{kind: instanceStarted, number: definitionKey, text: req.BusinessId, variables: req.Variables})
 		if refusal := r.subscribe(root, root.element.Catches); refusal != nil {
@@ -42,18 +42,18 @@ func (r *Runner) startBefore(inst *Instance, definitionKey uint64, c Cause, req 
 	})
 }
 
-// rehearsed runs a change that can be found wrong when it is half done. It tries it
-// on a copy first, since a refusal must leave the instance as it was. The change
-// returns the IDs of the tokens that are then to be entered.
-func (r *Runner) rehearsed(inst *Instance, c Cause, change func(*Runner) ([]uint64, *Refusal)) ([]byte, *Refusal) {
+// withDryRun runs a change that may turn out to be invalid when it is half done. A refusal must
+// leave the instance unchanged, so the change runs on a copy first. It returns the IDs of the
+// tokens that are to be entered afterwards.
+func (r *Runner) withDryRun(inst *Instance, c Cause, change func(*Runner) ([]uint64, *Refusal)) ([]byte, *Refusal) {
 	snapshot := inst.Snapshot()
-	double, err := Restore(inst.Key, inst.Model, snapshot)
+	clone, err := Restore(inst.Key, inst.Model, snapshot)
 	if err != nil {
 		panic(err)
 	}
-	double.Models = inst.Models
-	trial := NewRunner(rehearsal{r.host})
-	trial.begin(double, &c)
+	clone.Models = inst.Models
+	trial := NewRunner(dryRunHost{r.host})
+	trial.begin(clone, &c)
 	placed, refusal := change(trial)
 	if refusal == nil && len(placed) > 1 {
 		refusal = trial.enterAll(placed)
@@ -70,8 +70,8 @@ func (r *Runner) rehearsed(inst *Instance, c Cause, change func(*Runner) ([]uint
 	return r.finish(), nil
 }
 
-// enterAll is for a rehearsal. Placed tokens cannot be left for a later step, so it refuses a
-// request that needs more for them than a single element may take.
+// enterAll enters the placed tokens in a dry run. They cannot be left for a later step, so it
+// refuses a request that needs more work for them than a single element may take.
 func (r *Runner) enterAll(placed []uint64) *Refusal {
 	before := r.work
 	for _, id := range placed {
@@ -95,19 +95,19 @@ func tooManyActivations() *Refusal {
 		"nothing was changed, so activate them with several modifications")
 }
 
-// A rehearsal uses up none of the host's keys. Its steps are never finished, so the
-// host hears of no waits.
-type rehearsal struct{ Host }
+// A dryRunHost is the Host of a dry run. It uses up none of the real host's keys and sends nothing.
+// A dry run's step is never finished, so the real host is told of no waits.
+type dryRunHost struct{ Host }
 
-func (rehearsal) NextKey(_, last uint64) uint64 { return last + 1 }
+func (dryRunHost) NextKey(_, last uint64) uint64 { return last + 1 }
 
-func (rehearsal) TaskEnded(*api.UserTask) {}
+func (dryRunHost) TaskEnded(*api.UserTask) {}
 
-func (rehearsal) Throw(*Instance, uint64, Thrown) {}
+func (dryRunHost) Throw(*Instance, uint64, Thrown) {}
 
-func (rehearsal) Broadcast(*Instance, string, []byte) {}
+func (dryRunHost) Broadcast(*Instance, string, []byte) {}
 
-func (rehearsal) Answered(*Instance, *Wait) bool { return true }
+func (dryRunHost) Answered(*Instance, *Wait) bool { return true }
 
 // subscribe opens the waits of a token that is not entered in the usual way.
 func (r *Runner) subscribe(t *token, catches []*bpmn.Element) *Refusal {
@@ -117,7 +117,7 @@ func (r *Runner) subscribe(t *token, catches []*bpmn.Element) *Refusal {
 		return refuse(api.Code_INVALID_ARGUMENT, "%q cannot wait for its events: %s", t.element.ID, f.message)
 	}
 	r.emitStaged()
-	r.mailDue = r.mailDue || len(r.inst.inbox) > 0
+	r.inboxDue = r.inboxDue || len(r.inst.inbox) > 0
 	return nil
 }
 
@@ -185,7 +185,7 @@ func mayActivate(e *bpmn.Element, variables []*api.ScopedVariables, model *bpmn.
 	return nil
 }
 
-// towards returns the element directly inside scope that is, or is around, e.
+// towards returns the direct child of scope that is e or contains e.
 func towards(e, scope *bpmn.Element) *bpmn.Element {
 	for e.Scope != scope {
 		e = e.Scope
@@ -251,7 +251,7 @@ func (r *Runner) setScoped(t *token, variables []*api.ScopedVariables) *Refusal 
 }
 
 // terminations returns the IDs of the tokens to terminate.
-func (inst *Instance) terminations(instructions []*api.Termination) (doomed []uint64, refusal *Refusal) {
+func (inst *Instance) terminations(instructions []*api.Termination) (toTerminate []uint64, refusal *Refusal) {
 	elements := map[*bpmn.Element]bool{}
 	for _, instruction := range instructions {
 		key := instruction.ElementInstanceKey
@@ -266,22 +266,22 @@ func (inst *Instance) terminations(instructions []*api.Termination) (doomed []ui
 		case t == nil:
 			return nil, refuse(api.Code_INVALID_ARGUMENT, "element instance %d cannot be terminated: it is not active in instance %d", key, inst.Key)
 		default:
-			doomed = append(doomed, t.id)
+			toTerminate = append(toTerminate, t.id)
 		}
 	}
 	for _, t := range inst.tokens {
 		if elements[t.element] {
-			doomed = append(doomed, t.id)
+			toTerminate = append(toTerminate, t.id)
 		}
 	}
-	return doomed, nil
+	return toTerminate, nil
 }
 
 // terminateAll also terminates each scope that is left with nothing to do.
-func (r *Runner) terminateAll(doomed, placed []uint64) *Refusal {
+func (r *Runner) terminateAll(toTerminate, placed []uint64) *Refusal {
 	inst := r.inst
 	var scopes []uint64
-	for _, id := range doomed {
+	for _, id := range toTerminate {
 		t := inst.token(id)
 		if t == &inst.root {
 			r.empty(t, nil)
@@ -300,7 +300,7 @@ func (r *Runner) terminateAll(doomed, placed []uint64) *Refusal {
 	if slices.ContainsFunc(placed, func(id uint64) bool { return inst.token(id) == nil }) {
 		return refuse(api.Code_INVALID_ARGUMENT, "an element would be activated inside one that is terminated: give an ancestor further out, to get a new scope")
 	}
-	if len(doomed) > 0 && inst.root.children == 0 {
+	if len(toTerminate) > 0 && inst.root.children == 0 {
 		if parent := inst.Caller.Instance; parent != 0 {
 			return refuse(api.Code_INVALID_ARGUMENT, "that would terminate an instance that instance %d waits for: terminate the call activity there instead", parent)
 		}

@@ -8,8 +8,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// Work is counted, not timed, so that every replica cuts a step short at the
-// same place. A unit is in the order of 10 ns.
+// Work is counted, not timed, so that every replica pauses a step at the same event. One unit is
+// roughly 10 ns.
 const (
 	// stepWork is what a step may spend before it leaves the rest to a later one.
 	stepWork = 1000 * elementWork
@@ -23,7 +23,8 @@ const (
 	maxChangeWork = 10 * maxWork
 	// maxStepBytes stops a step in which nested scopes end one after another, each with a large result.
 	maxStepBytes = 4 * api.MaxInstanceVariables
-	// requestWork is forgiven, so that no request pauses an instance by its size alone.
+	// requestWork is the work of recording a request that does not count towards stepWork, so that a
+	// large request does not pause an instance by its size alone.
 	requestWork = api.MaxRequestVariables / bytesPerWork
 
 	elementWork    = 100
@@ -36,12 +37,13 @@ const (
 	tokensPerWork = 8
 )
 
-// A Host is the shard around an instance. Its methods must not run steps.
+// A Host is what a Runner needs from the shard that holds the instance. Its methods must not run
+// steps.
 type Host interface {
-	// NextKey returns the key after last, which at first is the instance's own.
+	// NextKey returns the key that follows last. At first, last is the instance's own key.
 	NextKey(instance, last uint64) uint64
-	// Listening reports whether a wait for a signal can be open at once. If not,
-	// the wait is Pending until Runner.OpenSignalWait.
+	// Listening reports whether a wait for the signal can open at once, because the shard is in the
+	// signal's directory already. If not, the wait is Pending until Runner.OpenSignalWait.
 	Listening(signal string) bool
 	// WaitOpened and WaitClosed are called when a step is complete, the closings
 	// first, and never on replay. A wait that lasted for less than a step is not
@@ -49,17 +51,17 @@ type Host interface {
 	WaitOpened(inst *Instance, w *Wait)
 	WaitClosed(inst *Instance, w *Wait)
 
-	// The rest are called within a step, and never on replay. What they are given is
-	// valid only meanwhile.
+	// The methods below are called during a step, and never on replay. Their arguments are valid only
+	// during the call.
 
-	// Throw passes to the instance's parent what a ParentWait stands for.
+	// Throw passes the error or escalation of a ParentWait to the instance's parent.
 	Throw(inst *Instance, waitID uint64, thrown Thrown)
 	// Broadcast sends the signal that the instance's latest event has thrown.
 	Broadcast(inst *Instance, name string, variables []byte)
-	// Answered reports whether a MessageWait with a deadline has heard from its key's shard that
-	// no acknowledged message is still on its way to it.
+	// Answered reports whether the mailbox of a MessageWait with a deadline has confirmed that no
+	// acknowledged message is still on its way to that wait.
 	Answered(inst *Instance, w *Wait) bool
-	// TaskEnded is given a user task as it was left, since the instance forgets it.
+	// TaskEnded receives the final state of a user task, which the instance does not keep.
 	TaskEnded(task *api.UserTask)
 }
 
@@ -78,7 +80,7 @@ func refuse(code api.Code, format string, args ...any) *Refusal {
 // the next call.
 type Runner struct {
 	host Host
-	// earlierWork is all the work that work no longer counts.
+	// earlierWork is the work that counts in Work, but not against the current step's budget.
 	earlierWork int
 	tally       Tally
 
@@ -87,11 +89,12 @@ type Runner struct {
 	work     int
 	step     []byte
 	closings closings
-	// mailDue is set while a message in the inbox may have a wait to take it.
-	mailDue bool
-	// mailNeedsRoom is set while one may have a wait that the instance is too full for.
-	mailNeedsRoom bool
-	brief         bool
+	// inboxDue is set while a message in the inbox may have a wait to take it.
+	inboxDue bool
+	// inboxNeedsRoom is set while such a wait may exist, but the instance is too full to start its
+	// path.
+	inboxNeedsRoom bool
+	brief          bool
 
 	scope  expressionScope
 	staged []event
@@ -113,13 +116,13 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.inst = inst
 	r.now = c.Time
 	r.work = 0
-	r.mailDue = inst.paused()
-	r.mailNeedsRoom = inst.overfull()
+	r.inboxDue = inst.paused()
+	r.inboxNeedsRoom = inst.overfull()
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
-	inst.strait = strait{}
+	inst.resumePoint = resumePoint{}
 	clear(r.passedDown)
 }
 
@@ -146,8 +149,9 @@ func (r *Runner) finish() []byte {
 	if r.inst.State == api.State_ACTIVE {
 		r.run()
 	}
+	r.checkStep()
 	r.reportWaits()
-	return sealStep(r.step)
+	return endStep(r.step)
 }
 
 func (r *Runner) run() {
@@ -155,24 +159,25 @@ func (r *Runner) run() {
 	forgiven := min(r.work, requestWork)
 	r.earlierWork = r.earlierWork + forgiven
 	r.work = r.work - forgiven
-	for len(inst.arrivals) > 0 || r.mailDue || r.mailNeedsRoom && !inst.overfull() {
+	for len(inst.arrivals) > 0 || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() {
 		switch {
 		case r.work >= stepWork || r.brief:
 			r.pause()
 			return
 		case len(inst.arrivals) > 0:
-			r.noteStrait()
+			r.noteResumePoint()
 			r.arrive(inst.arrivals[0])
 		default:
-			r.takeMail()
+			r.drainInbox()
 		}
 	}
 	if inst.root.children == 0 {
+		inst.checkDrained()
 		r.emitAbout(&inst.root, &event{kind: instanceCompleted})
 	}
 }
 
-// pause leaves the rest of the work behind a timer that is due at once.
+// pause leaves the rest of the work to a later step, by opening a timer that is due at once.
 func (r *Runner) pause() {
 	if !r.inst.paused() {
 		r.emitAbout(&r.inst.root, &event{kind: executionPaused, dueAt: r.now})

@@ -6,9 +6,9 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// A destination says where the fold puts an event's variables. It is decided
-// live and journalled, so that neither the fold nor a reader needs the rules of
-// propagation. Its values are stored.
+// A destination says where the fold puts an event's variables. It is decided in the live step and
+// journalled, so that neither the fold nor a reader needs the rules of propagation. Its values are
+// stored.
 type destination uint8
 
 const (
@@ -26,10 +26,10 @@ func (inst *Instance) put(t *token, to destination, doc []byte) {
 		inst.root.variables.set(doc)
 	case t == &inst.root:
 	case to == toLocals:
-		inst.kept += t.variables.growth(doc)
+		inst.localBytes += t.variables.growth(doc)
 		t.variables.set(doc)
 	case to == toHeld:
-		inst.kept += len(doc) - len(t.held)
+		inst.localBytes += len(doc) - len(t.held)
 		t.held = doc
 	}
 }
@@ -80,7 +80,8 @@ func (r *Runner) spread(scope *token, doc []byte) []write {
 		if scope.variables.empty() {
 			continue
 		}
-		// The entry pays for this, and not the step, whose later expressions would fail for it.
+		// This counts against the batch, but not against the step, whose later expressions would
+		// otherwise run out of budget.
 		r.earlierWork += len(doc) / bytesPerWork
 		var local, rest []byte
 		for name, value := range variables.All(doc) {
@@ -101,28 +102,29 @@ func (r *Runner) spread(scope *token, doc []byte) []write {
 	return r.writes
 }
 
-// route decides where an element's result goes, and whether the instance has
-// room for it once the size freed is gone. A result without room is still held,
-// for when an operator has made some, up to as much again as the limit.
+// route decides where an element's result goes, and reports whether the instance has room for it
+// once freed bytes are released. A result that does not fit is still held until an operator makes
+// room. Held data may take as many bytes again as the limit; beyond that the result goes nowhere.
 func (r *Runner) route(element *bpmn.Element, scope *token, doc []byte, freed int) (to destination, fits bool) {
 	switch {
 	case len(doc) == 0:
 		return toInstance, true
 	case len(element.Outputs) > 0:
-		// It lasts only until the mappings have picked from it.
+		// The result is local only until the output mappings have read it.
 		to = toLocals
 		fits = true
 	default:
 		writes := r.spread(scope, doc)
 		to = toHeld
 		fits = r.inst.fits(writes, freed)
-		// The inputs of an event subprocess are yet to say what is local to it.
+		// An event subprocess's input mappings have not run yet, so it is not known which names are local
+		// to it.
 		unmapped := element.Kind == bpmn.StartEvent && len(element.Scope.Inputs) > 0
 		if fits && writes[0].destination() == toInstance && !unmapped {
 			return toInstance, true
 		}
 	}
-	if r.inst.kept+len(doc)-freed > api.MaxInstanceVariables {
+	if r.inst.localBytes+len(doc)-freed > api.MaxInstanceVariables {
 		return nowhere, false
 	}
 	return to, fits
@@ -135,7 +137,7 @@ func (inst *Instance) fits(writes []write, freed int) bool {
 	for _, w := range writes {
 		most += len(w.doc)
 	}
-	if inst.root.variables.bound+inst.kept+most-freed <= api.MaxInstanceVariables {
+	if inst.root.variables.bound+inst.localBytes+most-freed <= api.MaxInstanceVariables {
 		return true
 	}
 	growth := 0
@@ -146,7 +148,7 @@ func (inst *Instance) fits(writes []write, freed int) bool {
 }
 
 func (inst *Instance) hasRoom(size int) bool {
-	room := api.MaxInstanceVariables - inst.kept - size
+	room := api.MaxInstanceVariables - inst.localBytes - size
 	return inst.root.variables.bound <= room || inst.root.variables.size() <= room
 }
 

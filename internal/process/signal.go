@@ -26,7 +26,7 @@ func (r *Runner) signalWait(name string) eventKind {
 
 // OpenSignalWait journals that a Pending wait, which must exist, is now open.
 func (r *Runner) OpenSignalWait(inst *Instance, c Cause, waitID uint64) []byte {
-	w := inst.Wait(waitID)
+	w := inst.mustWait(waitID)
 	r.begin(inst, &c)
 	r.emit(&event{kind: signalWaitConfirmed, element: w.element, subject: w.ID, name: w.Name})
 	return r.finish()
@@ -34,7 +34,7 @@ func (r *Runner) OpenSignalWait(inst *Instance, c Cause, waitID uint64) []byte {
 
 // Signal delivers a signal to a SignalWait, which must exist.
 func (r *Runner) Signal(inst *Instance, c Cause, waitID, signalKey uint64, variables []byte) []byte {
-	w := inst.Wait(waitID)
+	w := inst.mustWait(waitID)
 	r.begin(inst, &c)
 	switch catch := w.element; {
 	case !c.Repeat || len(variables) < minOmitted:
@@ -50,15 +50,15 @@ func (r *Runner) Signal(inst *Instance, c Cause, waitID, signalKey uint64, varia
 	return r.finish()
 }
 
-// A loan shows a signal's variables to the output mappings of its catch event, without journalling
-// them. They would only last until the mappings have picked from them, which is in the same step.
+// A loan shows a signal's variables to the output mappings of its catch event without journalling
+// them. That is safe because the mappings run in the same step, and the variables are dropped then.
 type loan struct {
 	catch *bpmn.Element
 	doc   []byte
 }
 
-// endLoan follows an attempt to leave t. If that has failed, resolving the incident will need the
-// variables, so they are written after all. It returns the failure to raise, if any.
+// endLoan is called after an attempt to leave t. If the attempt failed, resolving the incident will
+// need the variables, so they are journalled after all. It returns the failure to raise, if any.
 func (r *Runner) endLoan(t *token, f *failure) *failure {
 	if t.element != r.loan.catch {
 		return f
@@ -68,7 +68,7 @@ func (r *Runner) endLoan(t *token, f *failure) *failure {
 	if f == nil {
 		return nil
 	}
-	if r.inst.kept+len(doc) > api.MaxInstanceVariables {
+	if r.inst.localBytes+len(doc) > api.MaxInstanceVariables {
 		return resultDropped()
 	}
 	r.write([]write{{t, doc}})
@@ -78,8 +78,9 @@ func (r *Runner) endLoan(t *token, f *failure) *failure {
 // minOmitted is the size from which a signal's variables are left out of an event that would only repeat them.
 const minOmitted = 1 << 10
 
-// changesNothing reports whether the end of a wait would write each variable of doc where it has
-// that value already. One signal for thousands of waits would otherwise be journalled as often.
+// changesNothing reports whether every variable of doc has the same value already in the scope that
+// w's catch event writes to. Without this check, a signal for thousands of waits in one instance
+// would journal its variables once for each.
 func (r *Runner) changesNothing(w *Wait, doc []byte) bool {
 	catch := w.element
 	if len(catch.Outputs) > 0 || catch.Kind == bpmn.StartEvent && len(catch.Scope.Inputs) > 0 {

@@ -55,7 +55,7 @@ func (inst *Instance) Snapshot() []byte {
 // callerMark takes the place of a token's ID before a child's caller.
 const callerMark = math.MaxUint64
 
-// appendRest appends the state that few tokens have, and nothing for the others.
+// appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration) []byte {
 	leaving := t.incident != nil && t.incident.leaving
 	if !leaving && !t.interrupted && t.item == 0 && t.loop == nil && len(t.undo)+len(migrations) == 0 {
@@ -126,7 +126,7 @@ func Restore(key uint64, model *bpmn.Process, snapshot []byte) (*Instance, error
 	r.repeat(r.token)
 	r.repeat(r.wait)
 	r.repeat(r.arrival)
-	r.repeat(r.letters)
+	r.repeat(r.inbox)
 	for r.more() {
 		if id := r.uint(); id == callerMark {
 			inst.Caller = Caller{r.uint(), r.uint(), r.uint(), uint32(r.uint()), r.uint() != 0}
@@ -215,7 +215,7 @@ func (r *restorer) rest(t *token) {
 	}
 	l := &loop{items: r.bytes(), total: r.below(maxItems + 1), begun: r.below(maxItems + 1), completed: r.below(maxItems + 1)}
 	t.loop = l
-	r.inst.kept = r.inst.kept + l.size()
+	r.inst.localBytes = r.inst.localBytes + l.size()
 	r.repeat(func() { r.inst.collect(l, len(l.results)+1, r.bytes()) })
 	if t.element.Loop == nil {
 		r.fail()
@@ -241,7 +241,7 @@ func (r *restorer) arrival() {
 	}
 }
 
-func (r *restorer) letters() {
+func (r *restorer) inbox() {
 	name := r.string()
-	r.repeat(func() { r.inst.addLetter(name, letter{r.uint(), r.bytes()}) })
+	r.repeat(func() { r.inst.addToInbox(name, inboxMessage{r.uint(), r.bytes()}) })
 }

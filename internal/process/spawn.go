@@ -5,12 +5,12 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// A multi-instance body and a compensation throw event spawn children, any number of
-// them. Each has at most one on its way, at the back of the queue of arrivals, so a
-// step can be cut short between any two and the instance's other paths get their turn.
+// A spawner is a multi-instance body or a compensation throw event, which can have any number of
+// children. It has at most one child in the queue of arrivals at a time, at the back. A step can
+// therefore pause between any two children, and the instance's other paths are not starved.
 
-// A spawner waits for a child to complete, rather than leave the instance less
-// than this for its running children to grow into.
+// A spawner defers its next child until another completes if the instance has less room left than
+// this. The room is for the running children to grow into.
 const (
 	spareLoad  = maxLoad / 10
 	spareBytes = api.MaxInstanceVariables / 10
@@ -18,7 +18,8 @@ const (
 
 func (t *token) spawns() bool { return t.loop != nil || t.element.Kind == bpmn.Compensate }
 
-// mustDefer never holds up an only child, since nothing would ever make room for it.
+// mustDefer reports whether a spawner's child has to wait for room. It never defers an only child,
+// since nothing would make room for it.
 func (inst *Instance) mustDefer(a arrival) bool {
 	return a.scope.spawns() && a.scope.newestChild != nil && (inst.load() >= maxLoad-spareLoad || !inst.hasRoom(spareBytes))
 }

@@ -11,13 +11,13 @@ func (r *Runner) StartByMessage(inst *Instance, definitionKey uint64, c Cause, m
 	return r.startAt(inst, definitionKey, c, inst.Model.StartFor(bpmn.Message, m.Name), m.received())
 }
 
-// StartBySignal does so for one of the model's SignalStarts.
+// StartBySignal is like StartByMessage for one of the model's SignalStarts.
 func (r *Runner) StartBySignal(inst *Instance, definitionKey uint64, c Cause, signalKey uint64, name string, variables []byte) []byte {
 	return r.startAt(inst, definitionKey, c, inst.Model.StartFor(bpmn.Signal, name),
 		event{kind: signalReceived, key: signalKey, name: name, variables: variables})
 }
 
-// StartByTimer does so for one of the model's TimerStarts.
+// StartByTimer is like StartByMessage for one of the model's TimerStarts.
 func (r *Runner) StartByTimer(inst *Instance, definitionKey uint64, c Cause, start *bpmn.Element, dueAt int64) []byte {
 	return r.startAt(inst, definitionKey, c, start, event{kind: timerFired, dueAt: dueAt})
 }
@@ -29,8 +29,9 @@ func (r *Runner) startAt(inst *Instance, definitionKey uint64, c Cause, start *b
 	return r.finish()
 }
 
-// FirstStart returns when a timer start event that is set now is first due, if ever, and what
-// remains of it if it is a cycle. A cycle with fixed times owes those from since on.
+// FirstStart returns the first due time of a timer start event that is scheduled now, and the
+// remainder of its cycle if it has one. ok is false if it is never due. A cycle with fixed times
+// includes the occurrences from since on.
 func (r *Runner) FirstStart(start *bpmn.Element, since, now int64) (due int64, rest string, ok bool) {
 	r.earlierWork = r.Work()
 	r.work = 0
@@ -46,12 +47,12 @@ func (r *Runner) FirstStart(start *bpmn.Element, since, now int64) (due int64, r
 	return e.dueAt, e.name, f == nil && e.dueAt != 0
 }
 
-// NextStart returns the same for one that has fired for a due time.
+// NextStart is like FirstStart for a timer start event that has just fired for the time due.
 func NextStart(rest string, due int64) (int64, string, bool) {
 	if rest == "" {
 		return 0, "", false
 	}
-	c, _ := cycle.Parse(rest) // It wrote that text itself.
+	c, _ := cycle.Parse(rest) // Cycle.String wrote this text, so it parses.
 	c, due, ok := c.Next(due)
 	return due, c.String(), ok
 }

@@ -20,13 +20,14 @@ const (
 	smallBytes, maxScans = 2048, 8
 )
 
-// A store holds one scope's variables, in the order of their last writing.
+// A store holds one scope's variables, in the order in which they were last written.
 //
-// Most instances get a few documents and read a few variables, so a store
-// begins as a stack of those documents, untouched, and a write costs nothing. One
-// that outgrows this, or is large and often read, moves to an index for good, where
-// neither a read nor a write depends on the size of the rest. Only bound may betray
-// which form it has: a restored instance can have the other one.
+// Most instances receive a few documents and read a few variables. A store therefore begins as a
+// stack of unparsed documents, called layers, which makes a write nearly free. A store that
+// outgrows this, or is large and often read, switches to an index for good. There the cost of a
+// read or a write does not depend on the other variables.
+//
+// Only bound may reveal which form a store has, because a restored instance can have the other one.
 type store struct {
 	layers [][]byte
 	index  *index
@@ -113,7 +114,8 @@ func (s *store) all() iter.Seq2[[]byte, []byte] {
 	}
 	layers := s.layers
 	return func(yield func(name, value []byte) bool) {
-		// later has the bits of the names above each layer, which spares most names a search there.
+		// later[i] is a Bloom filter of the names in the layers above i. It saves most names a search
+		// there.
 		var later [maxLayers]uint64
 		for i := len(layers) - 1; i > 0; i-- {
 			later[i-1] = later[i]
@@ -165,7 +167,7 @@ func (s *store) size() int {
 	return s.layeredSize()
 }
 
-// layeredSize is apart because its loop allocates, on entry.
+// layeredSize is a function of its own because its loop allocates on function entry.
 func (s *store) layeredSize() (size int) {
 	for name, value := range s.all() {
 		size += variables.Size(name, value)

@@ -35,14 +35,14 @@ func (r *Runner) open(start *token) *failure {
 	return r.awaitEvents(scope)
 }
 
-// awaitEvents leaves the inbox for later, so that the scope is running before a
-// message can interrupt it.
+// awaitEvents opens a scope's waits. It leaves the inbox for later, so that the scope is running
+// before a message can interrupt it.
 func (r *Runner) awaitEvents(scope *token) *failure {
 	if f := r.stageCatches(scope); f != nil {
 		return f
 	}
 	r.emitStaged()
-	r.mailDue = r.mailDue || len(r.inst.inbox) > 0
+	r.inboxDue = r.inboxDue || len(r.inst.inbox) > 0
 	return nil
 }
 
@@ -54,7 +54,8 @@ func (r *Runner) enterSubProcess(t *token) *failure {
 	return f
 }
 
-// settle follows the end of a token in a scope. The instance itself is completed by run.
+// settle is called when a token in a scope has ended. It fires the joins that are ready, or
+// completes the scope if it is empty. The instance itself is completed by run.
 func (r *Runner) settle(scope *token) {
 	switch {
 	case len(scope.joined) > 0:
@@ -70,8 +71,8 @@ func (r *Runner) enterTerminateEnd(t *token) {
 	r.complete(t)
 }
 
-// terminate ends t and all inside it. That is never spread over steps, or what is
-// left could still take a message; maxLoad is what bounds it.
+// terminate ends t and everything inside it. That always happens in one step, because a remnant
+// could otherwise still take a message. maxLoad bounds the work.
 func (r *Runner) terminate(t *token) {
 	if t.children > 0 {
 		r.discardFlows(t)

@@ -2,14 +2,14 @@ package process
 
 import "github.com/millrace-io/millrace/internal/model/bpmn"
 
-// A thrown is an error or an escalation on its way outwards.
+// A thrown is an error or an escalation that is propagating outwards through the scopes.
 type thrown struct {
 	kind      bpmn.TriggerKind
 	code      string
 	variables []byte
 }
 
-// A catcher is the event that takes a thrown, and the activity or scope that has it.
+// A catcher is the event that catches a thrown, and the activity or scope that owns the event.
 type catcher struct {
 	owner *token
 	event *bpmn.Element

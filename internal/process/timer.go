@@ -58,8 +58,8 @@ func (r *Runner) awaitCycle(e *event, trigger *bpmn.Trigger, since int64) *failu
 	return nil
 }
 
-// fireCycle fires a timer that repeats. Nobody asks for its turns, so those that
-// find the instance full are skipped: each would leave one more incident behind.
+// fireCycle fires a repeating timer and schedules its next occurrence. An occurrence that finds the
+// instance full is skipped: no client was promised it, and each would leave one more incident.
 func (r *Runner) fireCycle(w *Wait) {
 	if r.inst.admit(eventLoad) == nil {
 		r.trigger(w, &event{kind: timerFired, dueAt: w.DueAt}, nil, 0)
@@ -67,7 +67,7 @@ func (r *Runner) fireCycle(w *Wait) {
 		r.emit(&event{kind: timerSkipped, element: w.element, subject: w.ID, dueAt: w.DueAt})
 	}
 	r.work += cycleWork
-	c, _ := cycle.Parse(w.Name) // It wrote that text itself.
+	c, _ := cycle.Parse(w.Name) // Cycle.String wrote this text, so it parses.
 	if rest, due, ok := c.Next(w.DueAt); ok {
 		r.emit(&event{kind: timerScheduled, element: w.element, subject: w.token.id, name: rest.String(), dueAt: due})
 	}
@@ -99,7 +99,7 @@ func after(now time.Time, value feel.Value) (time.Time, bool) {
 
 // FireTimer ends a TimerWait, which must exist.
 func (r *Runner) FireTimer(inst *Instance, c Cause, waitID uint64) []byte {
-	w := inst.Wait(waitID)
+	w := inst.mustWait(waitID)
 	r.begin(inst, &c)
 	switch {
 	case w.element.Kind == bpmn.Root:

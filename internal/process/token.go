@@ -33,7 +33,7 @@ type token struct {
 	// task is a user task that has not ended, encoded.
 	task string
 
-	// finished is set once the element has its result and only has to be left.
+	// finished is set once the element has its result, and only needs to be left.
 	finished bool
 	// interrupted marks a scope that an event subprocess has taken over.
 	interrupted bool
@@ -43,7 +43,7 @@ type token struct {
 	held []byte
 
 	loop *loop
-	// undo is what a scope could compensate, or what a throw event has yet to.
+	// undo is what a scope could compensate, or what a throw event has yet to compensate.
 	undo undoList
 }
 
@@ -60,7 +60,9 @@ func (t *token) within(scope *token) bool {
 	return t != nil
 }
 
-func (t *token) keeps() int { return t.variables.size() + len(t.held) + len(t.task) + t.loop.size() }
+func (t *token) localBytes() int {
+	return t.variables.size() + len(t.held) + len(t.task) + t.loop.size()
+}
 
 func (inst *Instance) tokenIndex(id uint64) (int, bool) {
 	if last := len(inst.tokens) - 1; last >= 0 && inst.tokens[last].id == id {
@@ -79,7 +81,7 @@ func (inst *Instance) token(id uint64) *token {
 	return nil
 }
 
-// fewTokens are quicker to search than to index.
+// fewTokens is the number of tokens up to which a scan is quicker than an index.
 const fewTokens = 16
 
 func (t *token) keys() [3]uint64 {
@@ -134,7 +136,7 @@ func (inst *Instance) newestToken() *token { return inst.tokens[len(inst.tokens)
 func (inst *Instance) addToken(id uint64, element *bpmn.Element, parent *token) *token {
 	t := inst.spare
 	if t == nil {
-		t = cut(&inst.room.tokens)
+		t = allocate(&inst.arena.tokens)
 	}
 	t.id = id
 	t.element = element
@@ -150,7 +152,7 @@ func (inst *Instance) addToken(id uint64, element *bpmn.Element, parent *token) 
 	return t
 }
 
-// finish ends everything that t waits for.
+// finish closes t's waits, drops its job and incident, and marks it as finished.
 func (inst *Instance) finish(t *token) {
 	for t.waits != nil {
 		inst.closeWait(t.waits)
@@ -160,13 +162,14 @@ func (inst *Instance) finish(t *token) {
 	t.finished = true
 }
 
-// removeToken reports false if something is still running inside t.
+// removeToken removes t from the tree. It reports false, and does nothing, if something is still
+// running inside t.
 func (inst *Instance) removeToken(t *token) bool {
 	if t.newestChild != nil || t.arrivals > 0 {
 		return false
 	}
 	inst.finish(t)
-	inst.kept -= t.keeps()
+	inst.localBytes -= t.localBytes()
 	if t.older != nil {
 		t.older.newer = t.newer
 	}
@@ -183,8 +186,8 @@ func (inst *Instance) removeToken(t *token) bool {
 	return true
 }
 
-// without closes the gap from the nearer end. The items of a large multi-instance
-// end about in the order in which they began, and so move next to nothing.
+// without removes list[i], and closes the gap from the nearer end. The items of a large
+// multi-instance end roughly in the order in which they began, so little has to be moved.
 func without[T any](list []*T, i int) []*T {
 	switch {
 	case i == len(list)-1:

@@ -8,8 +8,9 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// A user task's key is that of its token. Each of its events holds all that the model
-// does not, encoded, so the fold only keeps the latest and a reader needs no earlier one.
+// A user task's key is the key of its token. Each of its events holds the task's whole encoded
+// state, apart from what the model fixes. So the fold keeps only the latest, and a reader needs no
+// earlier one.
 
 func encodeTask(task *api.UserTask) string {
 	encoded, _ := task.MarshalVT() // Generated code has no error to give.
@@ -18,7 +19,7 @@ func encodeTask(task *api.UserTask) string {
 
 func decodeTask(encoded string) *api.UserTask {
 	task := new(api.UserTask)
-	_ = task.UnmarshalVT([]byte(encoded)) // It wrote those bytes itself.
+	_ = task.UnmarshalVT([]byte(encoded)) // encodeTask wrote these bytes, so they decode.
 	return task
 }
 
@@ -38,7 +39,7 @@ func describeTask(encoded string, instance uint64, element *bpmn.Element, key ui
 }
 
 func (inst *Instance) setTask(t *token, task string) {
-	inst.kept += len(task) - len(t.task)
+	inst.localBytes += len(task) - len(t.task)
 	t.task = task
 }
 
@@ -66,11 +67,11 @@ func (r *Runner) enterUserTask(t *token) *failure {
 	e := r.withOwnKey(t, &event{kind: userTaskCreated, text: task})
 	e.key = max(t.key, e.tokenKey)
 	r.emitAbout(t, e)
-	r.takeMail()
+	r.drainInbox()
 	return nil
 }
 
-// UserTask returns a user task that has not ended, less its definition, or nil.
+// UserTask returns an open user task without its definition, or nil.
 func (inst *Instance) UserTask(key uint64) *api.UserTask {
 	t, refusal := inst.taskToken(key)
 	if refusal != nil {
@@ -79,7 +80,7 @@ func (inst *Instance) UserTask(key uint64) *api.UserTask {
 	return describeTask(t.task, inst.Key, t.element, key)
 }
 
-// UserTasks yields all of those, oldest first.
+// UserTasks yields all open user tasks, oldest first.
 func (inst *Instance) UserTasks() iter.Seq[*api.UserTask] {
 	return func(yield func(*api.UserTask) bool) {
 		for _, w := range inst.waits {
@@ -104,7 +105,7 @@ func (r *Runner) CompleteUserTask(inst *Instance, c Cause, req *api.CompleteUser
 		return nil, refusal
 	}
 	r.begin(inst, &c)
-	to, fits := r.route(t.element, t, req.Variables, t.keeps())
+	to, fits := r.route(t.element, t, req.Variables, t.localBytes())
 	if !fits {
 		return nil, tooLarge()
 	}

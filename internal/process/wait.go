@@ -21,9 +21,9 @@ const (
 	MessageWait
 	SignalWait
 	UserTaskWait
-	// A ChildWait is a call activity's. Its child must not outlive it.
+	// A ChildWait belongs to a call activity. When it closes, the host must end the child.
 	ChildWait
-	// A ParentWait lasts while an error or an escalation is with the instances above.
+	// A ParentWait lasts while the calling instances look for a catcher of an error or an escalation.
 	ParentWait
 	// A DecisionWait lasts until the version of a called decision is known.
 	DecisionWait
@@ -33,7 +33,8 @@ var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK"
 
 func (k WaitKind) String() string { return waitKindNames[k] }
 
-// A Wait is something outside that an instance needs. Only Pending and Child ever change.
+// A Wait is an instance's open interest in something outside it, such as a job's result or a timer.
+// Only Pending and Child ever change.
 type Wait struct {
 	// ID is the version of the event that opened the wait.
 	ID   uint64
@@ -49,16 +50,16 @@ type Wait struct {
 	// Child is a ChildWait's instance, once that is known.
 	Child uint64
 
-	// token ends the wait by ending. For a boundary event, an event subprocess's
-	// start event or an event gateway's target, element is not the token's own.
+	// token owns the wait, which closes when the token ends. element differs from the token's own for
+	// a boundary event, an event subprocess's start event and an event gateway's target.
 	token   *token
 	element *bpmn.Element
 	// next is the token's next older wait.
 	next *Wait
 }
 
-// ProcessID returns the process in which the wait was opened, which the instance has
-// left if a migration closed it.
+// ProcessID returns the process in which the wait was opened. If a migration closed the wait, the
+// instance may belong to another process by now.
 func (w *Wait) ProcessID() string {
 	e := w.element
 	for e.Scope != nil {
@@ -137,7 +138,7 @@ func (inst *Instance) addWait(w *Wait) {
 	w.next, w.token.waits = w.token.waits, w
 	inst.waits = append(inst.waits, w)
 	inst.waiting[w.Kind]++
-	inst.course.count(w, 1)
+	inst.outlook.count(w, 1)
 	if w.element.Kind == bpmn.Root {
 		inst.pause = w
 	}
@@ -152,7 +153,7 @@ func (inst *Instance) closeWait(w *Wait) {
 	i, _ := inst.waitIndex(w.ID)
 	inst.waits = without(inst.waits, i)
 	inst.waiting[w.Kind]--
-	inst.course.count(w, -1)
+	inst.outlook.count(w, -1)
 	if w == inst.pause {
 		inst.pause = nil
 	}
@@ -161,9 +162,9 @@ func (inst *Instance) closeWait(w *Wait) {
 	}
 }
 
-// closings collects the waits that a step closes, so that the fold need not know of the host.
+// closings collects the waits that a step closes, so that the fold does not depend on the host.
 type closings struct {
-	// before is the version before the step. The host has not heard of later waits.
+	// before is the version before the step. The host has not been told of waits with a later ID.
 	before uint64
 	waits  []*Wait
 }

@@ -32,7 +32,7 @@ func (v *View) describeCount(c index.Count) *api.DefinitionCount {
 	switch {
 	case kind == index.Element || kind == index.Incident:
 		d.Elements = countElement(v.element(c.Term), kind, times)
-	case kind == index.Troubled:
+	case kind == index.HasIncident:
 		d.WithIncident = times
 	case state == api.State_ACTIVE:
 		d.Active = times

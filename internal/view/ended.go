@@ -11,8 +11,8 @@ import (
 )
 
 // A search with Search.ended only finds out whether something that has ended would match;
-// search/history.go says why. No index has that, so it reads journals. It reads only so much, and
-// what it cannot rule out counts as a match.
+// search/history.go says why. The index does not cover ended items, so this reads journals. The
+// reading is bounded, and what it cannot rule out counts as a match.
 const (
 	// maxEndedSteps bounds such a search on one shard, to some tens of milliseconds.
 	maxEndedSteps = 16

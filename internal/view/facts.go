@@ -10,7 +10,8 @@ import (
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
-// These say what each field of a filter stands for.
+// Each function in this file returns the search.Facts of one kind of object: the values that the
+// fields of a filter have for it.
 
 func ofOwner(inst *process.Instance) search.Facts {
 	return func(c search.Condition) search.Verdict {
@@ -84,7 +85,7 @@ func ofElement(e *bpmn.Element) search.Facts {
 	}
 }
 
-// ofElementInstance leaves out the state, which the gateway has seen to.
+// ofElementInstance leaves out the state, which the gateway has checked.
 func ofElementInstance(e *api.ElementInstance) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {

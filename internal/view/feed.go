@@ -7,11 +7,11 @@ import (
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
-// The feed is the commit order joined with the journals. It has no rows of its own and
-// knows no consumer, so one that stalls costs nothing. Both halves of a split keep the
-// commit order as it was, so a cursor from before means the same in each.
+// The feed joins the shard's commit order, its numbered list of changes, with the journals. It has
+// no rows of its own and does not track its readers, so a stalled reader costs nothing. Both halves
+// of a split keep the commit order, so an older cursor means the same in each.
 
-// A page ends after so many folds or rows, to let the shard's writes have their turn.
+// A page ends after this many folds or rows, so that it does not delay the shard's writes for long.
 const foldsPerPage, changesPerPage = 400, 2000
 
 type feedPage struct {
@@ -21,7 +21,7 @@ type feedPage struct {
 	folds, events, bytes int
 }
 
-// Feed answers for those of the cursor's slots that the shard holds, which include the first.
+// Feed returns a page for the cursor's slots that this shard holds. It must hold the first of them.
 func (v *View) Feed(req *api.ReadFeed) *api.Response {
 	from := req.Cursor.Progress
 	steps := req.Cursor.Steps

@@ -54,7 +54,8 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 	}
 }
 
-// admits leaves out of account the fields of the instance and its definition, which have passed already.
+// admits reports whether the facts do not rule the filter out. It ignores the fields of the
+// instance and its definition, which have been checked already.
 func (s *Search) admits(facts ...search.Facts) bool { return s.filter.Judge(facts...) != search.Fails }
 
 type emitter func(item *api.Item, rank uint64, name string) (more bool)

@@ -9,15 +9,16 @@ import (
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
-// A clause is some terms, of which an instance must have one to be worth a look.
+// A clause is a set of terms. An instance is a candidate only if it has at least one of them.
 type clause struct {
 	terms            []index.Term
 	instances, times int64
-	// decisive says that the terms stand for exactly what the filter asks, so that times is the total.
+	// decisive says that the terms match exactly what the filter asks for, so times is the exact
+	// total.
 	decisive bool
 }
 
-// clauses turns a filter into what the index knows, the rarest first.
+// clauses translates a filter into clauses for the index, the most selective first.
 func (v *View) clauses(kind api.Search_Kind, f search.Filter) []clause {
 	switch kind {
 	case api.Search_INCIDENTS:
@@ -41,7 +42,7 @@ func (v *View) instanceClauses(f search.Filter) []clause {
 	const kind = api.Search_INSTANCES
 	clauses := []clause{v.clause(kind, index.State, f)}
 	if f.Judge(withoutIncident) == search.Fails {
-		clauses = append(clauses, v.clause(kind, index.Troubled, f))
+		clauses = append(clauses, v.clause(kind, index.HasIncident, f))
 	}
 	// Each condition on elements may be met by another of an instance's elements.
 	others := slices.DeleteFunc(slices.Clone(f), func(c search.Condition) bool { return c.Field == api.FieldElementID })
@@ -95,9 +96,9 @@ func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 			return c.Texts(api.State(term.Value()).String())
 		case c.Field == api.FieldState:
 			return c.Texts(api.State_ACTIVE.String())
-		case c.Field == api.FieldHasIncident && (of == index.Troubled || of == index.Incident):
+		case c.Field == api.FieldHasIncident && (of == index.HasIncident || of == index.Incident):
 			return c.Truth(true)
-		case of == index.State || of == index.Troubled:
+		case of == index.State || of == index.HasIncident:
 			return search.Unknown
 		}
 		return ofElement(v.element(term))(c)

@@ -12,7 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
-// The work of a search is reckoned in about a microsecond.
+// The work of a search is counted in units of about a microsecond.
 const (
 	workPerStep  = 2000
 	workOfRow    = 4
@@ -20,20 +20,22 @@ const (
 	bytesPerWork = 256
 )
 
-// maxNamesakes is how many instances of one business id a look-up takes. Beyond that the index is walked.
-const maxNamesakes = 1000
+// maxSameBusinessID is the most instances with one business id that a look-up handles. Beyond that
+// the search scans the index.
+const maxSameBusinessID = 1000
 
-// A Search gathers a page in steps, between which the shard and the index may change.
-// It judges each instance at one moment, so what matches throughout is found once.
+// A Search gathers a page in steps, between which the shard and the index may change. It examines
+// each instance once, so an item that matches throughout the search is found exactly once.
 type Search struct {
 	view   *View
 	req    *api.Search
 	filter search.Filter
 
-	// A look-up has the instances that it has yet to see, in order. Any other search has pages.
+	// A look-up by key or business id lists the instances that it has yet to examine, in order. Any
+	// other search has a range of pages instead.
 	lookUp    bool
 	instances []uint64
-	pages     index.Stretch
+	pages     index.PageRange
 
 	found       *api.Found
 	counted     bool
@@ -74,11 +76,12 @@ func (s *Search) named() (instances []uint64, ok bool) {
 	if process, ok := s.filter.Listed(api.FieldProcessID); ok && len(process.Operands) == 1 {
 		processID = process.Operands[0].Text
 	}
-	instances = state.StartedAs(processID, c.Operands[0].Text, maxNamesakes)
-	return instances, len(instances) < maxNamesakes
+	instances = state.StartedAs(processID, c.Operands[0].Text, maxSameBusinessID)
+	return instances, len(instances) < maxSameBusinessID
 }
 
-// NeedsIndex reports whether the view must reflect what the answer is to, before each step.
+// NeedsIndex reports whether the search reads the index. If so, the caller must make sure before
+// each step that the view Reflects the changes that the answer has to include.
 func (s *Search) NeedsIndex() bool { return !s.lookUp }
 
 // Step does a slice of the search, and reports whether the page is complete.
@@ -99,13 +102,13 @@ func (s *Search) step() (done bool) {
 	if s.lookUp {
 		return s.stepThroughInstances()
 	}
-	// Terms come and go, so they are found anew.
+	// Terms appear and disappear between steps, so the clauses are computed again.
 	clauses := s.clauses()
 	if s.found == nil {
 		s.begin(clauses)
 	}
 	for !s.over() && s.work < workPerStep {
-		part, rest := s.pages.Cut(s.req.NewestFirst)
+		part, rest := s.pages.Split(s.req.NewestFirst)
 		s.work += workOfRow * (1 + len(clauses[0].terms))
 		if s.walk(part, clauses) {
 			s.pages = rest
@@ -155,8 +158,9 @@ func (s *Search) begin(clauses []clause) {
 	}
 }
 
-// walk reads the pages of a part that the rarest clause points to, and reports whether it got through.
-func (s *Search) walk(part index.Stretch, clauses []clause) bool {
+// walk reads the pages of a part that the most selective clause points to, and reports whether it
+// reached the end of the part.
+func (s *Search) walk(part index.PageRange, clauses []clause) bool {
 	numbers := s.view.serving.PagesWith(clauses[0].terms, part)
 	if s.req.NewestFirst {
 		slices.Reverse(numbers)
@@ -207,7 +211,7 @@ func (s *Search) examine(key uint64) {
 	s.view.shard.Visit(key, func(kept shard.Kept) {
 		s.work += kept.Size() / bytesPerWork
 		for item := range s.items(kept) {
-			// The first item that does not fit says that there are more, and where.
+			// The first item that does not fit marks where the next page begins.
 			if len(s.found.Items) == int(s.req.Limit) || s.bytes >= search.PageBytes {
 				s.found.Next = item.Place
 				return
@@ -231,7 +235,7 @@ func (s *Search) Found() *api.Found {
 	return s.found
 }
 
-// frontier returns a place before which all has been seen, or nil if nothing is left.
+// frontier returns a place before which everything has been examined, or nil if nothing is left.
 func (s *Search) frontier() *api.Place {
 	place := s.boundary()
 	if place != nil && search.Skips(s.req, place) {

@@ -67,7 +67,7 @@ func TestARareInstanceIsFoundInOneStep(t *testing.T) {
 
 func TestTheItemsOfAMultiInstanceAreCountedAndPaged(t *testing.T) {
 	f := newFixture(t)
-	const review, items = 3, 3 * maxOutlined
+	const review, items = 3, 3 * maxEagerBreadth
 	f.deploy(review, "review", bpmntest.Sketch("review", `
 		check: userTask; with userTask; each n =for i in 1..size return i; with assignmentDefinition assignee =string(n) candidateGroups clerks,agents
 		start -> check -> end`))

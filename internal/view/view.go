@@ -1,11 +1,17 @@
-// Package view answers for many instances at once: searches, counts and the change feed.
+// Package view answers queries over many instances: searches, counts and the change feed.
 //
-// It keeps an index of its shard, which it brings up to date after the writes are
-// answered. The index only says where to look. What a reader is shown comes from the
-// journals, so the index is small and can always be made again.
+// It keeps an index of its shard, which it updates after the writes have been answered. The index
+// only says where to look. Results come from the journals, so the index is small and can always be
+// rebuilt.
 //
-// Every replica has its own, so a new leader has little to catch up on. Its rows are
-// checkpointed with the shard's, but are no part of the shard's state.
+// The invariant is that the index reflects every change of the shard's commit order up to the
+// view's cursor. Normally the shard reports each step, the view queues the instance's new entry,
+// and Follow applies the queue. After a restart or an overflow of the queue, Advance reads the
+// missed changes from the commit order. If retention has removed those, it rebuilds the index from
+// the journals.
+//
+// Every replica has its own view, so a new leader has little to catch up on. Its rows are
+// checkpointed with the shard's, but are no part of the replicated state.
 package view
 
 import (
@@ -30,24 +36,24 @@ type View struct {
 	shard *shard.Shard
 	rows  *store.Store
 	state record.ViewState
-	// These are nil where the state has no generation.
+	// serving answers queries, and building is the generation being rebuilt. Either may be nil.
 	serving, building *index.Index
-	// littered says that rows of earlier generations may be left.
-	littered bool
+	// hasOldRows says that rows of earlier generations may be left.
+	hasOldRows bool
 
-	heard batch
-	// The shard's steps since the change unheard are all in heard, unless it is deaf.
-	// Those between the cursor and there are found through the commit order.
-	unheard uint64
-	deaf    bool
-	changes []shard.Change
-	// news is nil unless the view tells others what it hears.
-	news []byte
+	pending batch
+	// pending has every step after the change pendingFrom, unless overflowed is set. The changes
+	// between the cursor and pendingFrom have to be read from the commit order.
+	pendingFrom uint64
+	overflowed  bool
+	changes     []shard.Change
+	// delta is the index delta being recorded for the followers, or nil if none is.
+	delta []byte
 }
 
-// Open returns the view of s that rows hold, and has it listen to s.
+// Open returns the view of s that is stored in rows, and subscribes it to the steps of s.
 func Open(s *shard.Shard, rows *store.Store) *View {
-	v := &View{shard: s, rows: rows, unheard: s.LastChange(), littered: true}
+	v := &View{shard: s, rows: rows, pendingFrom: s.LastChange(), hasOldRows: true}
 	if v.state.UnmarshalVT(rows.Get(stateKey)) != nil || v.state.Format != index.Format {
 		v.startOver()
 	} else if v.state.FirstSlot != s.Slots.First || v.state.LastSlot != s.Slots.Last {
@@ -57,7 +63,7 @@ func Open(s *shard.Shard, rows *store.Store) *View {
 	v.state.FirstSlot = s.Slots.First
 	v.state.LastSlot = s.Slots.Last
 	v.openIndexes()
-	s.Listen(v.hear)
+	s.Listen(v.onStep)
 	return v
 }
 
@@ -72,7 +78,8 @@ func (v *View) openIndexes() {
 	}
 }
 
-// inherit takes over the view of the shard that this one is a half of.
+// inherit adopts the view of the shard from which this one was split. The other half's instances
+// are pruned from it later.
 func (v *View) inherit() {
 	if v.state.Serving != 0 {
 		v.state.PruneFrom = new(uint64)
@@ -112,39 +119,39 @@ func (v *View) Rebuilding() bool { return v.building != nil }
 
 // Busy reports whether Advance has more to do than to take in new steps.
 func (v *View) Busy() bool {
-	return v.deaf || v.state.Cursor < v.unheard || v.Rebuilding() || !v.Countable() || v.littered
+	return v.overflowed || v.state.Cursor < v.pendingFrom || v.Rebuilding() || !v.Countable() || v.hasOldRows
 }
 
-// Follow takes in the steps that the view has heard of. That is cheap, and all there
-// is to do unless the view is busy.
+// Follow applies the queued steps to the index. That is cheap, and is all that is needed unless the
+// view is Busy.
 func (v *View) Follow() {
-	if v.deaf {
-		v.unheard = v.shard.LastChange()
-		v.deaf = false
+	if v.overflowed {
+		v.pendingFrom = v.shard.LastChange()
+		v.overflowed = false
 	}
-	v.apply(&v.heard)
-	if v.state.Cursor >= v.unheard {
+	v.apply(&v.pending)
+	if v.state.Cursor >= v.pendingFrom {
 		v.state.Cursor = v.shard.LastChange()
 	}
 	state, _ := v.state.MarshalVT()
 	v.rows.Put(stateKey, state)
 }
 
-// Advance does a slice of whatever keeps the view busy, and follows.
+// Advance does a bounded slice of the view's background work, and calls Follow.
 func (v *View) Advance() {
-	// Nothing may be folded before an older step of the same instance is applied.
+	// Apply the queue first, or an older queued entry could overwrite one computed from the journal.
 	v.Follow()
 	switch {
-	case v.state.Cursor < min(v.unheard, v.shard.TrimmedChange()):
+	case v.state.Cursor < min(v.pendingFrom, v.shard.TrimmedChange()):
 		v.startOver()
-	case v.state.Cursor < v.unheard:
+	case v.state.Cursor < v.pendingFrom:
 		v.catchUp()
 	case !v.Countable():
 		v.prune()
 	case v.Rebuilding():
 		v.build()
-	case v.littered:
-		v.littered = v.serving.DropOlder(dropsPerSlice)
+	case v.hasOldRows:
+		v.hasOldRows = v.serving.DropOlder(dropsPerSlice)
 	default:
 		return
 	}
@@ -152,12 +159,12 @@ func (v *View) Advance() {
 }
 
 func (v *View) catchUp() {
-	for v.changes = v.changes[:0]; v.state.Cursor < v.unheard && len(v.changes) < foldsPerSlice; {
+	for v.changes = v.changes[:0]; v.state.Cursor < v.pendingFrom && len(v.changes) < foldsPerSlice; {
 		v.state.Cursor++
 		v.changes = v.shard.AppendChanges(v.changes, v.state.Cursor)
 	}
 	for _, c := range v.changes {
-		v.heard.add(c.Instance, nil)
+		v.pending.add(c.Instance, nil)
 	}
 }
 
@@ -180,7 +187,7 @@ func (v *View) build() {
 	if !more {
 		v.state.Serving = v.state.Building
 		v.state.Building = 0
-		v.littered = true
+		v.hasOldRows = true
 		v.openIndexes()
 	}
 }

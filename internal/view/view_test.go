@@ -43,11 +43,11 @@ func TestViewIsNoPartOfTheShardsState(t *testing.T) {
 func TestAStalledViewHoldsLittleAndCatchesUp(t *testing.T) {
 	f := newFixture(t)
 	key := f.startOrders(1)[0]
-	for range maxHeard {
-		f.hear(key, nil)
+	for range maxPending {
+		f.onStep(key, nil)
 	}
 	f.startOrders(2 * foldsPerSlice)
-	require.Empty(t, f.heard.notes)
+	require.Empty(t, f.pending.steps)
 
 	f.Follow()
 	require.False(t, f.Reflects(f.shard.LastChange()))

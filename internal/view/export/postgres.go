@@ -28,7 +28,8 @@ import (
 var schema string
 
 const (
-	// restFor is how long a cursor that has caught up is left alone, and retryAfter one that failed.
+	// restFor is the pause before a cursor that has caught up is read again, and retryAfter the pause
+	// after a failure.
 	restFor, retryAfter = 200 * time.Millisecond, time.Second
 	// A copy that freezes or is cut off loses its cursor to the others after lockFor.
 	// Reading the feed takes less.
@@ -105,13 +106,13 @@ func (e *exporter) addCursor(ctx context.Context, tx pgx.Tx, cursor string) erro
 func (e *exporter) work(ctx context.Context) error {
 	for {
 		var pause time.Duration
-		switch err := pgx.BeginFunc(ctx, e.pool, func(tx pgx.Tx) error { return e.turn(ctx, tx) }); {
+		switch err := pgx.BeginFunc(ctx, e.pool, func(tx pgx.Tx) error { return e.advanceCursor(ctx, tx) }); {
 		case ctx.Err() != nil:
 			return nil
 		case err == nil:
 		case errors.Is(err, pgx.ErrNoRows):
 			pause = restFor / 2
-		case lasting(err):
+		case isPermanent(err):
 			return err
 		default:
 			e.Logger.Warn("the database failed; trying again", "error", err)
@@ -124,8 +125,8 @@ func (e *exporter) work(ctx context.Context) error {
 	}
 }
 
-// lasting reports whether an error is in the request, the data or the tables.
-func lasting(err error) bool {
+// isPermanent reports whether an error is in the request, the data or the tables.
+func isPermanent(err error) bool {
 	if problem, ok := errors.AsType[*rest.Problem](err); ok {
 		return problem.Status < http.StatusInternalServerError
 	}
@@ -137,8 +138,9 @@ func lasting(err error) bool {
 	return errors.Is(err, ErrPassed)
 }
 
-// turn moves on the cursor that has waited longest, of those that no other worker has.
-func (e *exporter) turn(ctx context.Context, tx pgx.Tx) error {
+// advanceCursor exports one page for the cursor that has waited longest, among those that no other
+// worker has locked.
+func (e *exporter) advanceCursor(ctx context.Context, tx pgx.Tx) error {
 	if _, err := tx.Exec(ctx, fmt.Sprint("SET LOCAL idle_in_transaction_session_timeout = ", lockFor.Milliseconds())); err != nil {
 		return err
 	}
@@ -172,7 +174,7 @@ func (e *exporter) read(ctx context.Context, cursor string) (page rest.Feed, pau
 	switch {
 	case problem != nil && problem.Status == http.StatusConflict:
 		return page, 0, ErrPassed
-	case err != nil && (lasting(err) || ctx.Err() != nil):
+	case err != nil && (isPermanent(err) || ctx.Err() != nil):
 		return page, 0, err
 	case err != nil:
 		e.Logger.Warn("cannot read the feed; trying again", "cursor", cursor, "error", err)

@@ -38,9 +38,9 @@ func shipmentAt(n, stage int) Update {
 }
 
 func (x *Index) first(term Term, limit int) (found []uint64) {
-	for rest := (Stretch{End: PageOf(shipmentKey(residents)) + 1}); rest.First < rest.End && len(found) < limit; {
-		var part Stretch
-		part, rest = rest.Cut(false)
+	for rest := (PageRange{End: PageOf(shipmentKey(residents)) + 1}); rest.First < rest.End && len(found) < limit; {
+		var part PageRange
+		part, rest = rest.Split(false)
 		for _, number := range x.PagesWith([]Term{term}, part) {
 			for key, entry := range x.Page(number).Entries() {
 				if entry.HasAny([]Term{term}) {

@@ -11,12 +11,12 @@ type Kind uint8
 
 // The kinds, and what the value of a term is for each.
 const (
-	State    Kind = iota // an api.State
-	Troubled             // nothing: it has an incident
-	Element              // an active element's index
-	Incident             // the index of an element with an incident
-	Task                 // the index of an element with an open user task
-	Timer                // the hour in which a timer is due
+	State       Kind = iota // an api.State
+	HasIncident             // none: the instance has an incident
+	Element                 // an active element's index
+	Incident                // the index of an element with an incident
+	Task                    // the index of an element with an open user task
+	Timer                   // the hour in which a timer is due
 )
 
 // A Term is something that is true of an instance, perhaps several times. It has a
@@ -47,9 +47,9 @@ func (t Term) Value() uint64 {
 	return uint64(t) & (1<<definitionShift - 1)
 }
 
-// An Entry is all that the index has of an instance, in about 20 bytes of varints:
-//
-//	start | end - start + 1, or 0 | definition | (value and kind | times)...
+// An Entry is all that the index holds about an instance, in about 20 bytes. It is these varints:
+// the start time, the lifetime plus one (or zero while active), the definition, and then for each
+// term its value and kind followed by its count.
 type Entry []byte
 
 // AppendEntry encodes an entry. It sorts terms, in which one may come many times.

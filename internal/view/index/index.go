@@ -1,9 +1,9 @@
-// Package index finds and counts a shard's instances by what is true of them, without
-// a row for each.
+// Package index finds and counts a shard's instances by their terms, without a row for each
+// instance.
 //
-// Instances of one age move through their process together, so their entries share a
-// page, and one write serves dozens of steps. For each term a bitmap says which pages
-// have it, and a counter how many instances. Nothing stays in memory between calls.
+// Instances of the same age move through their process together, so their entries share a page, and
+// one write serves dozens of steps. For each term, a bitmap says which pages have it, and a counter
+// says how many instances do. Nothing stays in memory between calls.
 package index
 
 import (
@@ -21,8 +21,8 @@ const Format = 1
 
 const table = store.Local | store.Ordered | 1
 
-// After its generation, a row's key has one of these. Pages come last, so that new
-// ones lie beyond all that the disk has.
+// A row's key has its generation and then one of these kinds. Pages come last, so that a new page
+// sorts after every key on the disk, which keeps compactions cheap.
 const (
 	rowCount  = 1 // term → instances, times
 	rowBitmap = 2 // term, number → a bit for each of pagesPerBitmap pages
@@ -107,22 +107,22 @@ func (x *Index) PageAt(time int64, end uint64) uint64 {
 	return found
 }
 
-// A Stretch is the pages from First up to End.
-type Stretch struct{ First, End uint64 }
+// A PageRange is the pages from First up to, but not including, End.
+type PageRange struct{ First, End uint64 }
 
-// Cut parts a stretch into what one call of PagesWith can answer for, taken from its
+// Split divides the range into a part that one call of PagesWith can cover, taken from its
 // beginning or its end, and the rest.
-func (s Stretch) Cut(fromEnd bool) (part, rest Stretch) {
+func (s PageRange) Split(fromEnd bool) (part, rest PageRange) {
 	if fromEnd {
 		at := max(s.First, (s.End-1)/pagesPerBitmap*pagesPerBitmap)
-		return Stretch{at, s.End}, Stretch{s.First, at}
+		return PageRange{at, s.End}, PageRange{s.First, at}
 	}
 	at := min(s.End, (s.First/pagesPerBitmap+1)*pagesPerBitmap)
-	return Stretch{s.First, at}, Stretch{at, s.End}
+	return PageRange{s.First, at}, PageRange{at, s.End}
 }
 
 // PagesWith returns, in order, the pages of a part that have any of the terms.
-func (x *Index) PagesWith(terms []Term, part Stretch) (numbers []uint64) {
+func (x *Index) PagesWith(terms []Term, part PageRange) (numbers []uint64) {
 	var union [pagesPerBitmap / 8]byte
 	bitmap := part.First / pagesPerBitmap
 	for _, term := range terms {

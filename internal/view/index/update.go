@@ -70,7 +70,7 @@ func (x *Index) rewrite(old Page, updates []Update) {
 	page := Page{old.Number, x.data}
 	for _, delta := range x.page.counts {
 		x.batch.add(delta)
-		// Nobody searches by the hour of a timer.
+		// Timer terms are only counted, never searched, so they need no bitmap.
 		if gained := delta.Instances > 0; delta.Term.Kind() != Timer && (gained || delta.Instances < 0 && !page.has(delta.Term)) {
 			x.mark(delta.Term, page.Number, gained)
 		}
@@ -142,7 +142,8 @@ func (t *tally) add(c Count) {
 	t.counts = append(t.counts, c)
 }
 
-// clear deletes term by term, because the builtin takes as long as the map was ever large.
+// clear deletes term by term, because the built-in clear takes time in proportion to the largest
+// size that the map ever had.
 func (t *tally) clear() {
 	for _, c := range t.counts {
 		delete(t.at, c.Term)

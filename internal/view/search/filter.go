@@ -1,5 +1,5 @@
-// Package search has what shards and the node that asks them agree on: what a filter
-// means, in what order items come, and how the shards' answers add up.
+// Package search holds what the shards and the querying node share: the meaning of a filter, the
+// order of items, and the merging of the shards' answers.
 package search
 
 import (
@@ -63,7 +63,7 @@ const (
 	Passes
 )
 
-// Facts judge a condition by what they know.
+// Facts judge a condition against one object, or return Unknown if it lacks the field.
 type Facts func(Condition) Verdict
 
 // Judge gives each condition to the first of the facts that know its field.
@@ -87,7 +87,7 @@ func (c Condition) Negative() bool {
 	return c.Operator == api.Condition_NOT_IN || c.Operator == api.Condition_ABSENT
 }
 
-// Texts judges a field by its values, of which an empty one is none.
+// Texts judges a field by its values. An empty string counts as no value.
 func (c Condition) Texts(values ...string) Verdict {
 	return c.verdict(slices.ContainsFunc(values, func(text string) bool {
 		switch {
@@ -107,7 +107,7 @@ func (c Condition) Number(n int64) Verdict {
 	return c.verdict(from <= n && n <= to && (!listed || slices.ContainsFunc(c.Operands, func(o *api.Operand) bool { return o.Number == n })))
 }
 
-// Optional judges a key or a time, of which zero is none.
+// Optional judges a key or a time, where zero counts as no value.
 func (c Condition) Optional(n int64) Verdict {
 	if n == 0 {
 		return c.verdict(false)

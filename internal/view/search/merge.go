@@ -11,7 +11,8 @@ import (
 // PageBytes ends a page early. Its first item may be larger.
 const PageBytes = 2 << 20
 
-// Compare orders places as a search does. Within an instance the order is never turned round.
+// Compare orders places as a search does. NewestFirst reverses the order of instances, but not of
+// the items within one.
 func Compare(s *api.Search, a, b *api.Place) int {
 	byInstance := cmp.Or(cmp.Compare(a.StartedAt, b.StartedAt), cmp.Compare(keys.Age(a.Key), keys.Age(b.Key)))
 	if s.NewestFirst {

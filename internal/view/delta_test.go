@@ -7,10 +7,10 @@ import (
 )
 
 func TestAFollowerGetsItsLeadersIndexFromTheNews(t *testing.T) {
-	for name, spoil := range map[string]func(leader *fixture, news []byte){
+	for name, spoil := range map[string]func(leader *fixture, delta []byte){
 		"as it is":          func(*fixture, []byte) {},
-		"of another format": func(_ *fixture, news []byte) { news[0]++ },
-		"of a deaf leader":  func(leader *fixture, _ []byte) { leader.deaf = true },
+		"of another format": func(_ *fixture, delta []byte) { delta[0]++ },
+		"of a deaf leader":  func(leader *fixture, _ []byte) { leader.overflowed = true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			leader := newFixture(t)
@@ -23,11 +23,11 @@ func TestAFollowerGetsItsLeadersIndexFromTheNews(t *testing.T) {
 				leader.complete(leader.jobs(started[1])[0])
 				rows, ok := leader.store.TakeWriteSet()
 				require.True(t, ok)
-				news := leader.TakeIndexDelta()
-				spoil(leader, news)
+				delta := leader.TakeIndexDelta()
+				spoil(leader, delta)
 				follower.store.ApplyWriteSet(rows)
 				follower.shard.Reload()
-				follower.ApplyIndexDelta(news)
+				follower.ApplyIndexDelta(delta)
 			}
 			leader.settle()
 			follower.Follow()

@@ -10,24 +10,24 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// A plan says what the elements of one model become in another.
-type plan struct {
+// A migrationPlan maps the elements of one model to those of another.
+type migrationPlan struct {
 	from, to *bpmn.Process
 	ids      map[string]string
 	// undoes has the activities whose compensation boundary events are mapped.
 	undoes map[*bpmn.Element]*bpmn.Element
 
-	// doc is ids as the journal has it.
+	// doc is ids in the encoding of the journal.
 	doc []byte
-	// carried has, by token, the target's events that take over from the source's.
+	// carried holds, for each token, the target's catch events that take over an existing wait.
 	carried map[uint64]map[*bpmn.Element]bool
 }
 
-func newPlan(from, to *bpmn.Process) *plan {
-	return &plan{from: from, to: to, ids: map[string]string{}, undoes: map[*bpmn.Element]*bpmn.Element{}}
+func newMigrationPlan(from, to *bpmn.Process) *migrationPlan {
+	return &migrationPlan{from: from, to: to, ids: map[string]string{}, undoes: map[*bpmn.Element]*bpmn.Element{}}
 }
 
-func (p *plan) add(sourceID, targetID string) {
+func (p *migrationPlan) add(sourceID, targetID string) {
 	p.ids[sourceID] = targetID
 	source := p.from.Element(sourceID)
 	target := p.to.Element(targetID)
@@ -41,7 +41,7 @@ func compensates(e *bpmn.Element) bool {
 }
 
 // element returns what e becomes, or nil.
-func (p *plan) element(e *bpmn.Element) *bpmn.Element {
+func (p *migrationPlan) element(e *bpmn.Element) *bpmn.Element {
 	if e.Kind == bpmn.Root {
 		return p.to.Elements[0]
 	}
@@ -53,7 +53,7 @@ func (p *plan) element(e *bpmn.Element) *bpmn.Element {
 }
 
 // flow returns what a flow into a gateway becomes, or nil. It need not be mapped if it keeps its id.
-func (p *plan) flow(f *bpmn.Flow) *bpmn.Flow {
+func (p *migrationPlan) flow(f *bpmn.Flow) *bpmn.Flow {
 	gateway := p.element(f.Target)
 	id := cmp.Or(p.ids[f.ID], f.ID)
 	if gateway == nil {
@@ -65,8 +65,8 @@ func (p *plan) flow(f *bpmn.Flow) *bpmn.Flow {
 	return nil
 }
 
-// undone returns the activity whose handler is to compensate a completed one, or nil.
-func (p *plan) undone(activity *bpmn.Element) *bpmn.Element {
+// undone returns the target activity whose handler will compensate a completed activity, or nil.
+func (p *migrationPlan) undone(activity *bpmn.Element) *bpmn.Element {
 	if target := cmp.Or(p.undoes[activity], p.element(activity)); target != nil && target.Undo != nil {
 		return target
 	}
@@ -81,9 +81,9 @@ func cannotMigrate(format string, args ...any) *Refusal {
 	return refuse(api.Code_INVALID_STATE, format, args...)
 }
 
-// plan checks a migration against Camunda's rules.
-func (inst *Instance) plan(req *api.Migrate) (*plan, *Refusal) {
-	p := newPlan(inst.Model, inst.Models(req.DefinitionKey))
+// planMigration checks a migration against Camunda's rules, and returns its plan.
+func (inst *Instance) planMigration(req *api.Migrate) (*migrationPlan, *Refusal) {
+	p := newMigrationPlan(inst.Model, inst.Models(req.DefinitionKey))
 	switch {
 	case p.to == nil:
 		return nil, refuse(api.Code_NOT_FOUND, "there is no process definition with key %d", req.DefinitionKey)
@@ -115,7 +115,7 @@ func (inst *Instance) plan(req *api.Migrate) (*plan, *Refusal) {
 	return p, nil
 }
 
-func (p *plan) read(mappings []*api.ElementMapping) *Refusal {
+func (p *migrationPlan) read(mappings []*api.ElementMapping) *Refusal {
 	sources := idsOf(p.from)
 	targets := idsOf(p.to)
 	for _, m := range mappings {
@@ -144,7 +144,7 @@ func idsOf(model *bpmn.Process) map[string]bool {
 	return ids
 }
 
-func (p *plan) checkToken(t *token) *Refusal {
+func (p *migrationPlan) checkToken(t *token) *Refusal {
 	e := t.element
 	target := p.element(t.element)
 	switch {
@@ -176,7 +176,7 @@ func isTimer(t *bpmn.Trigger) bool {
 	return t.Kind == bpmn.Duration || t.Kind == bpmn.Date || t.Kind == bpmn.Cycle
 }
 
-func (p *plan) checkJoins(scope *token) *Refusal {
+func (p *migrationPlan) checkJoins(scope *token) *Refusal {
 	taken := map[*bpmn.Flow]bool{}
 	for _, index := range slices.Sorted(maps.Keys(scope.joined)) {
 		source := p.from.Flows[index]
@@ -200,7 +200,7 @@ func (p *plan) checkJoins(scope *token) *Refusal {
 }
 
 // carry returns the targets of those events of an active element that are mapped.
-func (p *plan) carry(e *bpmn.Element) (map[*bpmn.Element]bool, *Refusal) {
+func (p *migrationPlan) carry(e *bpmn.Element) (map[*bpmn.Element]bool, *Refusal) {
 	carried := map[*bpmn.Element]bool{}
 	owner := p.element(e)
 	for _, catch := range e.Catches {

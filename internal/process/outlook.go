@@ -1,0 +1,77 @@
+package process
+
+import "github.com/millrace-io/millrace/internal/model/bpmn"
+
+// An outlook tells where an instance may get to without further input from a client. The shard's
+// acknowledgement barrier asks this in order to hold a reply back until the signal waits that a
+// request leads to are open.
+//
+// It counts the waits that can end by themselves, by the goals (see bpmn.Goals) that lie behind
+// them. pending counts the signal waits that are requested but not open yet.
+type outlook struct {
+	pending int
+	// certain counts the waits that always end soon: for a decision, or for a throw to return.
+	// possible counts those that may: for a message, which may be buffered, or for a child, which may
+	// end at once.
+	certain, possible goalCounts
+}
+
+type goalCounts [bpmn.GoalCount]int32
+
+func (c *goalCounts) add(goals bpmn.Goals, n int32) {
+	for i := range c {
+		c[i] += n * int32(goals>>i&1)
+	}
+}
+
+func (c *goalCounts) goals() (goals bpmn.Goals) {
+	for i, n := range c {
+		goals |= bpmn.Goals(bit(n > 0)) << i
+	}
+	return goals
+}
+
+func (c *outlook) count(w *Wait, n int32) {
+	switch w.Kind {
+	case SignalWait:
+		c.pending += int(n) * int(bit(w.Pending))
+	case DecisionWait:
+		c.certain.add(w.Leads(), n)
+	case ParentWait:
+		c.certain.add(w.Leads()|bpmn.ToParent, n)
+	case MessageWait:
+		c.possible.add(w.Leads(), n)
+	case ChildWait:
+		c.possible.add(w.Leads()|bpmn.ToChild, n)
+	}
+}
+
+// Leads returns the goals that the instance may reach after the wait ends.
+func (w *Wait) Leads() bpmn.Goals { return w.element.Leads }
+
+// HasPending reports whether any wait is Pending.
+func (inst *Instance) HasPending() bool { return inst.outlook.pending > 0 }
+
+// Nears returns the goals that the instance may reach without further input, counting the paths
+// through a buffered message or a child.
+func (inst *Instance) Nears() bpmn.Goals {
+	goals := inst.outlook.possible.goals() | inst.outlook.certain.goals() | bpmn.ToSignal*bpmn.Goals(bit(inst.HasPending()))
+	if inst.paused() {
+		return goals | inst.Model.Leads
+	}
+	return goals
+}
+
+// HeadsFor reports whether the instance has unfinished work of its own that may lead to one of the
+// goals.
+func (inst *Instance) HeadsFor(goals bpmn.Goals) bool {
+	if inst.HasPending() || inst.outlook.certain.goals()&goals != 0 {
+		return true
+	}
+	for _, a := range inst.arrivals {
+		if a.flow.Target.EntryLeads&goals != 0 {
+			return true
+		}
+	}
+	return inst.paused() && len(inst.inbox) > 0 && inst.outlook.possible.goals()&goals != 0
+}

@@ -1,0 +1,133 @@
+package view
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/view/index"
+)
+
+const (
+	// maxPending bounds the steps that a stalled view holds in memory.
+	maxPending = 50_000
+	// maxEagerBreadth is the breadth up to which an instance's entry is computed at each step. A
+	// broader instance's entry is computed once for each batch.
+	maxEagerBreadth = 32
+
+	hour = int64(time.Hour / time.Millisecond)
+)
+
+// onStep is all that the view does on the write path. It computes the instance's index entry while
+// the instance is in memory, which saves folding its journal again later.
+func (v *View) onStep(key uint64, inst *process.Instance) {
+	from := len(v.pending.entries)
+	switch {
+	case !v.hasRoom():
+		v.recordDelta(key, nil)
+		return
+	case inst != nil && inst.Breadth() > maxEagerBreadth:
+		v.pending.add(key, nil)
+	default:
+		v.pending.add(key, inst)
+	}
+	v.recordDelta(key, v.pending.entries[from:])
+}
+
+// hasRoom reports whether another step can be queued. When the queue is full it is dropped, and the
+// view later catches up from the commit order.
+func (v *View) hasRoom() bool {
+	if len(v.pending.steps) >= maxPending {
+		v.pending = batch{}
+		v.overflowed = true
+	}
+	return !v.overflowed
+}
+
+// A batch gathers updates of the index.
+type batch struct {
+	steps   []queuedStep
+	entries []byte
+
+	// Scratch.
+	terms  []index.Term
+	sorted []index.Update
+}
+
+// A queuedStep locates an instance's entry at entries[from:to]. If that is empty, the entry has to
+// be computed from the journal.
+type queuedStep struct {
+	age              uint64
+	serial, from, to uint32
+}
+
+func (b *batch) add(key uint64, inst *process.Instance) {
+	from := len(b.entries)
+	if inst != nil {
+		b.appendEntry(inst)
+	}
+	b.enqueue(key, from)
+}
+
+// enqueue records that entries[from:] is the entry of the instance with this key.
+func (b *batch) enqueue(key uint64, from int) {
+	b.steps = append(b.steps, queuedStep{keys.Age(key), uint32(len(b.steps)), uint32(from), uint32(len(b.entries))})
+}
+
+func (b *batch) appendEntry(inst *process.Instance) {
+	b.terms = b.terms[:0]
+	add := func(kind index.Kind, value int) {
+		b.terms = append(b.terms, index.NewTerm(kind, inst.DefinitionKey, uint64(value)))
+	}
+	add(index.State, int(inst.State))
+	hasIncident := false
+	for active := range inst.ActiveElements() {
+		add(index.Element, active.Element().Index)
+		if active.HasIncident() {
+			add(index.Incident, active.Element().Index)
+			hasIncident = true
+		}
+	}
+	if hasIncident {
+		add(index.HasIncident, 0)
+	}
+	for w := range inst.Waits() {
+		switch w.Kind {
+		case process.TimerWait:
+			b.terms = append(b.terms, index.NewTerm(index.Timer, 0, uint64(max(w.DueAt, w.OpenedAt)/hour)))
+		case process.UserTaskWait:
+			add(index.Task, w.Holder().Element().Index)
+		}
+	}
+	b.entries = index.AppendEntry(b.entries, inst.StartedAt, inst.EndedAt, inst.DefinitionKey, b.terms)
+}
+
+// updates returns the newest entry of each instance, oldest instance first.
+func (b *batch) updates(s *shard.Shard) []index.Update {
+	slices.SortFunc(b.steps, func(m, n queuedStep) int {
+		if m.age != n.age {
+			return cmp.Compare(m.age, n.age)
+		}
+		return cmp.Compare(n.serial, m.serial)
+	})
+	b.sorted = b.sorted[:0]
+	for _, n := range slices.CompactFunc(b.steps, func(m, n queuedStep) bool { return m.age == n.age }) {
+		key := keys.OfAge(n.age)
+		entry := b.entries[n.from:n.to]
+		if len(entry) == 0 {
+			from := len(b.entries)
+			s.Visit(key, func(kept shard.Kept) { b.appendEntry(kept.Instance) })
+			entry = b.entries[from:]
+		}
+		b.sorted = append(b.sorted, index.Update{Key: key, Entry: entry})
+	}
+	return b.sorted
+}
+
+func (b *batch) clear() {
+	b.steps = b.steps[:0]
+	b.entries = b.entries[:0]
+}
