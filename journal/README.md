@@ -1,38 +1,128 @@
-# Journal
+# Design journal
 
-One file for each decision: the problem, what was tried, and what failed.
+Each entry records one decision: the problem, what was tried, and what failed. It begins with its date and its status, which says whether the
+decision still stands. Entries are not rewritten when the code changes, so they may name files that have moved, and many use
+[words that we have since replaced](#old-and-new-names). [Architecture](../docs/architecture.md) describes the system as it is now.
 
-| | |
+## The overall design
+
+| Entry | Subject |
 |---|---|
-| [how-others-shard](how-others-shard.md) | How production engines shard journals and timers |
-| [design-and-libraries](design-and-libraries.md) | Why this design, these libraries, and loops instead of goroutines |
-| [placement](placement.md) | Cells, machines and zones |
-| [splits](splits.md), [rebalancing](rebalancing.md) | Splitting and moving shards that serve, and deciding which |
-| [journal-format](journal-format.md) | An instance is its journal |
-| [steps](steps.md) | What a shipment costs above the store: bookmarks, and less decoding |
+| [how-others-shard](how-others-shard.md) | How production engines shard their histories and timers |
+| [design-and-libraries](design-and-libraries.md) | Why we chose this design, these libraries, and event loops instead of goroutines |
+| [edges](2027-01-01-edges.md) | Which limits of the guarantees cost only time, which are unavoidable, and which are open |
+
+## Running processes
+
+| Entry | Subject |
+|---|---|
+| [journal-format](journal-format.md) | Storing an instance as its journal |
+| [steps](steps.md) | Reducing the CPU cost of a step |
+| [scopes](scopes.md) | Subprocesses, instances with 10,000 items, and migration |
 | [feel](feel.md) | Keeping FEEL deterministic and bounded |
-| [decisions](decisions.md) | Which version of a decision, on every replica alike |
-| [write-back-store](write-back-store.md) | Rows wait in memory for a checkpoint |
-| [growing-stores](growing-stores.md) | Look-ups that find nothing, fewer compactions, and an even pace |
-| [raft-log](raft-log.md) | One log for all of a node's groups |
-| [followers](followers.md) | Followers write their leader's rows instead of running its commands |
-| [mail](mail.md), [late-mail](late-mail.md) | Between shards, without channels |
-| [signal-detour](signal-detour.md) | A signal whose own shard is down, and waits that a message opens |
-| [scopes](scopes.md) | Subprocesses, 10,000 items in one instance, and a journal with two models |
-| [calls](calls.md) | Child instances and timer starts across shards |
-| [views](views.md) | An index that only says where to look, and a feed without rows |
-| [shard-time](shard-time.md) | Time that one wrong clock cannot move |
-| [lost-disks](lost-disks.md) | A replica that has forgotten |
-| [admission](admission.md) | Refusing starts |
-| [slow-requests](slow-requests.md) | Where the slow requests came from |
-| [turns](turns.md) | What a wake-up and a packet cost, and how to need fewer |
-| [mesh](mesh.md) | Direct links, a grid and a de Bruijn graph |
-| [storms](storms.md) | Rounds sized by the clock, followers that give way, rationed jobs, and memory touched beforehand |
-| [security](security.md) | Doors that are closed by default, and what TLS costs |
-| [backup](backup.md) | A backup whose shards fit together |
+| [decisions](decisions.md) | Choosing the same version of a decision on every replica |
+| [entry-budget](2027-01-01-entry-budget.md) | Bounding the time, memory and bytes of one log entry |
+| [shard-time](shard-time.md) | A shard's time, which one wrong clock cannot move |
+| [cycle-catch-up](2027-01-01-cycle-catch-up.md) | Firing every occurrence of a timer cycle after an outage |
+
+## Work that crosses shards
+
+| Entry | Subject |
+|---|---|
+| [mail](mail.md), [late-mail](late-mail.md) | Idempotent envelopes between shards, and what happens when they arrive late |
+| [message-deadlines](2027-01-01-message-deadlines.md) | When a published message may be acknowledged |
+| [signal-detour](signal-detour.md) | The fallback broadcast, and the acknowledgement barrier |
+| [calls](calls.md) | Child instances and timer start events |
+| [start-events](2027-01-01-start-events.md) | Letting shards decide what a message or a signal starts |
+
+## Replication and storage
+
+| Entry | Subject |
+|---|---|
+| [raft-log](raft-log.md) | One write-ahead log for all of a node's groups |
+| [write-back-store](write-back-store.md) | Keeping changed rows in memory until a checkpoint |
+| [growing-stores](growing-stores.md) | Keeping a large store fast |
+| [followers](followers.md) | Letting followers apply write sets instead of running commands |
+| [disk-recovery](2027-01-01-disk-recovery.md) | Recovering from an empty, older or damaged disk. It supersedes [lost-disks](lost-disks.md). |
+| [scrubbing-and-comparing](2027-01-01-scrubbing-and-comparing.md) | Finding damaged files and diverged replicas before a request does |
+| [halting-on-a-panic](2027-01-01-halting-on-a-panic.md) | Containing a panic, and setting its cause aside |
+| [backup](backup.md) | A consistent backup of all shards |
+
+## The cluster and its network
+
+| Entry | Subject |
+|---|---|
+| [placement](placement.md) | Placing replicas in cells, on machines and in zones |
+| [splits](splits.md), [rebalancing](rebalancing.md) | Splitting and moving shards while they serve, and deciding which to move |
+| [join-beside-a-dead-node](2027-01-01-join-beside-a-dead-node.md) | Replacing a dead node quickly, and keeping readiness steady |
+| [lone-founder](2027-01-01-lone-founder.md) | Detecting a founding node that has served from an older disk |
+| [mesh](mesh.md) | Direct links compared with two ways of relaying |
+
+## Load
+
+| Entry | Subject |
+|---|---|
+| [admission](admission.md) | Refusing starts under overload |
+| [repeats-under-overload](2027-01-01-repeats-under-overload.md) | Answering the repeat of a stored start while starts are refused |
+| [slow-requests](slow-requests.md) | The causes of slow requests |
+| [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |
+| [storms](storms.md) | Timer storms and signals with very many subscribers |
+
+## Interfaces
+
+| Entry | Subject |
+|---|---|
 | [client-stream](client-stream.md) | Batching between clients and nodes |
-| [stock-clients](stock-clients.md) | Serving clients that we cannot change, and job streams that take too much |
-| [metrics](metrics.md) | Metrics and traces that cost next to nothing |
-| [console](console.md) | Rates and the past of an instance, without a database |
+| [stock-clients](stock-clients.md) | Serving Camunda's clients, which we cannot change |
+| [views](views.md) | The search index and the change feed |
+| [searches-that-would-mislead](2027-01-01-searches-that-would-mislead.md) | Refusing searches whose answer would be stale or misleadingly empty |
+| [security](security.md) | Secure defaults, and what TLS costs |
+| [metrics](metrics.md) | Keeping metrics and traces cheap |
+| [console](console.md) | A web console without a database |
+
+## Testing
+
+| Entry | Subject |
+|---|---|
+| [simulation](simulation.md) | Deterministic simulation of a cluster |
+| [verify](verify.md), [aimed-verify](2027-01-01-aimed-verify.md) | Checking the promises from outside, under random and under aimed faults |
 | [load-generator](load-generator.md) | Checking millions of shipments without remembering them |
-| [verify](verify.md), [simulation](simulation.md) | Judging the promises |
+
+## Old and new names
+
+The [glossary](../docs/glossary.md) defines the new terms. Where an old word had several meanings, each is listed.
+
+| Old word | New term | Old word | New term |
+|---|---|---|---|
+| announcement | broadcast request | mail | envelope |
+| apprentice | observer | majority (in Raft) | quorum |
+| atlas | shard map | newsroom | gossip |
+| beat | batch interval | news | gossip (catalog), update (subscription or child), index delta (view) |
+| behaviour | cluster version | note | control entry |
+| belied | rolled back | outrun | split brain |
+| bequeath | fork into | parcel | envelopes in flight |
+| chained | leads to a signal wait | parting, narrowing | split ownership, split repair |
+| chores | timer scheduler | pass | fan-out |
+| copy (of the catalog) | local cache | patch | write set |
+| cover | guard | patience | timeout |
+| cut | flush batch (proposals), backup barrier (backups) | postman | outbox sender |
+| detour | fallback broadcast | proof, proven, vouch | recovery, verified |
+| door | listener, gateway | ration | job rate limit |
+| errand | broadcast call | relay | relay (mesh), forward (router), barrier path (signals) |
+| estate | lease handoff | ripen | await clock uncertainty |
+| fellows | known peers | round | flush (mesh), batch (timers), destination (outbox) |
+| fence (of a deployment) | rollout | seat | environment (`Env`) |
+| ghost | stale subscription | shelf | sublevel |
+| greeter | bootstrap | sieve | filter cache |
+| haste | priority | skip | fast-forward |
+| heir | successor | square | reconcile the log |
+| hold | acknowledgement barrier | standing | move progress |
+| hollow | log-only | steward | shard host |
+| lane | consumer | tail | log stream |
+| letter | buffered message | taker | subscription |
+| lookout | timer forecast | trouble | the reason why a node is not ready |
+| machine (of a group) | state machine | turn | handling Raft's `Ready` |
+| unborn | uninitialized | | |
+
+The packages have been grouped into folders, which [architecture](../docs/architecture.md#packages) lists. Three were also renamed:
+`steward` is now `shardhost`, `raftlog` is `raft/wal`, and `link` is `transport/tcp`.

@@ -1,5 +1,8 @@
 # Refusing starts
 
+Date: 2027-01-01
+Status: current, and extended by [repeats under overload](2027-01-01-repeats-under-overload.md)
+
 ## Problem
 
 A start is a quarter of a shipment's work. The rest comes up to five seconds later and may not be refused. So

@@ -1,5 +1,8 @@
 # A backup whose shards fit together
 
+Date: 2027-01-01
+Status: current
+
 **The problem.** Each shard can copy itself at one place in its log. But shard A may send a mail, hear it confirmed and delete
 it, all after shard B has made its copy and before A makes its own. The mail is then in neither copy, and a shipment waits for
 ever. The reverse is as bad: B's copy has a message taken by an instance that A's copy never started.

@@ -1,5 +1,8 @@
 # Child instances and timer starts across shards
 
+Date: 2027-01-01
+Status: current, and extended by [cycle catch-up](2027-01-01-cycle-catch-up.md)
+
 The options here were weighed on paper, and only the chosen ones were built.
 
 ## Where a child runs

@@ -1,5 +1,8 @@
 # The client stream: lingering, and what "refused" may mean
 
+Date: 2027-01-01
+Status: current
+
 ## Lingering
 A one-core node pays for each packet and each wake-up, and hardly for the requests in them. Sending
 whatever is queued as soon as the sender is free batches little until the node is already saturated.

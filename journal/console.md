@@ -1,5 +1,8 @@
 # A console that is only a client
 
+Date: 2027-01-01
+Status: current
+
 ## Problem
 
 Operators want rates, counts and the past of an instance. The usual source is a database that hears of every

@@ -1,5 +1,8 @@
 # Which version of a decision, on every replica alike
 
+Date: 2027-01-01
+Status: current
+
 A business rule task names a decision, and by default means its latest version. Only the catalog knows which
 that is, and each node's copy is as new as its last news. Replicas that looked for themselves would disagree.
 

@@ -1,5 +1,8 @@
 # Why this design, and these libraries
 
+Date: 2027-01-01
+Status: current
+
 ## Problem
 
 One binary must carry 80 million live instances on hundreds of small machines, with throughput per

@@ -1,5 +1,8 @@
 # FEEL inside a replicated state machine
 
+Date: 2027-01-01
+Status: current
+
 Every replica evaluates the same expression and must get the same value or the same error, in
 bounded time. We wrote our own evaluator: a parser that never backtracks, and a compiler to closures.
 

@@ -1,5 +1,8 @@
 # Followers write their leader's rows
 
+Date: 2027-01-01
+Status: current, and extended by [scrubbing and comparing](2027-01-01-scrubbing-and-comparing.md)
+
 ## Problem
 
 Running commands was half of a node's CPU on the main job, and two thirds of that repeated on followers what their leaders had done.

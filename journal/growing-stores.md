@@ -1,5 +1,8 @@
 # Stores that grow without getting slower
 
+Date: 2027-01-01
+Status: current
+
 ## Problem
 
 Two-minute holds missed the p99 near their end, and ten million residents cost 45% of the score. A hold of 5,500 shipments a second on 3

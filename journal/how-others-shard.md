@@ -1,5 +1,8 @@
 # How production engines shard journals and timers
 
+Date: 2027-01-01
+Status: current
+
 ## Problem
 
 Three things break workflow engines at Kestrel's size: two million timers due at once, one signal to

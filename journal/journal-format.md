@@ -1,5 +1,8 @@
 # The journal is the instance
 
+Date: 2027-01-01
+Status: current
+
 **Problem.** Storage is most of a shipment's cost, and each of its five steps runs on three replicas.
 Storing both state and history would write the variables twice, and rewrite them at every step.
 

@@ -1,5 +1,8 @@
 # What late mail did to the shards
 
+Date: 2027-01-01
+Status: current
+
 Mail between shards comes at least once and in any order, and neither side keeps a channel for the
 other. Scripts that move each mail by hand showed where "a repeat changes nothing" was not yet true.
 

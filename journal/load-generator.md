@@ -1,5 +1,8 @@
 # A load generator that remembers almost nothing
 
+Date: 2027-01-01
+Status: current
+
 **The problem.** The main job is checked: every journal is compared with what was sent. A published run
 sends millions of shipments of 500 bytes each, from several generators, and a shipment's job goes to
 whichever generator's worker asks first. That worker then owns the next steps of a shipment that another

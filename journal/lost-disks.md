@@ -1,5 +1,8 @@
 # A replica that returns with a disk that has forgotten
 
+Date: 2027-01-01
+Status: superseded by [disk recovery](2027-01-01-disk-recovery.md), which keeps its idea
+
 ## Problem
 
 Raft assumes that a disk never forgets. etcd's library panics when a follower returns blank under its

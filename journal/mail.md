@@ -1,5 +1,8 @@
 # Mail between shards, without channels
 
+Date: 2027-01-01
+Status: current, except that an offer now carries several messages; see [message deadlines](2027-01-01-message-deadlines.md)
+
 ## Problem
 
 Message correlation and signals cross shards, and each must take effect exactly once through lost

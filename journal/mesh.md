@@ -1,5 +1,8 @@
 # Who talks to whom
 
+Date: 2027-01-01
+Status: current, but √N counts only the links for small, batched frames; see [the network](../docs/architecture.md#the-network)
+
 ## The problem
 
 A start, a message and a read each go from any node to any leader. So every node has something for every other in each round, and its packets grow with the

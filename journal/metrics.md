@@ -1,5 +1,8 @@
 # Metrics and traces that cost the main job next to nothing
 
+Date: 2027-01-01
+Status: current
+
 **Rates come from the journal's events.** A counter for each thing worth counting would put metrics all over the
 engine. Instead the one function that emits an event adds one to an array, and a leader adds that to its node's
 meter once a commit. A new kind of event is counted without further code, and followers and replays count nothing.

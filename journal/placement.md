@@ -1,5 +1,8 @@
 # Placing replicas when zones are uneven
 
+Date: 2027-01-01
+Status: current
+
 **The problem.** A shard lives in a cell of three nodes, so that a node has few peers. No shard may
 have two replicas on one machine or in one zone, where there are three. With zones of different
 sizes some cells cannot manage that, and must borrow a node from outside.

@@ -1,5 +1,8 @@
 # The Raft log: segment files, not a second Pebble
 
+Date: 2027-01-01
+Status: current
+
 A node runs many Raft groups, and each turn of its loop must make all their new entries durable
 with one fsync. The starting design kept them in a Pebble of their own. But an entry is written
 once, hardly ever read and deleted in order, so an LSM's memtables and compactions are all cost.

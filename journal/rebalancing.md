@@ -1,5 +1,8 @@
 # Deciding what moves
 
+Date: 2027-01-01
+Status: current, and extended by [joining beside a dead node](2027-01-01-join-beside-a-dead-node.md)
+
 ## Problem
 
 Throughput is that of the busiest node, so keys must be even. But shards do not merge, so each split is for ever, and

@@ -1,5 +1,8 @@
 # Scopes, wide instances and migration
 
+Date: 2027-01-01
+Status: current, and extended by [the entry budget](2027-01-01-entry-budget.md)
+
 Subprocesses make an instance's tokens a tree, and a multi-instance makes it up to 50,000 wide. A step still
 has to cost what it did, and end soon. Only the index below was built both ways; the rest was weighed on paper.
 

@@ -1,5 +1,8 @@
 # Doors that are closed by default
 
+Date: 2027-01-01
+Status: current
+
 **The problem.** Three doors (REST, the batching stream, the Zeebe gateway) gain routes all the time. A check that
 each route must remember is one that some route will forget. And asking a service about each token would make that
 service see every request.

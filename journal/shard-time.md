@@ -1,5 +1,8 @@
 # Time that one wrong clock cannot move
 
+Date: 2027-01-01
+Status: current
+
 ## Problem
 
 A timer must not fire early by the clocks of a majority of its replicas, and a duration must run from no

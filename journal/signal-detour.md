@@ -1,5 +1,8 @@
 # A signal whose own shard is down
 
+Date: 2027-01-01
+Status: current
+
 ## Problem
 
 One shard, that of its name, knows which shards want a signal, and sends it round. P3 says that while some shard

@@ -1,5 +1,8 @@
 # The simulation
 
+Date: 2027-01-01
+Status: current
+
 `internal/testing/sim` runs real engines, Pebble included, on one seeded scheduler in virtual time. The
 package comment has the commands. A seed replays a run only on the build that made it.
 

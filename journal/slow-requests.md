@@ -1,5 +1,8 @@
 # Where the slow requests came from
 
+Date: 2027-01-01
+Status: current
+
 ## Problem
 
 The baseline kept its limits only up to about 780 shipments a second per core, yet under overload it

@@ -1,5 +1,8 @@
 # Splitting and moving a shard that serves
 
+Date: 2027-01-01
+Status: current
+
 ## Problem
 
 A new node must take keys, with their timers, waits, request ids and mail, from a shard that may hold gigabytes. Timers

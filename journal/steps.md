@@ -1,5 +1,8 @@
 # What a step costs above the store
 
+Date: 2027-01-01
+Status: current
+
 ## Problem
 
 Applying commands was 55% of a node's CPU, with no hot spot. The aim was to halve that. **It was not met:** a replica's

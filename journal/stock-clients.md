@@ -1,5 +1,8 @@
 # Serving clients that we cannot change
 
+Date: 2027-01-01
+Status: current
+
 ## Our own protocol file
 
 Camunda's `gateway.proto` is not under an open licence; the stubs generated from it are. We took the names of the

@@ -1,5 +1,8 @@
 # Storms and fan-outs
 
+Date: 2027-01-01
+Status: current
+
 ## The problem
 
 On 24 one-core nodes, 2,000,000 timers or 500,000 deliveries barely fitted into 5 s, and the shipments beside them waited for seconds

@@ -1,5 +1,8 @@
 # What a turn costs
 
+Date: 2027-01-01
+Status: current
+
 ## The problem
 
 On separate one-core machines a node was full at 500 shipments a second, in a cluster of three as in one of twelve. Applying commands took 17% of

@@ -1,5 +1,8 @@
 # A checker that does not trust the engine
 
+Date: 2027-01-01
+Status: current, and extended by [aimed verify](2027-01-01-aimed-verify.md)
+
 **The problem.** Most promises are about order and time: a signal is owed to a wait that was open, a
 message to one that opened in time, a timer is neither early nor late. The journals have times, but they
 are the engine's, and a checker that believes them cannot catch a wrong clock.

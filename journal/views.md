@@ -1,5 +1,8 @@
 # Views: an index that only says where to look
 
+Date: 2027-01-01
+Status: current, and extended by [searches that would mislead](2027-01-01-searches-that-would-mislead.md)
+
 ## Problem
 
 Searches and counts over millions of instances must answer within 200 ms, never go backwards across

@@ -1,5 +1,8 @@
 # A write-back overlay, ingested at checkpoints
 
+Date: 2027-01-01
+Status: current
+
 ## Problem
 
 Every replica applies about ten row writes and eight reads for a shipment, and most of the rows
