@@ -25,7 +25,7 @@ func (c *cluster) startMany(processID string, count int) (instances []uint64) {
 	return instances
 }
 
-func (c *cluster) version(key uint64) uint64 { return c.home(key).instance(key).Version }
+func (c *cluster) version(key uint64) uint64 { return c.home(key).instances.get(key).Version }
 
 // limitWork fails the test if any later commit does much more than one batch of work.
 func (c *cluster) limitWork() {
@@ -71,7 +71,7 @@ func TestASignalForEveryItemOfAMultiInstanceStartsEndlessLoopsInABoundedCommit(t
 	key := wideInstance(c, "subProcess", "  wait: intermediateCatchEvent; signal s1\n  spin: task\n  inner-start -> wait -> spin -> spin\n", 200)
 	c.limitWork()
 	c.must("g", "", broadcast("s1", nil))
-	require.False(t, c.home(key).instance(key).Awaits(process.SignalWait))
+	require.False(t, c.home(key).instances.get(key).Awaits(process.SignalWait))
 }
 
 // Both chains are of mail that a shard sends itself, and go on by way of its outbox.
@@ -80,7 +80,7 @@ func TestAnInstanceDrainsADeepBufferInBoundedCommits(t *testing.T) {
 		model    string
 		messages int
 	}{
-		"many":   {"wait: receiveTask; message item k1\nstart -> wait -> wait", localMailPerCommit},
+		"many":   {"wait: receiveTask; message item k1\nstart -> wait -> wait", localEnvelopesPerCommit},
 		"costly": {"wait: receiveTask; message item k1; output n =count(for i in 1..500 return i)\nstart -> wait -> wait", 100},
 	} {
 		t.Run(name, func(t *testing.T) {

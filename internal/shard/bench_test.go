@@ -12,7 +12,7 @@ func atBothDepths(b *testing.B, run func(b *testing.B, c *cluster, depth int)) {
 	for _, depth := range []int{0, 100_000} {
 		b.Run(fmt.Sprint("depth=", depth), func(b *testing.B) {
 			c := newDayLongCluster(b)
-			c.shards[0].rows.unmetered = c.shards[0].store // The checks would be most of the cost.
+			c.shards[0].rows.Unmetered = c.shards[0].store // The checks would be most of the cost.
 			run(b, c, depth)
 		})
 	}
@@ -42,7 +42,7 @@ func BenchmarkStepAfterALoad(b *testing.B) {
 	atBothDepths(b, func(b *testing.B, c *cluster, depth int) {
 		key := longInstance(c, depth)
 		for b.Loop() {
-			c.home(key).instances.drop(key)
+			c.home(key).instances.cache.drop(key)
 			c.completeJobs(key, 1)
 		}
 	})

@@ -5,11 +5,20 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // The commit order says which journals grew in each commit. Views follow it at
 // their own pace, long after the Raft log has been truncated. Its rows are
 // numbered 1, 2, 3, … by a counter that both halves of a split carry on.
+type changeLog struct {
+	*state
+	sweeps *sweepQueue
+
+	// pending holds the encoded changes of the current commit.
+	pending  []byte
+	listener func(uint64, *process.Instance)
+}
 
 const (
 	// MinChangeLife is the least time that a change is kept, however short the retention.
@@ -23,47 +32,47 @@ type Change struct{ Instance, Version, Events uint64 }
 
 // Listen has the shard call f with an instance after each of its steps, and with nil
 // once it is deleted. f must not keep the instance, nor call the shard.
-func (s *Shard) Listen(f func(key uint64, inst *process.Instance)) { s.listener = f }
+func (s *Shard) Listen(f func(key uint64, inst *process.Instance)) { s.changes.listener = f }
 
-func (s *Shard) noteStep(i *instance) {
-	s.noteChange(Change{i.Key, i.Version, i.Version - i.noted}, i.Instance)
-	i.noted = i.Version
+func (cl *changeLog) addStep(i *instance) {
+	cl.add(Change{i.Key, i.Version, i.Version - i.reportedVersion}, i.Instance)
+	i.reportedVersion = i.Version
 }
 
-func (s *Shard) noteChange(c Change, inst *process.Instance) {
-	s.changes = binary.AppendUvarint(binary.AppendUvarint(binary.BigEndian.AppendUint64(s.changes, c.Instance), c.Version), c.Events)
-	if s.listener != nil {
-		s.listener(c.Instance, inst)
+func (cl *changeLog) add(c Change, inst *process.Instance) {
+	cl.pending = binary.AppendUvarint(binary.AppendUvarint(binary.BigEndian.AppendUint64(cl.pending, c.Instance), c.Version), c.Events)
+	if cl.listener != nil {
+		cl.listener(c.Instance, inst)
 	}
 }
 
-func (s *Shard) saveChanges() {
-	if len(s.changes) == 0 {
+func (cl *changeLog) save() {
+	if len(cl.pending) == 0 {
 		return
 	}
-	s.meta.LastChange++
-	s.rows.Insert(in(tableChange).number(s.meta.LastChange), s.changes)
-	s.changes = s.changes[:0]
-	if s.meta.Now >= s.meta.TrimScheduledAt+trimEvery {
-		s.scheduleTrim()
+	cl.meta.LastChange++
+	cl.rows.Insert(rows.In(tableChange).Number(cl.meta.LastChange), cl.pending)
+	cl.pending = cl.pending[:0]
+	if cl.meta.Now >= cl.meta.TrimScheduledAt+trimEvery {
+		cl.scheduleTrim()
 	}
 }
 
-func (s *Shard) changeLife() int64 { return max(s.meta.Settings.Retention, MinChangeLife) }
+func (cl *changeLog) lifetime() int64 { return max(cl.meta.Settings.Retention, MinChangeLife) }
 
-func (s *Shard) scheduleTrim() {
-	s.meta.TrimScheduledAt = s.meta.Now
-	s.sweepAt(s.meta.Now+s.changeLife(), sweepChanges, numberValue(s.meta.LastChange))
+func (cl *changeLog) scheduleTrim() {
+	cl.meta.TrimScheduledAt = cl.meta.Now
+	cl.sweeps.at(cl.meta.Now+cl.lifetime(), sweepChanges, rows.NumberValue(cl.meta.LastChange))
 }
 
-func (s *Shard) trimChanges(through uint64) (deleted int) {
-	for ; s.meta.TrimmedChange < through && deleted < rowsPerItem; deleted++ {
-		s.meta.TrimmedChange++
-		s.rows.Delete(in(tableChange).number(s.meta.TrimmedChange))
+func (cl *changeLog) trim(through uint64) (deleted int) {
+	for ; cl.meta.TrimmedChange < through && deleted < rowsPerItem; deleted++ {
+		cl.meta.TrimmedChange++
+		cl.rows.Delete(rows.In(tableChange).Number(cl.meta.TrimmedChange))
 	}
 	// On a shard that has fallen idle, no later change will see to the last ones.
-	if through < s.meta.LastChange && s.meta.TrimScheduledAt+s.changeLife() < s.meta.Passed {
-		s.scheduleTrim()
+	if through < cl.meta.LastChange && cl.meta.TrimScheduledAt+cl.lifetime() < cl.meta.Passed {
+		cl.scheduleTrim()
 	}
 	return deleted
 }
@@ -76,10 +85,10 @@ func (s *Shard) TrimmedChange() uint64 { return s.meta.TrimmedChange }
 
 // AppendChanges appends the changes of one row of the commit order.
 func (s *Shard) AppendChanges(dst []Change, row uint64) []Change {
-	for b := s.rows.Get(in(tableChange).number(row)); len(b) > 0; {
+	for b := s.rows.Get(rows.In(tableChange).Number(row)); len(b) > 0; {
 		version, n := binary.Uvarint(b[8:])
 		events, m := binary.Uvarint(b[8+n:])
-		dst = append(dst, Change{number(b), version, events})
+		dst = append(dst, Change{rows.Number(b), version, events})
 		b = b[8+n+m:]
 	}
 	return dst

@@ -16,6 +16,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
@@ -94,7 +95,7 @@ func (r *replica) apply(e entry) (results []Result, effects *Effects) {
 	cmd := new(record.Command)
 	for _, command := range e.commands {
 		*cmd = record.Command{}
-		decode(command, cmd)
+		rows.Decode(command, cmd)
 		results = append(results, r.Apply(cmd))
 	}
 	return results, r.Commit()
@@ -111,11 +112,11 @@ func (r *replica) outbox() (mail []*record.Envelope) {
 
 var tableNames = map[byte]string{
 	tableStart: "start", tableMailbox: "mailbox", tableMessageID: "message-id", tableSignalID: "signal-id",
-	tableInterest: "interest", tableHeard: "heard", tableAlias: "alias", tableBroadcast: "broadcast",
+	tableInterest: "interest", tableSeenSignal: "heard", tableAlias: "alias", tableBroadcast: "broadcast",
 	tableMessage: "message", tableInstance: "instance", tableChange: "change", tableSweep: "sweep", tableAnnex: "annex",
-	tableLetter: "letter", tableTaker: "taker", tableDirectory: "directory", tablePass: "pass",
-	tableSubscription: "subscription", tableTimer: "timer", tableJob: "job", tableOutbox: "outbox",
-	tablePast: "past", tableOpening: "opening", tableCall: "call",
+	tableBuffered: "letter", tableMessageSubscription: "taker", tableDirectory: "directory", tableFanout: "pass",
+	tableSignalSubscription: "subscription", tableTimer: "timer", tableJob: "job", tableOutbox: "outbox",
+	tablePastSignals: "past", tableFanoutBarrier: "opening", tableCall: "call",
 }
 
 // A cluster is some shards, a clock, and no postman: mail moves when a test moves it.
@@ -192,7 +193,7 @@ func (c *cluster) deploy(processID, sketch string) {
 	}
 	for _, name := range processes[0].MessageCatches() {
 		c.caught[name] = true
-		if c.shards[0].startEvents().lookUp(false, name) != nil {
+		if c.shards[0].startEvents.lookUp(false, name) != nil {
 			c.addStartEvent(false, name)
 		}
 	}
@@ -207,7 +208,7 @@ func (c *cluster) deploy(processID, sketch string) {
 // addStartEvent is what the leaders log when a deployment has a name start more definitions, or catches it.
 func (c *cluster) addStartEvent(signal bool, name string, definitions ...uint64) {
 	for _, r := range c.shards {
-		event := &record.StartEvent{Signal: signal, Name: name, Definitions: append(r.startEvents().lookUp(signal, name), definitions...)}
+		event := &record.StartEvent{Signal: signal, Name: name, Definitions: append(r.startEvents.lookUp(signal, name), definitions...)}
 		event.Caught = !signal && c.caught[name]
 		c.commit(r, &record.Command{StartEvents: &record.StartEvents{CatalogVersion: r.StartEventsNewerThan() + 1, Events: []*record.StartEvent{event}}})
 	}
@@ -469,4 +470,4 @@ func resolve(incident uint64) *api.Request {
 	return &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: incident}}}
 }
 
-func marshal(m message) []byte { return new(Shard).encode(m) }
+func marshal(m rows.Message) []byte { return new(Shard).encode(m) }

@@ -11,7 +11,23 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
+
+type instanceTable struct {
+	*state
+	models    *modelTable
+	changes   *changeLog
+	calls     *callTable
+	mailboxes *mailboxTable
+	fanouts   *signalFanouts
+	barriers  *ackBarriers
+	sweeps    *sweepQueue
+
+	cache instanceCache
+	// lastUsed is the key that was last asked for, which Suspect reports.
+	lastUsed uint64
+}
 
 // An instance is stored as its journal, and loaded by folding it.
 //
@@ -30,19 +46,19 @@ const (
 
 // The kinds of row in an instance's annex.
 const (
-	annexChunk    = 'c' // last version → first version, steps
-	annexSnapshot = 's'
-	annexAlias    = 'x' // block of keys
-	annexReceipt  = 'y' // target, request id → fingerprint
-	annexTook     = 't' // wait → its answer to the last offer that it accepted, while it stays open
-	annexThrow    = 'e' // thrower, wait
-	annexHolds    = 'h' // → how much mail in the outbox holds it
-	annexEchoes   = 'o' // → the same of the echoes of throws
-	annexSetAside = 'q' // → the instance's row, once an operator has set it aside
-	annexTask     = 'u' // user task → the task as it ended
+	annexChunk        = 'c' // last version → first version, steps
+	annexSnapshot     = 's'
+	annexAlias        = 'x' // block of keys
+	annexReceipt      = 'y' // target, request id → fingerprint
+	annexTook         = 't' // wait → its answer to the last offer that it accepted, while it stays open
+	annexThrow        = 'e' // thrower, wait
+	annexBarrierCount = 'h' // → how much mail in the outbox holds it
+	annexEchoCount    = 'o' // → the same of the echoes of throws
+	annexSetAside     = 'q' // → the instance's row, once an operator has set it aside
+	annexTask         = 'u' // user task → the task as it ended
 )
 
-func annex(instance uint64, kind byte) rowKey { return in(tableAnnex).key(instance).kind(kind) }
+func annex(instance uint64, kind byte) rows.Key { return rows.In(tableAnnex).Key(instance).Kind(kind) }
 
 // instance is a process instance and the row that it came from.
 type instance struct {
@@ -59,7 +75,7 @@ type instance struct {
 	// nears is as of its last recorded step; see holds.go.
 	nears bpmn.Goals
 	// noted is the version that the commit order has for it.
-	noted uint64
+	reportedVersion uint64
 	// weight is what the cache has counted for it.
 	weight int
 }
@@ -88,27 +104,27 @@ func (i *instance) beginRow(room []byte) {
 	i.tailAt = len(i.row)
 }
 
-// instance returns the instance with this key, or nil. It is valid until the cache is released.
-func (s *Shard) instance(key uint64) *instance {
-	s.lastUsed = key
-	i := s.instances.get(key)
+// get returns the instance with this key, or nil. It is valid until the cache is released.
+func (it *instanceTable) get(key uint64) *instance {
+	it.lastUsed = key
+	i := it.cache.get(key)
 	if i == nil {
-		i = s.loadInstance(key)
+		i = it.load(key)
 	}
 	if i == nil {
-		s.meter.chargeLoad(0)
+		it.meter.ChargeLoad(0)
 	} else {
-		s.meter.chargeInstance(i)
+		it.charge(i)
 	}
 	return i
 }
 
-func (s *Shard) loadInstance(key uint64) *instance {
-	row := s.rows.unmetered.Get(in(tableInstance).key(key))
+func (it *instanceTable) load(key uint64) *instance {
+	row := it.rows.Unmetered.Get(rows.In(tableInstance).Key(key))
 	if row == nil {
 		return nil
 	}
-	i := s.instances.blank()
+	i := it.cache.blank()
 	last := len(row) - 1
 	tailEnd := last - int(row[last])
 	i.row = append(slices.Grow(i.row, len(row)+stepRoom), row[:tailEnd]...)
@@ -116,78 +132,78 @@ func (s *Shard) loadInstance(key uint64) *instance {
 	for _, f := range i.head.fields() {
 		value, n := binary.Uvarint(row[i.tailAt:])
 		if n <= 0 {
-			check(errors.New("an instance's head is cut short"))
+			rows.Check(errors.New("an instance's head is cut short"))
 		}
 		*f = value
 		i.tailAt = i.tailAt + n
 	}
-	s.fold(i, key)
-	i.noted = i.Version
+	it.fold(i, key)
+	i.reportedVersion = i.Version
 	i.nears = i.Nears()
-	s.instances.add(i)
+	it.cache.add(i)
 	return i
 }
 
-func (s *Shard) fold(i *instance, key uint64) {
-	m := s.model(i.head.definition).Process
+func (it *instanceTable) fold(i *instance, key uint64) {
+	m := it.models.process(i.head.definition).Process
 	if i.head.snapshot == 0 {
 		i.Reset(key, m)
 	} else {
 		var err error
-		i.Instance, err = process.Restore(key, m, bytes.Clone(s.rows.unmetered.Get(annex(key, annexSnapshot))))
-		check(err)
+		i.Instance, err = process.Restore(key, m, bytes.Clone(it.rows.Unmetered.Get(annex(key, annexSnapshot))))
+		rows.Check(err)
 	}
-	i.Models = s.processOf
+	i.Models = it.models.processOf
 	if i.head.chunked > i.head.snapshot {
-		s.loadSpan(i)
-		check(i.Replay(i.span))
+		it.loadSpan(i)
+		rows.Check(i.Replay(i.span))
 	}
-	check(i.Resume(i.tail(), i.bookmark))
+	rows.Check(i.Resume(i.tail(), i.bookmark))
 }
 
 // loadSpan goes from the last chunk back, since each names the one before it, and a
 // few look-ups cost less than a scan.
-func (s *Shard) loadSpan(i *instance) {
+func (it *instanceTable) loadSpan(i *instance) {
 	i.span = slices.Grow(i.span, int(i.head.span))[:i.head.span]
 	for last, rest := i.head.chunked, i.span; last > i.head.snapshot; {
-		chunk := s.rows.unmetered.Get(annex(i.Key, annexChunk).number(last))
+		chunk := it.rows.Unmetered.Get(annex(i.Key, annexChunk).Number(last))
 		at := len(rest) - len(chunk[8:])
 		copy(rest[at:], chunk[8:])
-		last = number(chunk) - 1
+		last = rows.Number(chunk) - 1
 		rest = rest[:at]
 	}
 }
 
 // chunks visits an instance's chunks, beginning with the one that holds version.
-func (s *Shard) chunks(key, version uint64, visit func(first uint64, steps []byte) bool) {
-	s.rows.Scan(annex(key, annexChunk).number(version), annex(key, annexChunk).end(), func(_, value []byte) bool {
-		return visit(number(value), bytes.Clone(value[8:]))
+func (it *instanceTable) chunks(key, version uint64, visit func(first uint64, steps []byte) bool) {
+	it.rows.Scan(annex(key, annexChunk).Number(version), annex(key, annexChunk).End(), func(_, value []byte) bool {
+		return visit(rows.Number(value), bytes.Clone(value[8:]))
 	})
 }
 
-// newInstance returns the memory in which the runner is to start an instance.
-func (s *Shard) newInstance(slot uint32, m *model) *instance {
-	s.lastUsed = 0
-	i := s.instances.blank()
-	i.Reset(s.newKey(slot), m.Process)
+// blank returns the memory in which the runner is to start an instance.
+func (it *instanceTable) blank(slot uint32, m *model) *instance {
+	it.lastUsed = 0
+	i := it.cache.blank()
+	i.Reset(it.newKey(slot), m.Process)
 	i.head.definition = m.definition.Key
-	i.Models = s.processOf
-	s.instances.add(i)
+	i.Models = it.models.processOf
+	it.cache.add(i)
 	return i
 }
 
 // create stores a new instance with its first step.
-func (s *Shard) create(i *instance, step []byte) *instance {
+func (it *instanceTable) create(i *instance, step []byte) *instance {
 	i.beginRow(i.row)
-	s.record(i, step)
+	it.record(i, step)
 	return i
 }
 
 // record appends a step to the instance's journal and acts on where it ended up.
-func (s *Shard) record(i *instance, step []byte) {
+func (it *instanceTable) record(i *instance, step []byte) {
 	first := i.head.chunked == 0 && len(i.tail()) == 0
 	if len(i.tail())+len(step) > maxTail {
-		s.spill(i, step)
+		it.spill(i, step)
 	} else {
 		i.row = append(i.row, step...)
 	}
@@ -195,21 +211,21 @@ func (s *Shard) record(i *instance, step []byte) {
 	row := append(append(i.row, i.bookmark...), byte(len(i.bookmark)))
 	i.row = row[:len(i.row)]
 	if first {
-		s.rows.Insert(in(tableInstance).key(i.Key), row)
+		it.rows.Insert(rows.In(tableInstance).Key(i.Key), row)
 	} else {
-		s.rows.Put(in(tableInstance).key(i.Key), row)
+		it.rows.Put(rows.In(tableInstance).Key(i.Key), row)
 	}
-	s.noteStep(i)
+	it.changes.addStep(i)
 
-	if s.hold(i) != 0 {
-		s.reviews = append(s.reviews, i.Key)
+	if it.barriers.keyFor(i) != 0 {
+		it.barriers.reviews = append(it.barriers.reviews, i.Key)
 	}
 	i.nears = i.Nears()
 	if i.State != api.State_ACTIVE {
-		s.sweepAt(s.meta.Now+s.meta.Settings.Retention, sweepJournal, numberValue(i.Key))
-		s.vacate(i)
+		it.sweeps.at(it.meta.Now+it.meta.Settings.Retention, sweepJournal, rows.NumberValue(i.Key))
+		it.mailboxes.reportStartedInstanceEnded(i)
 		if i.Caller.Instance != 0 {
-			s.childEnded(i)
+			it.calls.childEnded(i)
 		}
 	}
 }
@@ -227,10 +243,10 @@ func (i *instance) moveBookmark(stepSize int) {
 }
 
 // spill moves the tail and one more step to a chunk.
-func (s *Shard) spill(i *instance, step []byte) {
-	s.encoded = append(append(binary.BigEndian.AppendUint64(s.encoded[:0], i.head.chunked+1), i.tail()...), step...)
-	s.rows.Insert(annex(i.Key, annexChunk).number(i.Version), s.encoded)
-	s.fileReceipts(i.Key, s.encoded[8:])
+func (it *instanceTable) spill(i *instance, step []byte) {
+	it.encoded = append(append(binary.BigEndian.AppendUint64(it.encoded[:0], i.head.chunked+1), i.tail()...), step...)
+	it.rows.Insert(annex(i.Key, annexChunk).Number(i.Version), it.encoded)
+	it.fileReceipts(i.Key, it.encoded[8:])
 	i.head.chunked = i.Version
 	before := i.head.span
 	i.head.span += uint64(len(i.tail()) + len(step))
@@ -238,8 +254,8 @@ func (s *Shard) spill(i *instance, step []byte) {
 	// and one that was loaded. The last snapshot's size is the same everywhere.
 	// Finding that out reads it, and so waits for the span to double.
 	if i.head.span >= minSnapshotSpan && bits.Len64(i.head.span) > bits.Len64(before) &&
-		i.head.span > uint64(len(s.rows.Get(annex(i.Key, annexSnapshot)))) {
-		s.rows.Put(annex(i.Key, annexSnapshot), i.Snapshot())
+		i.head.span > uint64(len(it.rows.Get(annex(i.Key, annexSnapshot)))) {
+		it.rows.Put(annex(i.Key, annexSnapshot), i.Snapshot())
 		i.head.snapshot = i.Version
 		i.head.span = 0
 		i.head.definition = i.DefinitionKey
@@ -248,19 +264,19 @@ func (s *Shard) spill(i *instance, step []byte) {
 }
 
 // fileReceipts gives the request ids in some steps rows of their own.
-func (s *Shard) fileReceipts(instance uint64, steps []byte) {
+func (it *instanceTable) fileReceipts(instance uint64, steps []byte) {
 	for id, receipt := range process.Receipts(instance, steps) {
-		s.rows.Put(receiptKey(instance, receipt.Target, string(id)), numberValue(receipt.Fingerprint))
+		it.rows.Put(receiptKey(instance, receipt.Target, string(id)), rows.NumberValue(receipt.Fingerprint))
 	}
 }
 
-func receiptKey(instance, target uint64, requestID string) rowKey {
-	return annex(instance, annexReceipt).number(target).text(requestID)
+func receiptKey(instance, target uint64, requestID string) rows.Key {
+	return annex(instance, annexReceipt).Number(target).Text(requestID)
 }
 
 // receipt returns the fingerprint that a request id was accepted with, or zero.
 // i is nil if the instance is no longer kept, which its ids can outlast.
-func (s *Shard) receipt(i *instance, key, target uint64, requestID string) uint64 {
+func (it *instanceTable) receipt(i *instance, key, target uint64, requestID string) uint64 {
 	if i != nil {
 		for id, receipt := range process.Receipts(key, i.tail()) {
 			if receipt.Target == target && string(id) == requestID {
@@ -271,21 +287,44 @@ func (s *Shard) receipt(i *instance, key, target uint64, requestID string) uint6
 			return 0
 		}
 	}
-	if value := s.rows.Get(receiptKey(key, target, requestID)); value != nil {
-		return number(value)
+	if value := it.rows.Get(receiptKey(key, target, requestID)); value != nil {
+		return rows.Number(value)
 	}
 	return 0
 }
 
 // owner returns the key of the instance that a job, element or incident belongs
 // to, and the instance if it is kept.
-func (s *Shard) owner(member uint64) (uint64, *instance) {
+func (it *instanceTable) owner(member uint64) (uint64, *instance) {
 	key := keys.Head(member)
-	if i := s.instance(key); i != nil {
+	if i := it.get(key); i != nil {
 		return key, i
 	}
-	if alias := s.rows.Get(in(tableAlias).key(key)); alias != nil {
-		return number(alias), s.instance(number(alias))
+	if alias := it.rows.Get(rows.In(tableAlias).Key(key)); alias != nil {
+		return rows.Number(alias), it.get(rows.Number(alias))
 	}
 	return key, nil
+}
+
+// activeAndCaughtUp returns an instance that has had what it is owed and is still active, or nil.
+func (it *instanceTable) activeAndCaughtUp(key uint64) *instance {
+	i := it.get(key)
+	if i == nil {
+		return nil
+	}
+	it.fanouts.deliverOwed(i)
+	if i.State != api.State_ACTIVE {
+		return nil
+	}
+	return i
+}
+
+// charge charges for an instance as if it had not been cached. A short one is replayed for each
+// use. A long one stays in the cache until the entry ends, and so is charged once.
+func (it *instanceTable) charge(i *instance) {
+	if !i.long() {
+		it.meter.ChargeLoad(len(i.row) + int(i.head.span))
+	} else if it.meter.FirstUse(i.Key) {
+		it.meter.ChargeLoad(len(i.row) + int(i.head.span) + i.Weight())
+	}
 }

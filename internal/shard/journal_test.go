@@ -29,10 +29,10 @@ func numbered(n int) []byte { return fmt.Appendf(nil, `{"n":%d}`, n) }
 
 // mustFold checks that the whole journal, without any snapshot, gives the instance that the shard has.
 func (r *replica) mustFold(key uint64) {
-	stored := r.instance(key)
+	stored := r.instances.get(key)
 	folded := process.New(key, stored.ModelAt(1))
 	folded.Models = stored.Models
-	r.chunks(key, 1, func(first uint64, steps []byte) bool {
+	r.instances.chunks(key, 1, func(first uint64, steps []byte) bool {
 		require.Equal(r.t, folded.Version+1, first)
 		require.NoError(r.t, folded.Replay(steps))
 		return true
@@ -88,7 +88,7 @@ func TestLongJournal(t *testing.T) {
 	}
 
 	r.restart()
-	head := r.instance(key).head
+	head := r.instances.get(key).head
 	require.Less(t, head.span, uint64(minSnapshotSpan+1), "a load replays only what follows the snapshot")
 	require.Greater(t, head.snapshot, uint64(len(whole)/2))
 	r.mustFold(key)

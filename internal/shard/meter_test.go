@@ -95,7 +95,7 @@ func TestActivationsThatCopyTooMuchAreRefusedWhole(t *testing.T) {
 
 	small := c.must("small", "k1", start("p", "", nil))
 	c.must("many", "", activate(small, "ship", 1000))
-	require.Equal(t, 1001, c.home(small).instance(small).Count(process.ChildWait))
+	require.Equal(t, 1001, c.home(small).instances.get(small).Count(process.ChildWait))
 }
 
 func TestCallsDoNotCopyVariablesThatGrowLaterInTheirStep(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 func (s *script) printf(format string, args ...any) {
@@ -36,7 +37,7 @@ func (s *script) number(r *replica) int { return slices.Index(s.shards, r) + 1 }
 
 func (s *script) narrate(r *replica, e entry, results []Result, effects *Effects) {
 	var cmd record.Command
-	decode(e.commands[0], &cmd)
+	rows.Decode(e.commands[0], &cmd)
 	if cmd.Request != nil && !results[0].Receipt.GetReferred() {
 		s.answer(r, cmd.Request, results[0])
 	}
@@ -179,7 +180,7 @@ func (s *script) status(name string) {
 		s.printf("%s is %s %s", name, m.State, s.namesOf(takers))
 	} else if g := s.signalStatus(key); g != nil {
 		s.printf("%s: %d of %d shards done, %d reached, complete=%t", name, g.ShardsDone, g.Shards, g.Delivered, g.Complete)
-	} else if u := s.home(key).userTask(key); u != nil {
+	} else if u := s.home(key).instances.userTask(key); u != nil {
 		s.printf("%s is %s, for %q", name, u.State, u.Assignee)
 	} else if i := s.describe(key); i != nil {
 		s.printf("%s is %s", name, i.Summary.State)

@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // An observer records what a cluster does. It counts time in commits, called ticks.
@@ -110,7 +111,7 @@ func (o *observer) sending(cmd *record.Command) {
 }
 
 func (o *observer) waits(key uint64) []*process.Wait {
-	if i := o.home(key).instance(key); i != nil {
+	if i := o.home(key).instances.get(key); i != nil {
 		return slices.Collect(i.Waits())
 	}
 	return nil
@@ -132,7 +133,7 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 	}
 	for n, command := range e.commands {
 		var cmd record.Command
-		decode(command, &cmd)
+		rows.Decode(command, &cmd)
 		if cmd.Request != nil && r.Settings().DedupWindow > 0 && !results[n].Receipt.GetReferred() {
 			o.answered(cmd.Request, results[n])
 			if cmd.Request.GetPublish() != nil && results[n].Key != 0 {
@@ -168,7 +169,7 @@ func (o *observer) readOn(r *replica, key uint64, earliest int64) {
 	for _, e := range o.journal(key, uint64(len(o.journals[key]))+1) {
 		if e.Version == 1 {
 			o.instances = append(o.instances, key)
-			o.processOf[key] = r.instance(key).Model.ID
+			o.processOf[key] = r.instances.get(key).Model.ID
 		}
 		if e.Type == "TIMER_FIRED" {
 			require.LessOrEqual(o.t, e.DueAt, earliest, "a timer of %d fired early", key)

@@ -59,7 +59,7 @@ func (o *observer) checkInstances() {
 	locks := map[string]bool{}
 	jobs := map[JobChange]bool{}
 	for _, key := range o.instances {
-		i := o.home(key).instance(key)
+		i := o.home(key).instances.get(key)
 		if i == nil {
 			continue
 		}

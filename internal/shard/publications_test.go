@@ -29,7 +29,7 @@ func (o *observer) sawPublication(r *replica, result Result) {
 		m = &seenMessage{key: result.Key}
 		o.messages[result.Key] = m
 	}
-	if expiresAt := r.message(m.key).ExpiresAt; expiresAt != m.expiresAt {
+	if expiresAt := r.mailboxes.message(m.key).ExpiresAt; expiresAt != m.expiresAt {
 		m.expiresAt = expiresAt
 		m.publishedAt = append(m.publishedAt, o.tick)
 	}
@@ -44,7 +44,7 @@ func (o *observer) sawCommit(r *replica, now int64) {
 			continue
 		}
 		m.pendingUntil = now
-		if msg := r.message(m.key); msg == nil || !r.mailboxOf(m.key, msg).holdsPublication(msg) {
+		if msg := r.mailboxes.message(m.key); msg == nil || !r.mailboxes.loadFor(m.key, msg).delaysAckOf(msg) {
 			m.pending = false
 			m.acknowledgedUntil = m.expiresAt
 		}
@@ -135,7 +135,7 @@ func TestAKeyWhoseTakerIsCutOffRefusesPublicationsAndLosesNone(t *testing.T) {
 	key := c.must("r", "k1", start("p", "", nil))
 	c.settle()
 	var sent []uint64
-	for n := range 1 + maxHeldPublications {
+	for n := range 1 + maxDelayedAcks {
 		sent = append(sent, c.must(fmt.Sprint(n), "", publish("tick", "k2", second, nil)))
 	}
 	refused := c.submit(c.command("one too many", "", publish("tick", "k2", second, nil)))

@@ -9,6 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // An operator sets aside a command or an instance that makes the shard panic. The order reaches
@@ -32,19 +33,19 @@ type Suspect struct {
 }
 
 // Suspect is for after a panic.
-func (s *Shard) Suspect() Suspect { return Suspect{identity(s.running), s.lastUsed} }
+func (s *Shard) Suspect() Suspect { return Suspect{identity(s.running), s.instances.lastUsed} }
 
 // identity returns a number below 2^63 that a request or a mail has in common only with its
 // repeats. It is zero for the shard's own commands, which are all alike.
 func identity(cmd *record.Command) uint64 {
-	var key rowKey
+	var key rows.Key
 	switch {
 	case cmd.GetRequest() != nil:
-		key = key.text(cmd.Request.RequestId).number(cmd.Fingerprint)
+		key = key.Text(cmd.Request.RequestId).Number(cmd.Fingerprint)
 	case cmd.GetEnvelope() != nil:
-		key = outboxKey(key, cmd.Envelope).number(cmd.Envelope.Serial)
+		key = outboxKey(key, cmd.Envelope).Number(cmd.Envelope.Serial)
 		if signal := cmd.Envelope.Signal; signal != nil {
-			key = key.text(signal.Name).text(signal.RequestId) // One that comes by a detour has neither a key nor a serial.
+			key = key.Text(signal.Name).Text(signal.RequestId) // One that comes by a detour has neither a key nor a serial.
 		}
 	default:
 		return 0
@@ -70,25 +71,14 @@ func (s *Shard) setAside(order *record.SetAside) {
 		s.meta.SetAside = list[max(0, len(list)-maxSetAsideCommands):]
 	}
 	key := order.Instance
-	row := s.rows.Get(in(tableInstance).key(key))
+	row := s.rows.Get(rows.In(tableInstance).Key(key))
 	if row == nil || !s.Slots.Contains(keys.Slot(key)) {
 		return
 	}
 	s.rows.Insert(annex(key, annexSetAside), bytes.Clone(row))
-	s.rows.Delete(in(tableInstance).key(key))
-	s.instances.drop(key)
+	s.rows.Delete(rows.In(tableInstance).Key(key))
+	s.instances.cache.drop(key)
 	s.meta.IdsOutliveJournals = true
-	s.noteChange(Change{Instance: key}, nil)
-	s.reviews = append(s.reviews, key)
-}
-
-// dropSubscriptions deletes some subscriptions of an instance that has been set aside, and reports whether that was all.
-func (s *Shard) dropSubscriptions(name string, instance uint64) bool {
-	prefix := in(tableSubscription).text(name).key(instance)
-	found := s.firstKeys(prefix, prefix.end(), rowsPerItem)
-	for _, key := range found {
-		s.rows.Delete(key)
-	}
-	s.scheduleReview(name, s.interest(name))
-	return len(found) < rowsPerItem
+	s.changes.add(Change{Instance: key}, nil)
+	s.barriers.reviews = append(s.barriers.reviews, key)
 }

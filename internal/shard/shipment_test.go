@@ -35,7 +35,7 @@ func newDepot(b *testing.B) *depot {
 		var err error
 		r.store, err = store.Open(r.dir, store.Options{FS: r.fs}) // Strict would be much of the cost.
 		require.NoError(b, err)
-		r.rows.unmetered = r.store
+		r.rows.Unmetered = r.store
 	}
 	d.configure(24*time.Hour, 24*time.Hour)
 	d.definitions["shipment"] = 1

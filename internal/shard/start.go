@@ -1,11 +1,56 @@
 package shard
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
+
+type startTable struct {
+	*state
+	models    *modelTable
+	instances *instanceTable
+	barriers  *ackBarriers
+}
+
+// processesIn returns the processes that have business ids in a slot, at the cost of one seek for each.
+func (st *startTable) processesIn(slot uint32) (ids []string) {
+	all := rows.In(tableStart).Slot(slot).Kind(startByBusinessID)
+	for from := rows.Key(bytes.Clone(all)); ; {
+		found := st.rows.FirstKeys(from, all.End(), 1)
+		if len(found) == 0 {
+			return ids
+		}
+		ids = append(ids, rows.TextAt(found[0], len(all)))
+		from = found[0][:rows.SkipText(found[0], len(all))].End()
+	}
+}
+
+// list returns a page of the keys above afterKey. The start table is ordered by
+// slot and not within one, so a page is made of whole slots.
+func (st *startTable) list(afterKey uint64) []uint64 {
+	var page []uint64
+	slot := max(keys.Slot(afterKey), st.Slots.First)
+	st.rows.Scan(rows.In(tableStart).Slot(slot), rows.In(tableStart).End(), func(_, value []byte) bool {
+		var answer record.Answer
+		rows.Decode(value, &answer)
+		if keys.Slot(answer.Key) != slot && len(page) >= keysPerPage {
+			return false
+		}
+		slot = keys.Slot(answer.Key)
+		if answer.Key > afterKey && st.instances.kept(answer.Key) {
+			page = append(page, answer.Key)
+		}
+		return true
+	})
+	slices.Sort(page)
+	return page[:min(len(page), keysPerPage)]
+}
 
 // Every instance has one row in the start table, which also lists a shard's
 // instances by slot. A business id's row stands for its latest start, and so
@@ -17,22 +62,22 @@ const (
 	startUnasked      = 'm' // instance
 )
 
-func startKey(slot uint32, kind byte, processID, id string) rowKey {
-	return in(tableStart).slot(slot).kind(kind).text(processID).text(id)
+func startKey(slot uint32, kind byte, processID, id string) rows.Key {
+	return rows.In(tableStart).Slot(slot).Kind(kind).Text(processID).Text(id)
 }
 
-func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
-	m := s.model(cmd.Definitions[0])
+func (st *startTable) start(cmd *record.Command, op *api.Start) Result {
+	m := st.models.process(cmd.Definitions[0])
 	requestID := cmd.Request.RequestId
-	key, latest, first := s.findStart(cmd.Slot, m.ID, op.BusinessId, requestID)
+	key, latest, first := st.findStart(cmd.Slot, m.ID, op.BusinessId, requestID)
 	if first != nil {
-		return s.repeatStart(cmd, first)
+		return st.repeatStart(cmd, first)
 	}
 	if cmd.Deleted {
 		return deleted(cmd)
 	}
 	if latest != nil {
-		if i := s.instance(latest.Key); i != nil && i.State == api.State_ACTIVE {
+		if i := st.instances.get(latest.Key); i != nil && i.State == api.State_ACTIVE {
 			result := refuse(api.Code_ALREADY_EXISTS,
 				"business id %q belongs to the active instance %d of %q: wait for it to end, or cancel it", op.BusinessId, i.Key, m.ID)
 			result.Key = i.Key
@@ -40,44 +85,44 @@ func (s *Shard) start(cmd *record.Command, op *api.Start) Result {
 		}
 	}
 
-	cause := process.Cause{Time: s.meta.Now, RequestID: requestID}
-	inst := s.newInstance(cmd.Slot, m)
-	step, refusal := s.runner.Start(inst.Instance, m.definition.Key, cause, op)
+	cause := process.Cause{Time: st.meta.Now, RequestID: requestID}
+	inst := st.instances.blank(cmd.Slot, m)
+	step, refusal := st.runner.Start(inst.Instance, m.definition.Key, cause, op)
 	if refusal != nil {
-		s.instances.drop(inst.Key)
+		st.instances.cache.drop(inst.Key)
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
 	if latest != nil {
-		s.rows.Put(startKey(cmd.Slot, startEarlier, m.ID, op.BusinessId).text(latest.RequestId), s.encode(latest))
+		st.rows.Put(startKey(cmd.Slot, startEarlier, m.ID, op.BusinessId).Text(latest.RequestId), st.encode(latest))
 	}
-	s.rows.Put(key, s.encode(&record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key}))
-	return Result{Key: inst.Key, Definition: m.definition, Barrier: s.hold(s.create(inst, step))}
+	st.rows.Put(key, st.encode(&record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key}))
+	return Result{Key: inst.Key, Definition: m.definition, Barrier: st.barriers.keyFor(st.instances.create(inst, step))}
 }
 
 // findStart returns the key of a start's row in the start table, the start that is in that row
 // now, and the one that was made under the request id. Either start may be nil.
-func (s *Shard) findStart(slot uint32, processID, businessID, requestID string) (key rowKey, latest, first *record.Answer) {
+func (st *startTable) findStart(slot uint32, processID, businessID, requestID string) (key rows.Key, latest, first *record.Answer) {
 	key = startKey(slot, startByRequestID, processID, requestID)
 	if businessID != "" {
 		key = startKey(slot, startByBusinessID, processID, businessID)
 	}
-	latest = load[record.Answer](s.rows, key)
+	latest = rows.Load[record.Answer](st.rows, key)
 	if latest == nil || latest.RequestId == requestID {
 		return key, latest, latest
 	}
-	return key, latest, load[record.Answer](s.rows, startKey(slot, startEarlier, processID, businessID).text(requestID))
+	return key, latest, rows.Load[record.Answer](st.rows, startKey(slot, startEarlier, processID, businessID).Text(requestID))
 }
 
 // FirstAnswer returns what a repeat of a start would be told, or NOT_FOUND if no start with its request
 // id is stored. It writes nothing, and is for use between commits. The command must name its process by id.
 func (s *Shard) FirstAnswer(cmd *record.Command) Result {
-	defer s.instances.release()
+	defer s.instances.cache.release()
 	op := cmd.Request.GetStart()
-	_, _, first := s.findStart(cmd.Slot, op.ProcessId, op.BusinessId, cmd.Request.RequestId)
+	_, _, first := s.starts.findStart(cmd.Slot, op.ProcessId, op.BusinessId, cmd.Request.RequestId)
 	if first == nil {
 		return Result{Code: api.Code_NOT_FOUND}
 	}
-	result := s.repeatStart(cmd, first)
+	result := s.starts.repeatStart(cmd, first)
 	if result.Barrier != 0 && s.HasBarrier(result.Barrier) {
 		return refuse(api.Code_UNKNOWN, "this start is stored, but its signal waits are not open yet: repeat it with the same request id")
 	}
@@ -88,58 +133,58 @@ func deleted(cmd *record.Command) Result {
 	return refuse(api.Code_NOT_FOUND, "process definition %d has been deleted: deploy it again, or name another version", cmd.Definitions[0])
 }
 
-func (s *Shard) repeatStart(cmd *record.Command, first *record.Answer) Result {
+func (st *startTable) repeatStart(cmd *record.Command, first *record.Answer) Result {
 	if first.Fingerprint != cmd.Fingerprint {
 		return reused(cmd.Request.RequestId)
 	}
-	return Result{Key: first.Key, Definition: s.model(first.Definition).definition, Barrier: s.hold(s.instance(first.Key))}
+	return Result{Key: first.Key, Definition: st.models.process(first.Definition).definition, Barrier: st.barriers.keyFor(st.instances.get(first.Key))}
 }
 
 // startByMessage starts an instance in the message's own slot, so that its
 // mailbox hears of its end within the same commit.
-func (s *Shard) startByMessage(m *model, key uint64, msg *record.Message) *instance {
+func (st *startTable) startByMessage(m *model, key uint64, msg *record.Message) *instance {
 	slot := keys.Slot(key)
-	inst := s.newInstance(slot, m)
-	step := s.runner.StartByMessage(inst.Instance, m.definition.Key,
-		process.Cause{Time: s.meta.Now, RequestID: msg.MessageId},
+	inst := st.instances.blank(slot, m)
+	step := st.runner.StartByMessage(inst.Instance, m.definition.Key,
+		process.Cause{Time: st.meta.Now, RequestID: msg.MessageId},
 		process.Message{Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, Variables: msg.Variables})
-	return s.createUnasked(inst, step)
+	return st.createUnasked(inst, step)
 }
 
 // createUnasked stores an instance that no start request stands for.
-func (s *Shard) createUnasked(i *instance, step []byte) *instance {
-	s.rows.Insert(in(tableStart).slot(keys.Slot(i.Key)).kind(startUnasked).key(i.Key), s.encode(&record.Answer{Key: i.Key}))
-	return s.create(i, step)
+func (st *startTable) createUnasked(i *instance, step []byte) *instance {
+	st.rows.Insert(rows.In(tableStart).Slot(keys.Slot(i.Key)).Kind(startUnasked).Key(i.Key), st.encode(&record.Answer{Key: i.Key}))
+	return st.instances.create(i, step)
 }
 
 // anySlot draws one of the shard's slots, so that a split shares out the instances
 // that have no slot of their own.
-func (s *Shard) anySlot() uint32 {
-	return s.Slots.First + keys.SlotOf(s.Salt, string(numberValue(s.meta.Block)))%(s.Slots.Last-s.Slots.First+1)
+func (st *startTable) anySlot() uint32 {
+	return st.Slots.First + keys.SlotOf(st.Salt, string(rows.NumberValue(st.meta.Block)))%(st.Slots.Last-st.Slots.First+1)
 }
 
 // startRow returns the key that the instance's row in the start table has now,
 // or had before a later start took over its business id.
-func (s *Shard) startRow(i *instance) rowKey {
+func (st *startTable) startRow(i *instance) rows.Key {
 	slot := keys.Slot(i.Key)
-	requestID := s.events(i, 1, 1)[0].RequestId
+	requestID := st.instances.events(i, 1, 1)[0].RequestId
 	if requestID == "" {
-		return in(tableStart).slot(slot).kind(startUnasked).key(i.Key)
+		return rows.In(tableStart).Slot(slot).Kind(startUnasked).Key(i.Key)
 	}
 	if i.BusinessID == "" {
 		return startKey(slot, startByRequestID, i.ModelAt(1).ID, requestID)
 	}
-	return startKey(slot, startEarlier, i.ModelAt(1).ID, i.BusinessID).text(requestID)
+	return startKey(slot, startEarlier, i.ModelAt(1).ID, i.BusinessID).Text(requestID)
 }
 
 // forgetStart deletes the row that startRow named.
-func (s *Shard) forgetStart(instance uint64, row rowKey) {
+func (st *startTable) forgetStart(instance uint64, row rows.Key) {
 	const kindAt = 4
-	if row[kindAt] == startEarlier && s.rows.Get(row) == nil {
-		row = append(rowKey(nil), row[:skipText(row, skipText(row, kindAt+1))]...)
+	if row[kindAt] == startEarlier && st.rows.Get(row) == nil {
+		row = append(rows.Key(nil), row[:rows.SkipText(row, rows.SkipText(row, kindAt+1))]...)
 		row[kindAt] = startByBusinessID
 	}
-	if answer := load[record.Answer](s.rows, row); answer.GetKey() == instance {
-		s.rows.Delete(row)
+	if answer := rows.Load[record.Answer](st.rows, row); answer.GetKey() == instance {
+		st.rows.Delete(row)
 	}
 }

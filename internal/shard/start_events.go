@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // startEventTable says which process definitions each message name and signal name starts.
@@ -26,95 +27,93 @@ import (
 // than that deployment's rows. The table never returns to an earlier version of the catalog,
 // even under a leader whose node has an older copy.
 type startEventTable struct {
-	rows *meteredRows
-	meta *record.Meta
+	*state
+	models *modelTable
 }
-
-func (s *Shard) startEvents() startEventTable { return startEventTable{s.rows, s.meta} }
 
 // Every shard has all message names, since a correlation key can lie in any slot. A signal starts
 // its processes on the shard of its name, so only that shard has it.
-func startEventKey(signal bool, name string) rowKey {
+func startEventKey(signal bool, name string) rows.Key {
 	if signal {
-		return in(tableSignalStart).text(name)
+		return rows.In(tableSignalStart).Text(name)
 	}
-	return in(tableMessageStart).text(name)
+	return rows.In(tableMessageStart).Text(name)
 }
 
 // lookUp returns the keys of the definitions that a name starts.
-func (t startEventTable) lookUp(signal bool, name string) []uint64 {
-	if t.meta.StartEventsBegun == 0 {
+func (se *startEventTable) lookUp(signal bool, name string) []uint64 {
+	if se.meta.StartEventsBegun == 0 {
 		return nil
 	}
-	return load[record.StartEvent](t.rows, startEventKey(signal, name)).GetDefinitions()
+	return rows.Load[record.StartEvent](se.rows, startEventKey(signal, name)).GetDefinitions()
 }
 
 // caught reports whether instances can wait for a message name that also starts a process.
-func (t startEventTable) caught(name string) bool {
-	return load[record.StartEvent](t.rows, startEventKey(false, name)).GetCaught()
+func (se *startEventTable) caught(name string) bool {
+	return rows.Load[record.StartEvent](se.rows, startEventKey(false, name)).GetCaught()
 }
 
 // resolve returns the definitions that a command uses. For a message or a signal they come from
 // the table, and for anything else from the node that sent it.
-func (t startEventTable) resolve(cmd *record.Command) []uint64 {
+func (se *startEventTable) resolve(cmd *record.Command) []uint64 {
 	if publish := cmd.Request.GetPublish(); publish != nil {
-		return t.lookUp(false, publish.Name)
+		return se.lookUp(false, publish.Name)
 	}
 	if broadcast := cmd.Request.GetBroadcast(); broadcast != nil {
-		return t.lookUp(true, broadcast.Name)
+		return se.lookUp(true, broadcast.Name)
 	}
 	if announcement := cmd.Envelope.GetBroadcastRequest(); announcement != nil {
 		if cmd.PostponeStarts {
 			return nil
 		}
-		return t.lookUp(true, announcement.Name)
+		return se.lookUp(true, announcement.Name)
 	}
 	return cmd.Definitions
 }
 
 // newerThan returns the version of the catalog that an update must exceed to be applied.
-func (t startEventTable) newerThan() uint64 {
-	if t.meta.StartEventsBegun > t.meta.StartEventsVersion {
-		return t.meta.StartEventsBegun - 1 // The rest of that version is still to come.
+func (se *startEventTable) newerThan() uint64 {
+	if se.meta.StartEventsBegun > se.meta.StartEventsVersion {
+		return se.meta.StartEventsBegun - 1 // The rest of that version is still to come.
 	}
-	return t.meta.StartEventsVersion
+	return se.meta.StartEventsVersion
 }
 
 // update ignores rows from a version of the catalog that the table has passed.
-func (t startEventTable) update(update *record.StartEvents) {
-	if update.CatalogVersion <= t.newerThan() {
+func (se *startEventTable) update(update *record.StartEvents) {
+	if update.CatalogVersion <= se.newerThan() {
 		return
 	}
 	for _, event := range update.Events {
 		key := startEventKey(event.Signal, event.Name)
 		if len(event.Definitions) > 0 {
 			value, err := event.MarshalVT()
-			check(err)
-			t.rows.Put(key, value)
-		} else if t.rows.Get(key) != nil {
-			t.rows.Delete(key)
+			rows.Check(err)
+			se.rows.Put(key, value)
+		} else if se.rows.Get(key) != nil {
+			se.rows.Delete(key)
 		}
 	}
-	t.meta.BarrierPaths |= update.BarrierPaths
-	t.meta.StartEventsBegun = update.CatalogVersion
+	se.meta.BarrierPaths |= update.BarrierPaths
+	se.meta.StartEventsBegun = update.CatalogVersion
 	if !update.Partial {
-		t.meta.StartEventsVersion = update.CatalogVersion
+		se.meta.StartEventsVersion = update.CatalogVersion
 	}
 }
 
 // difference returns the updates that would make the table hold exactly the wanted events.
-func (t startEventTable) difference(wanted []*record.StartEvent) (updates []*record.StartEvent) {
+func (se *startEventTable) difference(wanted []*record.StartEvent) (updates []*record.StartEvent) {
 	isWanted := map[string]bool{}
 	for _, event := range wanted {
 		isWanted[string(startEventKey(event.Signal, event.Name))] = true
-		if !slices.Equal(t.lookUp(event.Signal, event.Name), event.Definitions) || !event.Signal && t.caught(event.Name) != event.Caught {
+		if !slices.Equal(se.lookUp(event.Signal, event.Name), event.Definitions) || !event.Signal && se.caught(event.Name) != event.Caught {
 			updates = append(updates, event)
 		}
 	}
-	for _, table := range []rowKey{in(tableMessageStart), in(tableSignalStart)} {
-		t.rows.Scan(table, table.end(), func(key, _ []byte) bool {
+	for _, table := range []rows.Key{rows.In(tableMessageStart), rows.In(tableSignalStart)} {
+		se.rows.Scan(table, table.End(), func(key, _ []byte) bool {
 			if !isWanted[string(key)] {
-				updates = append(updates, &record.StartEvent{Signal: key[0] == tableSignalStart, Name: textAt(key, 1)})
+				updates = append(updates, &record.StartEvent{Signal: key[0] == tableSignalStart, Name: rows.TextAt(key, 1)})
 			}
 			return true
 		})
@@ -122,33 +121,37 @@ func (t startEventTable) difference(wanted []*record.StartEvent) (updates []*rec
 	return updates
 }
 
-// updateStartEvents applies an update whose models the shard has logged, and reports how far the table is.
-func (s *Shard) updateStartEvents(update *record.StartEvents) Result {
+// apply applies an update whose models the shard has logged, and reports how far the table is.
+func (se *startEventTable) apply(update *record.StartEvents) Result {
 	update.Events = slices.DeleteFunc(update.Events, func(event *record.StartEvent) bool {
-		return !s.Keeps(startEventKey(event.Signal, event.Name), nil)
+		return !se.Keeps(startEventKey(event.Signal, event.Name), nil)
 	})
-	if missing := s.MissingModels(update.Events); len(missing) > 0 {
+	if missing := se.missingModels(update.Events); len(missing) > 0 {
 		return Result{NeedsModel: missing[0]}
 	}
-	s.startEvents().update(update)
-	progress := &record.StartEventsProgress{CatalogVersion: s.meta.StartEventsVersion, LastSlot: s.Slots.Last}
+	se.update(update)
+	progress := &record.StartEventsProgress{CatalogVersion: se.meta.StartEventsVersion, LastSlot: se.Slots.Last}
 	return Result{Receipt: &record.Receipt{StartEvents: progress}}
 }
 
 // StartEventsNewerThan returns the version of the catalog that an update of the start events must exceed.
-func (s *Shard) StartEventsNewerThan() uint64 { return s.startEvents().newerThan() }
+func (s *Shard) StartEventsNewerThan() uint64 { return s.startEvents.newerThan() }
 
 // StartEventUpdates returns the updates that would leave the shard with exactly the wanted start events.
 func (s *Shard) StartEventUpdates(wanted []*record.StartEvent) []*record.StartEvent {
-	return s.startEvents().difference(wanted)
+	return s.startEvents.difference(wanted)
 }
 
 // MissingModels returns the keys of the definitions that some start events name and the shard has not logged.
 func (s *Shard) MissingModels(events []*record.StartEvent) []uint64 {
+	return s.startEvents.missingModels(events)
+}
+
+func (se *startEventTable) missingModels(events []*record.StartEvent) []uint64 {
 	var named []uint64
 	for _, event := range events {
 		named = append(named, event.Definitions...)
 	}
 	slices.Sort(named)
-	return slices.DeleteFunc(slices.Compact(named), s.hasLogged)
+	return slices.DeleteFunc(slices.Compact(named), se.models.hasLogged)
 }

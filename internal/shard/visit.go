@@ -1,13 +1,12 @@
 package shard
 
 import (
-	"bytes"
-
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // These let a view read the shard. None changes a row.
@@ -22,8 +21,8 @@ type Kept struct {
 // Visit calls f with an instance if it is kept, and reports whether it is. f must not
 // call the shard for another.
 func (s *Shard) Visit(key uint64, f func(Kept)) bool {
-	defer s.instances.release()
-	i := s.instance(key)
+	defer s.instances.cache.release()
+	i := s.instances.get(key)
 	if i != nil {
 		f(Kept{i.Instance, s, i})
 	}
@@ -42,16 +41,16 @@ func (k Kept) View() *api.View {
 
 // Events returns events from a version on: up to limit, and fewer if they are large.
 func (k Kept) Events(from uint64, limit int) []*api.Event {
-	return k.shard.events(k.stored, from, limit)
+	return k.shard.instances.events(k.stored, from, limit)
 }
 
 // Model returns the process of a definition that the shard has logged.
-func (s *Shard) Model(definition uint64) *bpmn.Process { return s.model(definition).Process }
+func (s *Shard) Model(definition uint64) *bpmn.Process { return s.models.process(definition).Process }
 
 // Owner returns the key of the instance that a key would belong to.
 func (s *Shard) Owner(member uint64) uint64 {
-	defer s.instances.release()
-	key, _ := s.owner(member)
+	defer s.instances.cache.release()
+	key, _ := s.instances.owner(member)
 	return key
 }
 
@@ -62,12 +61,12 @@ func (s *Shard) LastKey() uint64 { return keys.New(s.Slots.Last, s.meta.Block) }
 // whether there may be more.
 func (s *Shard) InstancesAfter(key uint64, limit int) (instances []uint64, more bool) {
 	// A scan sorts all the rows in its range that await a checkpoint, so it has a near end.
-	from := after(in(tableInstance).key(key))
+	from := rows.After(rows.In(tableInstance).Key(key))
 	near := keys.Block(key) + 4*uint64(limit)
-	found := s.firstKeys(from, in(tableInstance).key(keys.New(0, near)), limit)
+	found := s.rows.FirstKeys(from, rows.In(tableInstance).Key(keys.New(0, near)), limit)
 	more = len(found) == limit || near <= s.meta.Block
 	if len(found) == 0 {
-		found = s.firstKeys(from, in(tableInstance).end(), 1)
+		found = s.rows.FirstKeys(from, rows.In(tableInstance).End(), 1)
 		more = len(found) > 0
 	}
 	for _, row := range found {
@@ -82,34 +81,21 @@ func (s *Shard) StartedAs(processID, businessID string, limit int) (instances []
 	slot := keys.SlotOf(s.Salt, businessID)
 	processIDs := []string{processID}
 	if processID == "" {
-		processIDs = s.processesIn(slot)
+		processIDs = s.starts.processesIn(slot)
 	}
 	for _, id := range processIDs {
-		latest := load[record.Answer](s.rows, startKey(slot, startByBusinessID, id, businessID))
+		latest := rows.Load[record.Answer](s.rows, startKey(slot, startByBusinessID, id, businessID))
 		if latest == nil {
 			continue
 		}
 		instances = append(instances, latest.Key)
 		earlier := startKey(slot, startEarlier, id, businessID)
-		s.rows.Scan(earlier, earlier.end(), func(_, value []byte) bool {
+		s.rows.Scan(earlier, earlier.End(), func(_, value []byte) bool {
 			var answer record.Answer
-			decode(value, &answer)
+			rows.Decode(value, &answer)
 			instances = append(instances, answer.Key)
 			return len(instances) < limit
 		})
 	}
 	return instances
-}
-
-// processesIn returns the processes that have business ids in a slot, at the cost of one seek for each.
-func (s *Shard) processesIn(slot uint32) (ids []string) {
-	all := in(tableStart).slot(slot).kind(startByBusinessID)
-	for from := rowKey(bytes.Clone(all)); ; {
-		found := s.firstKeys(from, all.end(), 1)
-		if len(found) == 0 {
-			return ids
-		}
-		ids = append(ids, textAt(found[0], len(all)))
-		from = found[0][:skipText(found[0], len(all))].end()
-	}
 }

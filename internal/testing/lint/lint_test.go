@@ -28,6 +28,7 @@ var layers = [][]string{
 	{"model/cycle", "gateway/tracing"},
 	{"schema/record", "security/auth", "gateway/serve", "model/bpmn", "model/dmn", "view/index", "view/search", "transport/mesh", "platform/loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
 	{"schema/wire", "storage/backup", "model/deployment", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
+	{"shard/rows"},
 	{"shard", "raft/replica", "security/login"},
 	{"view", "view/export", "transport/router"},
 	{"shardhost", "cluster/catalog"},
@@ -43,7 +44,7 @@ var layers = [][]string{
 
 var (
 	// Every replica must get the same result from these, so they have no way out.
-	pure        = []string{"model/variables", "model/feel", "model/cycle", "model/bpmn", "model/dmn", "process", "shard", "view/index", "view/search", "view", "raft/recovery"}
+	pure        = []string{"model/variables", "model/feel", "model/cycle", "model/bpmn", "model/dmn", "process", "shard/rows", "shard", "view/index", "view/search", "view", "raft/recovery"}
 	impureRoots = []string{"os", "net", "syscall", "math/rand", "crypto/rand", "sync"}
 	// FEEL reuses machines and loads zones lazily, neither of which can change a result.
 	harmless = map[string][]string{"model/feel": {"sync.Pool", "sync.OnceValue", "sync.OnceValues"}}

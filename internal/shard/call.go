@@ -1,0 +1,197 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+type callTable struct {
+	*state
+	models    *modelTable
+	instances *instanceTable
+	starts    *startTable
+	outbox    *outbox
+	barriers  *ackBarriers
+	sweeps    *sweepQueue
+
+	// timingOut is set while a step runs that a deadline has caused.
+	timingOut bool
+	// returning is the call whose result is being given to its parent.
+	returning *record.Caller
+}
+
+// timeOut terminates a child whose call was ended by a deadline.
+func (ct *callTable) timeOut(child *instance) {
+	ct.timingOut = true
+	ct.instances.record(child, ct.runner.TimeOut(child.Instance, process.Cause{Time: ct.meta.Now}))
+	ct.timingOut = false
+}
+
+// A call activity's child starts in a slot drawn from the parent's wait, so children
+// spread over all shards. The two speak by mail, each with one place in its outbox,
+// where later news replaces earlier:
+//
+//   - The parent's Call says that the wait is open, or that it is over.
+//   - The child's ChildNews says that it has started, or how it has ended.
+//
+// The child's shard keeps a row for each call that it has heard of, so a repeat, or a
+// call that its own cancellation has overtaken, starts nothing. The row goes some time
+// after the parent has surely stopped sending. The parent needs no row: news for a
+// wait that is over is dropped.
+
+func callSlot(salt keys.Salt, c *record.Caller) uint32 {
+	return keys.SlotOf(salt, string(rows.Key(nil).Number(c.Instance).Number(c.Wait)))
+}
+
+func callKey(slot uint32, c *record.Caller) rows.Key {
+	return rows.In(tableCall).Slot(slot).Number(c.Instance).Number(c.Wait)
+}
+
+func callerRecord(c process.Caller) *record.Caller {
+	return &record.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline}
+}
+
+func (ct *callTable) callEnvelope(call *record.Call) *record.Envelope {
+	return &record.Envelope{Slot: callSlot(ct.Salt, call.Caller), Call: call}
+}
+
+func (ct *callTable) open(inst *process.Instance, w *process.Wait) {
+	caller, binding, variables := ct.runner.Call(inst, w)
+	m := ct.callEnvelope(&record.Call{Caller: callerRecord(caller), BusinessId: inst.BusinessID, Variables: bytes.Clone(variables)})
+	m.Binding = bindingOf(inst, record.Binding_PROCESS, w.Name, binding)
+	if ct.meta.BarrierPaths&record.ByCall != 0 {
+		m.BarrierInstance = inst.Key
+	}
+	ct.outbox.send(m)
+}
+
+func bindingOf(inst *process.Instance, kind record.Binding_Kind, id string, b bpmn.Binding) *record.Binding {
+	return &record.Binding{Kind: kind, Id: id, Type: record.Binding_Type(b.Type), Tag: b.Tag, From: inst.DefinitionKey}
+}
+
+// cancel goes by the outbox even to this shard, to replace a call that is still there.
+func (ct *callTable) cancel(inst *process.Instance, w *process.Wait) {
+	if c := ct.returning; c.GetInstance() != inst.Key || c.Wait != w.ID {
+		ct.outbox.persist(ct.callEnvelope(&record.Call{Caller: &record.Caller{Instance: inst.Key, Wait: w.ID}, Cancelled: true, TimedOut: ct.timingOut}))
+	}
+}
+
+// onCall is given the definition to start, unless there is none. It returns the child, or zero.
+func (ct *callTable) onCall(slot uint32, call *record.Call, definitions []uint64) (child uint64) {
+	key := callKey(slot, call.Caller)
+	switch row := ct.rows.Get(key); {
+	case row == nil && call.Cancelled:
+		ct.rows.Insert(key, rows.NumberValue(0))
+		ct.forgetCallLater(key)
+	case row == nil:
+		child = ct.startChild(slot, call, definitions)
+		ct.rows.Insert(key, rows.NumberValue(child))
+	case call.Cancelled:
+		if i := ct.instances.activeAndCaughtUp(rows.Number(row)); i != nil && call.TimedOut {
+			ct.timeOut(i)
+		} else if i != nil {
+			ct.instances.record(i, ct.runner.Terminate(i.Instance, process.Cause{Time: ct.meta.Now}))
+		}
+	default:
+		child = rows.Number(row)
+	}
+	return child
+}
+
+// startChild returns the child's key, or zero if it could not be started.
+func (ct *callTable) startChild(slot uint32, call *record.Call, definitions []uint64) uint64 {
+	update := &record.ChildUpdate{Caller: call.Caller, Failure: "no such version of it is deployed"}
+	if len(definitions) == 0 {
+		ct.tellParent(update, 0)
+		return 0
+	}
+	m := ct.models.process(definitions[0])
+	if m.NoneStart == nil {
+		update.Failure = "it has no none start event"
+		ct.tellParent(update, 0)
+		return 0
+	}
+	c := call.Caller
+	child := ct.instances.blank(slot, m)
+	ct.starts.createUnasked(child, ct.runner.StartByCall(child.Instance, m.definition.Key, process.Cause{Time: ct.meta.Now},
+		process.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline}, call.BusinessId, call.Variables))
+	if child.State == api.State_ACTIVE {
+		ct.tellParent(&record.ChildUpdate{Caller: c, Child: child.Key}, 0)
+	}
+	return child.Key
+}
+
+func (ct *callTable) childEnded(child *instance) {
+	update := &record.ChildUpdate{Caller: callerRecord(child.Caller), Child: child.Key, Completed: child.State == api.State_COMPLETED}
+	if update.Completed {
+		update.Variables = bytes.Clone(child.Variables(nil))
+	} else {
+		update.Failure = "its instance was terminated"
+	}
+	ct.tellParent(update, ct.barriers.keyForExit(child))
+}
+
+func (ct *callTable) tellParent(update *record.ChildUpdate, barrier uint64) {
+	ct.outbox.send(&record.Envelope{Slot: keys.Slot(update.Caller.Instance), Child: update, BarrierInstance: barrier})
+}
+
+// pendingCall returns a call's mail if that is unconfirmed, or nil.
+func (ct *callTable) pendingCall(c *record.Caller) *record.Envelope {
+	return rows.Load[record.Envelope](ct.rows, OutboxKey(ct.callEnvelope(&record.Call{Caller: c})))
+}
+
+// openCaller returns the parent of a call that is still open, or nil. After the child's last
+// news it must never send the call again, because the child's shard will forget it.
+func (ct *callTable) openCaller(c *record.Caller, child uint64, last bool) *instance {
+	parent := ct.instances.activeAndCaughtUp(c.Instance)
+	if parent == nil || parent.Wait(c.Wait) == nil {
+		return nil
+	}
+	if m := ct.pendingCall(c); m != nil && (last || m.BarrierInstance == 0) {
+		ct.rows.Delete(OutboxKey(m))
+		ct.barriers.countEnvelope(m, false)
+	}
+	if child != 0 && parent.Wait(c.Wait).Child == 0 {
+		ct.instances.record(parent, ct.runner.ChildStarted(parent.Instance, process.Cause{Time: ct.meta.Now}, c.Wait, child))
+		return ct.openCaller(c, 0, last) // A paused parent has moved on in that step.
+	}
+	return parent
+}
+
+func (ct *callTable) onChildUpdate(update *record.ChildUpdate) {
+	parent := ct.openCaller(update.Caller, update.Child, isLast(update))
+	cause := process.Cause{Time: ct.meta.Now}
+	ct.returning = update.Caller
+	switch {
+	case parent == nil:
+	case update.Completed:
+		ct.instances.record(parent, ct.runner.ChildCompleted(parent.Instance, cause, update.Caller.Wait, update.Variables))
+	case update.Failure != "":
+		ct.instances.record(parent, ct.runner.CallFailed(parent.Instance, cause, update.Caller.Wait, update.Failure))
+	}
+	ct.returning = nil
+}
+
+func isLast(update *record.ChildUpdate) bool { return update.Completed || update.Failure != "" }
+
+func (ct *callTable) onChildUpdateConfirmed(update *record.ChildUpdate) {
+	if isLast(update) {
+		ct.forgetCallLater(callKey(callSlot(ct.Salt, update.Caller), update.Caller))
+	}
+}
+
+func (ct *callTable) forgetCallLater(key rows.Key) {
+	ct.sweeps.at(ct.meta.Now+max(ct.meta.Settings.DedupWindow, minSeenFor), sweepCall, key)
+}
+
+func (ct *callTable) forgetCall(key rows.Key) {
+	if ct.rows.Get(key) != nil {
+		ct.rows.Delete(key)
+	}
+}

@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// An error or an escalation that a child does not catch climbs from parent to parent,
+// while the element that threw it waits. If a catch interrupts, that ends a call, and
+// the cancellation comes down to the thrower. Otherwise the throw is sent back to it.
+// Each instance on the way keeps a receipt, and so sees a throw once.
+
+// Throw implements process.Host.
+func (ph *processHost) Throw(inst *process.Instance, waitID uint64, thrown process.Thrown) {
+	ph.calls.throwUp(ph.instances.cache.get(inst.Key), &record.Throw{
+		Thrower: inst.Key, Wait: waitID,
+		Escalation: thrown.Escalation, Code: thrown.Code, Message: thrown.Message, Variables: bytes.Clone(thrown.Variables),
+	})
+}
+
+func (ct *callTable) throwUp(from *instance, t *record.Throw) {
+	ct.outbox.send(&record.Envelope{Slot: keys.Slot(from.Caller.Instance), BarrierInstance: ct.barriers.keyForExit(from), Throw: &record.Throw{
+		Thrower: t.Thrower, Wait: t.Wait, From: from.Key, To: callerRecord(from.Caller),
+		Escalation: t.Escalation, Code: t.Code, Message: t.Message, Variables: t.Variables,
+	}})
+}
+
+func (ct *callTable) onThrow(t *record.Throw) {
+	cause := process.Cause{Time: ct.meta.Now}
+	if t.Echo {
+		return
+	} else if t.To == nil {
+		if i := ct.instances.activeAndCaughtUp(t.Thrower); i != nil && i.Wait(t.Wait) != nil {
+			ct.instances.record(i, ct.runner.ThrowReturned(i.Instance, cause, t.Wait, t.Message))
+		}
+		return
+	}
+	i := ct.openCaller(t.To, t.From, false)
+	receipt := annex(t.To.Instance, annexThrow).Number(t.Thrower).Number(t.Wait)
+	if i == nil || ct.rows.Get(receipt) != nil {
+		return
+	}
+	ct.rows.Insert(receipt, []byte{})
+	thrown := process.Thrown{Escalation: t.Escalation, Code: t.Code, Message: t.Message, Variables: t.Variables}
+	if step := ct.runner.CatchFromChild(i.Instance, cause, t.To.Wait, thrown); step != nil {
+		ct.instances.record(i, step)
+	} else if i.Caller.Instance != 0 {
+		ct.throwUp(i, t)
+		return
+	}
+	if i.Wait(t.To.Wait) != nil {
+		ct.outbox.send(&record.Envelope{Slot: keys.Slot(t.Thrower), Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: i.Key, Message: t.Message}})
+	}
+}
+
+// answerThrow holds the reply to a throw for the parent, unless that waits for this reply.
+func (ct *callTable) answerThrow(m *record.Envelope) Result {
+	switch t := m.Throw; {
+	case m.BarrierInstance == 0:
+		return Result{}
+	case !t.Echo && ct.pendingCall(t.To).GetBarrierInstance() != 0:
+		return Result{Receipt: &record.Receipt{Early: true}}
+	default:
+		return Result{Barrier: ct.barriers.keyFor(ct.instances.get(t.To.Instance))}
+	}
+}
+
+// echo sends a throw once more. Only its reply matters.
+func (ct *callTable) echo(m *record.Envelope) {
+	t := m.Throw
+	ct.outbox.send(&record.Envelope{Slot: m.Slot, BarrierInstance: m.BarrierInstance, Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: t.From, To: t.To, Echo: true}})
+}

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+type inbox struct {
+	*state
+	instances    *instanceTable
+	decisions    *decisionTasks
+	calls        *callTable
+	mailboxes    *mailboxTable
+	messageWaits *messageWaits
+	directory    *signalDirectory
+	signalWaits  *signalWaits
+	fanouts      *signalFanouts
+	fallback     *fallbackBroadcasts
+	barriers     *ackBarriers
+}
+
+// receive is given the command that brought the mail, with what its binding names, or nil.
+func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result) {
+	if !ib.addresseeIsCaughtUp(m) {
+		return putOff
+	}
+	definitions := cmd.GetDefinitions()
+	switch {
+	case m.Wait != nil:
+		for _, earlier := range m.Before {
+			ib.mailboxes.suspectStale(earlier)
+			ib.mailboxes.onSubscriptionUpdate(m.Slot, earlier)
+		}
+		result = ib.mailboxes.onSubscriptionUpdate(m.Slot, m.Wait)
+	case m.Offer != nil:
+		ib.messageWaits.onOffer(m)
+		if m.Offer.Subscription.LeadsToSignalWait && m.Offer.Message != 0 {
+			result.Barrier = ib.barriers.keyFor(ib.instances.get(m.Offer.Subscription.Instance))
+		}
+	case m.StartedInstanceEnded != nil:
+		result = ib.mailboxes.onStartedInstanceEnded(m)
+	case m.Interest != nil:
+		result.Receipt = ib.directory.onInterestUpdate(m.Interest)
+	case m.Signal != nil && m.Signal.Key == 0:
+		if !ib.fallback.onSignal(m) {
+			result.Code = api.Code_NOT_FOUND
+		}
+		result.Receipt = ib.directory.restOfSpan(m)
+	case m.Signal != nil:
+		result.Receipt = ib.directory.restOfSpan(m)
+		if !ib.fanouts.onSignal(m) {
+			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Declined: true}
+		} else if ib.fanouts.open.hasBarrier(m.Signal.Key) {
+			result.Barrier = m.Signal.Key
+		}
+	case m.BroadcastRequest != nil:
+		result.Receipt = &record.Receipt{Signal: ib.directory.onBroadcastRequest(m.Slot, m.BroadcastRequest, cmd)}
+	case m.Reached != nil:
+		ib.directory.onFanoutResult(m.Reached)
+	case m.Decide != nil:
+		result.Provisional = ib.decisions.decide(m.Decide, definitions)
+	case m.Call != nil:
+		if child := ib.calls.onCall(m.Slot, m.Call, definitions); m.BarrierInstance != 0 && ib.barriers.keyFor(ib.instances.get(child)) != 0 {
+			result.Barrier = child | forCaller
+		}
+	case m.Child != nil:
+		ib.calls.onChildUpdate(m.Child)
+		if m.BarrierInstance != 0 {
+			result.Barrier = ib.barriers.keyFor(ib.instances.get(m.Child.Caller.Instance))
+		}
+	case m.Throw != nil:
+		ib.calls.onThrow(m.Throw)
+		result = ib.calls.answerThrow(m)
+	}
+	return result
+}
+
+// addresseeIsCaughtUp gives the instance that a mail may move the signals that it is owed, as
+// far as the meter allows. It reports whether the mail can be received now.
+func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
+	if len(ib.fanouts.open.queue) == 0 {
+		return true
+	}
+	var key uint64
+	switch {
+	case m.Offer != nil:
+		key = m.Offer.Subscription.Instance
+	case m.Decide != nil:
+		key = m.Decide.Instance
+	case m.Child != nil:
+		key = m.Child.Caller.Instance
+	case m.Throw.GetTo() != nil:
+		key = m.Throw.To.Instance
+	case m.Throw != nil:
+		key = m.Throw.Thrower
+	case m.Call.GetCancelled():
+		if child := ib.rows.Get(callKey(m.Slot, m.Call.Caller)); child != nil {
+			key = rows.Number(child)
+		}
+	}
+	if key == 0 {
+		return true
+	}
+	i := ib.instances.get(key)
+	return i == nil || ib.fanouts.catchUp(i)
+}
+
+func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
+	switch {
+	case m.Offer != nil && m.Offer.Subscription.LeadsToSignalWait:
+		ib.mailboxes.onOfferConfirmed(m.Offer)
+	case m.BroadcastRequest != nil:
+		ib.fallback.onRequestConfirmed(m.BroadcastRequest, receipt.GetSignal())
+		ib.directory.confirmThrow(m)
+	case m.Interest != nil:
+		ib.signalWaits.onInterestConfirmed(m.Interest, receipt.GetPast())
+	case m.Signal != nil:
+		ib.directory.onSignalConfirmed(m, receipt)
+	case m.Reached != nil:
+		ib.fanouts.onResultConfirmed(m.Reached)
+	case m.Child != nil:
+		ib.calls.onChildUpdateConfirmed(m.Child)
+	case receipt.GetEarly():
+		ib.calls.echo(m)
+	}
+}

@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+type jobQueues struct {
+	*state
+}
+
+// A JobPlace is a job's place in the queue of its type.
+type JobPlace struct {
+	Since int64
+	Key   uint64
+}
+
+// Compare orders places as the queue does.
+func (p JobPlace) Compare(q JobPlace) int {
+	return cmp.Or(cmp.Compare(p.Since, q.Since), cmp.Compare(p.Key, q.Key))
+}
+
+// A JobChange says that a job can be activated from now on, or no longer.
+type JobChange struct {
+	Type   string
+	Place  JobPlace
+	Queued bool
+	// Unasked says that a Work command brought it about.
+	Unasked bool
+	// Lease, if set, says instead that the job's lease is to end in so many milliseconds.
+	Lease *int64
+}
+
+func jobKey(jobType string, p JobPlace) rows.Key {
+	return rows.In(tableJob).Text(jobType).Time(p.Since).Number(p.Key)
+}
+
+func (jq *jobQueues) enqueue(inst *process.Instance, w *process.Wait) {
+	place := JobPlace{w.OpenedAt, w.JobKey}
+	jq.rows.Insert(jobKey(w.Name, place), rows.NumberValue(inst.Key))
+	jq.effects.Jobs = append(jq.effects.Jobs, JobChange{Type: w.Name, Place: place, Queued: true})
+}
+
+func (jq *jobQueues) dequeue(w *process.Wait) {
+	place := JobPlace{w.OpenedAt, w.JobKey}
+	jq.rows.Delete(jobKey(w.Name, place))
+	jq.effects.Jobs = append(jq.effects.Jobs, JobChange{Type: w.Name, Place: place})
+}
+
+func (jq *jobQueues) update(inst *process.Instance, cause process.Cause, op *api.UpdateJob) ([]byte, *process.Refusal) {
+	step, refusal := jq.runner.UpdateJob(inst, cause, op)
+	if w := inst.JobWait(op.JobKey); refusal == nil && op.Timeout != nil && w != nil {
+		jq.effects.Jobs = append(jq.effects.Jobs, JobChange{Type: w.Name, Place: JobPlace{w.OpenedAt, w.JobKey}, Lease: op.Timeout})
+	}
+	return step, refusal
+}
+
+// Jobs visits the queue of a type from a place on. Leases are not the shard's
+// business, so it includes jobs that workers hold.
+func (s *Shard) Jobs(jobType string, from JobPlace, visit func(place JobPlace, instance uint64) bool) {
+	s.rows.Scan(jobKey(jobType, from), rows.In(tableJob).Text(jobType).End(), func(key, value []byte) bool {
+		return visit(JobPlace{int64(rows.Number(key[len(key)-16:])), rows.Number(key[len(key)-8:])}, rows.Number(value))
+	})
+}
+
+// Job describes a queued job for a worker. It returns nil if the instance has been set aside.
+func (s *Shard) Job(instance, job uint64, fetch []string) *api.Job {
+	defer s.instances.cache.release()
+	i := s.instances.get(instance)
+	if i == nil {
+		return nil
+	}
+	described := i.Job(job, fetch)
+	described.Definition = s.Definition(i.DefinitionKey)
+	described.Variables = bytes.Clone(described.Variables)
+	return described
+}
+
+// JobTypes returns the types that have jobs, at the cost of one seek for each.
+func (s *Shard) JobTypes() []string {
+	var types []string
+	for from := rows.In(tableJob); ; {
+		found := s.rows.FirstKeys(from, rows.In(tableJob).End(), 1)
+		if len(found) == 0 {
+			return types
+		}
+		prefix := found[0][:rows.SkipText(found[0], 1)]
+		types = append(types, rows.TextAt(prefix, 1))
+		from = prefix.End()
+	}
+}

@@ -1,0 +1,40 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// maxPastBytes is where folding a journal from its start for an earlier version stops, since
+// the shard's writes wait meanwhile.
+const maxPastBytes = 1 << 20
+
+// past folds an instance's journal up to a version, which may lie inside a step.
+func (it *instanceTable) past(i *instance, version uint64) (*process.Instance, *api.Response) {
+	if version > i.Version {
+		return nil, api.Failure(api.Code_NOT_FOUND, "instance %d has no version %d: its last is %d", i.Key, version, i.Version)
+	}
+	then := process.New(i.Key, i.ModelAt(1))
+	room := maxPastBytes
+	if i.head.snapshot != 0 && version >= i.head.snapshot {
+		// What follows the snapshot is folded by every load, so it needs no bound here.
+		var err error
+		then, err = process.Restore(i.Key, it.models.processOf(i.head.definition), bytes.Clone(it.rows.Get(annex(i.Key, annexSnapshot))))
+		rows.Check(err)
+	}
+	then.Models = it.models.processOf
+	it.chunks(i.Key, then.Version+1, func(_ uint64, steps []byte) bool {
+		rows.Check(then.ReplayUntil(steps, version))
+		room -= len(steps)
+		return then.Version < version && (room > 0 || version >= i.head.snapshot)
+	})
+	if then.Version < min(version, i.head.chunked) {
+		return nil, api.Failure(api.Code_TOO_LARGE,
+			"version %d lies too deep in a long journal: ask for one up to %d or from %d on, or read the journal", version, then.Version, i.head.snapshot)
+	}
+	rows.Check(then.ReplayUntil(bytes.Clone(i.tail()), version))
+	return then, nil
+}

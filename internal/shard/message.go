@@ -1,0 +1,424 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+type mailboxTable struct {
+	*state
+	models      *modelTable
+	instances   *instanceTable
+	starts      *startTable
+	startEvents *startEventTable
+	outbox      *outbox
+	barriers    *ackBarriers
+	sweeps      *sweepQueue
+
+	pool mailboxPool
+}
+
+func (mb *mailboxTable) status(key uint64, msg *record.Message, now int64) *api.MessageStatus {
+	status := &api.MessageStatus{
+		Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, MessageId: msg.MessageId,
+		PublishedAt: msg.PublishedAt, ExpiresAt: msg.ExpiresAt, Deliveries: msg.Deliveries,
+	}
+	if len(msg.Deliveries) > 0 {
+		status.State = api.MessageStatus_DELIVERED
+	} else if now > msg.ExpiresAt && !mb.loadFor(key, msg).offering(msg) {
+		status.State = api.MessageStatus_EXPIRED
+	}
+	return status
+}
+
+// A mailbox is where the messages and the waits of one name and correlation key
+// meet, in the slot of that key. Each process has a lane through it, because a
+// message reaches one instance of each.
+//
+// A lane makes one offer at a time and waits for the answer. With more under way,
+// a message whose taker had left could pass to an instance that has already taken
+// a later one. An offer can carry many messages instead; see offers.go.
+type mailbox struct {
+	record.Mailbox
+	key                  rows.Key
+	name, correlationKey string
+	stored               bool
+	// published is the newest letter's message, while that is being published and is as stored.
+	published *record.Message
+}
+
+// mailboxPool is the memory of the few mailboxes that a command uses. The next command
+// finds it in the processor's cache.
+type mailboxPool struct {
+	boxes [4]mailbox
+	used  int
+}
+
+func (r *mailboxPool) blank() *mailbox {
+	if r.used == len(r.boxes) {
+		return new(mailbox)
+	}
+	b := &r.boxes[r.used]
+	*b = mailbox{Mailbox: record.Mailbox{Consumers: b.Consumers[:0]}, key: b.key[:0]}
+	r.used++
+	return b
+}
+
+// load loads a mailbox or makes an empty one. A message without a correlation key
+// has one of its own, named by its id, unless it was referred; see keyless.go.
+// It is valid until the next command.
+func (mb *mailboxTable) load(slot uint32, name, correlationKey, messageID string) *mailbox {
+	b := mb.pool.blank()
+	b.key = append(b.key, tableMailbox).Slot(slot).Text(name).Text(correlationKey)
+	b.name = name
+	b.correlationKey = correlationKey
+	if correlationKey == "" && messageID != "" {
+		b.key = b.key.Text(messageID)
+	}
+	row := mb.rows.Get(b.key)
+	rows.Decode(row, b)
+	b.stored = row != nil
+	b.LeadsToSignalWait = b.LeadsToSignalWait || mb.barriers.pathDeployed(b.BarrierPaths)
+	return b
+}
+
+func (mb *mailboxTable) loadFor(key uint64, msg *record.Message) *mailbox {
+	if msg.Referred {
+		return mb.load(keys.Slot(key), msg.Name, "", "")
+	}
+	return mb.load(keys.Slot(key), msg.Name, msg.CorrelationKey, msg.MessageId)
+}
+
+func (mb *mailboxTable) save(b *mailbox) {
+	if b.Newest == nil && b.Filed == 0 {
+		b.Consumers = slices.DeleteFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.First == nil && consumer.Started == 0 })
+	}
+	switch empty := b.Newest == nil && b.Filed == 0 && len(b.Consumers) == 0; {
+	case !empty && b.stored:
+		mb.rows.Put(b.key, mb.encode(b))
+	case !empty:
+		mb.rows.Insert(b.key, mb.encode(b))
+	case b.stored:
+		mb.rows.Delete(b.key)
+	}
+}
+
+func (b *mailbox) consumer(processID string) *record.Consumer {
+	for _, consumer := range b.Consumers {
+		if consumer.ProcessId == processID {
+			return consumer
+		}
+	}
+	b.Consumers = append(b.Consumers, &record.Consumer{ProcessId: processID})
+	return b.Consumers[len(b.Consumers)-1]
+}
+
+func (mb *mailboxTable) message(key uint64) *record.Message {
+	return rows.Load[record.Message](mb.rows, rows.In(tableMessage).Key(key))
+}
+
+func (mb *mailboxTable) messageOf(b *mailbox, buffered *record.BufferedMessage) *record.Message {
+	if b.published != nil && buffered == b.Newest {
+		return b.published
+	}
+	return mb.message(buffered.Message)
+}
+
+func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
+	id := cmd.Request.RequestId
+	boxID := id
+	if cmd.Referred {
+		boxID = ""
+	}
+	b := mb.load(cmd.Slot, op.Name, op.CorrelationKey, boxID)
+	if first := mb.bufferedWithID(b, id); first != nil {
+		if first.Fingerprint != cmd.Fingerprint {
+			return reused(id)
+		}
+		mb.renewIfExpired(cmd, b, first)
+		return mb.publicationResult(cmd, b, first.Message)
+	}
+	if op.CorrelationKey == "" && !cmd.Referred && mb.refer(cmd, op, b) {
+		return Result{Receipt: &record.Receipt{Referred: true}}
+	}
+	if consumer := b.congestedConsumer(); consumer != nil {
+		return refuse(api.Code_RESOURCE_EXHAUSTED,
+			"%d messages of this name and correlation key are already waiting to be taken by process %q; nothing was stored, try again later", maxDelayedAcks, consumer.ProcessId)
+	}
+
+	key := mb.newKey(cmd.Slot)
+	msg := &record.Message{
+		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
+		PublishedAt: mb.meta.Now, ExpiresAt: mb.meta.Now + op.TimeToLive, Position: b.Last + 1, Starts: cmd.Definitions, Referred: cmd.Referred,
+	}
+	mb.rows.Insert(rows.In(tableMessage).Key(key), mb.encode(msg))
+	mb.sweeps.at(msg.ExpiresAt+mb.meta.Settings.DedupWindow, sweepMessage, rows.NumberValue(key))
+	mb.enqueue(b, &record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id, ExpiresAt: msg.ExpiresAt}, msg)
+	return mb.publicationResult(cmd, b, key)
+}
+
+// renewIfExpired gives a repeated message that has expired with no taker a new time to live.
+//
+// The lanes may have passed its letter, so it gets another at the end of the mailbox. It keeps its first
+// letter too, so that a wait which opened in time but is heard of late gets it in its first place. Whichever
+// letter a process comes to second is passed over, because the message says who has taken it.
+func (mb *mailboxTable) renewIfExpired(cmd *record.Command, b *mailbox, known *record.BufferedMessage) {
+	if known.ExpiresAt >= mb.meta.Now {
+		return
+	}
+	msg := mb.message(known.Message)
+	if msg.ExpiresAt >= mb.meta.Now || len(msg.Deliveries) > 0 {
+		return
+	}
+	if msg.FirstPosition == 0 {
+		msg.FirstPosition = msg.Position
+	} else {
+		mb.removeBuffered(b, msg.Position)
+	}
+	msg.Position = b.Last + 1
+	msg.ExpiresAt = mb.meta.Now + cmd.Request.GetPublish().TimeToLive
+	msg.Starts = cmd.Definitions
+	mb.rows.Put(rows.In(tableMessage).Key(known.Message), mb.encode(msg))
+	mb.enqueue(b, &record.BufferedMessage{
+		Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, ExpiresAt: msg.ExpiresAt, Renewal: true,
+	}, msg)
+}
+
+// enqueue puts a stored message at the end of its mailbox, and lets each lane act on it.
+func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, msg *record.Message) {
+	mb.addBuffered(b, buffered)
+	b.published = msg
+	for _, definition := range msg.Starts {
+		if consumer := b.consumer(mb.models.process(definition).ID); !consumer.Startable {
+			consumer.Startable = true
+			consumer.StartCursor = b.Last - 1
+		}
+	}
+	for _, consumer := range b.Consumers {
+		if consumer.HoldFrom == 0 && mustDelayAck(consumer) {
+			consumer.HoldFrom = buffered.Position
+		}
+	}
+	mb.advanceConsumers(b, buffered.Message)
+	mb.save(b)
+}
+
+// onSubscriptionUpdate takes in how a wait stands, which may be its answer to an offer. The reply is held for a
+// chained wait that is offered a message as it opens.
+func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.SubscriptionUpdate) (result Result) {
+	b := mb.load(slot, update.Name, update.CorrelationKey, "")
+	consumer := b.consumer(update.ProcessId)
+	answersOffer := sameWait(consumer.OfferedTo, update.Subscription) && (update.Closed || update.Took == consumer.OfferedMessage)
+	if answersOffer {
+		mb.endOffer(b, consumer, update)
+	}
+	// An answer says nothing new about a wait that is not queued: its closing has overtaken that answer.
+	if update.Closed {
+		mb.removeSubscription(b, consumer, update.Subscription)
+	} else if update.Took == 0 || mb.isSubscribed(b, consumer, update.Subscription) {
+		mb.addSubscription(b, consumer, update.Subscription)
+	}
+	if answersOffer && update.Successor != nil {
+		mb.addSubscription(b, consumer, update.Successor)
+	}
+	mb.advance(b, consumer)
+	mb.save(b)
+
+	if update.Subscription.LeadsToSignalWait && opens(update) && sameWait(consumer.OfferedTo, update.Subscription) {
+		return Result{Barrier: consumer.OfferedMessage, Provisional: true}
+	}
+	if update.Subscription.HasDeadline && !update.Closed && mayOweAcknowledged(consumer) {
+		return Result{Receipt: &record.Receipt{AskAgain: true}}
+	}
+	return Result{}
+}
+
+// endOffer notes which messages of the lane's offer were taken, if any.
+func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *record.SubscriptionUpdate) {
+	if answer.Took == consumer.OfferedMessage {
+		mb.markTaken(consumer, consumer.OfferedPosition, consumer.OfferedMessage, answer.Subscription.Instance)
+		for _, key := range answer.TookFollowing {
+			mb.recordDelivery(consumer, key, answer.Subscription.Instance)
+		}
+		mb.effects.Released = append(mb.effects.Released, answer.TookFollowing...)
+		consumer.LastFollowing = uint32(len(answer.TookFollowing))
+	}
+	if b.LeadsToSignalWait || consumer.HoldFrom != 0 {
+		mb.effects.Released = append(mb.effects.Released, consumer.OfferedMessage)
+	}
+	consumer.OfferedTo = nil
+	consumer.OfferedMessage = 0
+	consumer.OfferedPosition = 0
+}
+
+// advance offers the lane's next message to its first wait. Failing that, it
+// lets a message start an instance, if none that it started is active.
+func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
+	if consumer.HoldFrom != 0 && consumer.WithDeadline == 0 && consumer.Returning == 0 {
+		mb.releasePublications(b, consumer)
+	}
+	if consumer.OfferedTo != nil {
+		return
+	}
+	if consumer.First != nil {
+		if buffered, msg := mb.nextForWait(b, consumer, claimOf(consumer, consumer.First)); buffered != nil {
+			mb.offer(b, consumer, buffered, msg)
+			return
+		}
+	}
+	consumer.HoldFrom = 0 // The process has taken all the messages that were held.
+	if !consumer.Startable || consumer.Started != 0 {
+		return
+	}
+	if buffered, msg := mb.nextForStart(b, consumer); buffered != nil {
+		i := mb.starts.startByMessage(mb.startedBy(msg, consumer.ProcessId), buffered.Message, msg)
+		mb.markTaken(consumer, buffered.Position, buffered.Message, i.Key)
+		b.published = nil
+		if b.correlationKey != "" {
+			consumer.Started = i.Key
+		}
+	}
+}
+
+// startedBy returns the version of a process that a message can start, or nil.
+func (mb *mailboxTable) startedBy(msg *record.Message, processID string) *model {
+	for _, definition := range msg.Starts {
+		if m := mb.models.process(definition); m.ID == processID {
+			return m
+		}
+	}
+	return nil
+}
+
+func (mb *mailboxTable) markTaken(consumer *record.Consumer, position, key, instance uint64) {
+	mb.recordDelivery(consumer, key, instance)
+	if position == consumer.Cursor+1 {
+		consumer.Cursor = position
+	}
+}
+
+func (mb *mailboxTable) recordDelivery(consumer *record.Consumer, key, instance uint64) {
+	// Two encoded messages, one after the other, decode as one.
+	delivery, err := (&record.Message{Deliveries: []*api.Delivery{{ProcessId: consumer.ProcessId, InstanceKey: instance}}}).MarshalVT()
+	rows.Check(err)
+	row := rows.In(tableMessage).Key(key)
+	mb.encoded = append(append(mb.encoded[:0], mb.rows.Get(row)...), delivery...)
+	mb.rows.Put(row, mb.encoded)
+}
+
+// reportStartedInstanceEnded tells the mailbox that started an instance that it has ended. It goes
+// as mail, since that mailbox may be the one running the instance right now.
+func (mb *mailboxTable) reportStartedInstanceEnded(i *instance) {
+	if i.StartCorrelationKey != "" {
+		mb.outbox.send(&record.Envelope{Slot: keys.Slot(i.Key), BarrierInstance: mb.barriers.keyForExit(i), StartedInstanceEnded: &record.StartedInstanceEnded{
+			Name: i.StartMessage, CorrelationKey: i.StartCorrelationKey, ProcessId: i.ModelAt(1).ID, Instance: i.Key, Since: mb.meta.Now,
+		}})
+	}
+}
+
+func (mb *mailboxTable) onStartedInstanceEnded(m *record.Envelope) Result {
+	v := m.StartedInstanceEnded
+	b := mb.load(m.Slot, v.Name, v.CorrelationKey, "")
+	consumer := b.consumer(v.ProcessId)
+	if consumer.Started == v.Instance {
+		consumer.Started = 0
+		consumer.VacantSince = v.Since
+		mb.advance(b, consumer)
+		b.LeadsToSignalWait = b.LeadsToSignalWait || m.BarrierInstance != 0 && consumer.OfferedTo != nil
+		mb.save(b)
+	}
+	switch {
+	case m.BarrierInstance == 0:
+		return Result{}
+	case consumer.Started == 0: // A start may yet follow the answer to an offer.
+		return Result{Barrier: consumer.OfferedMessage, Provisional: consumer.OfferedTo != nil}
+	default:
+		return Result{Barrier: mb.barriers.keyFor(mb.instances.get(consumer.Started))}
+	}
+}
+
+func messageSubscriptionKey(b *mailbox, consumer *record.Consumer, t *record.Subscription) rows.Key {
+	return b.key.Under(tableMessageSubscription).Text(consumer.ProcessId).Time(t.OpenedAt).Key(t.Instance).Number(t.Wait)
+}
+
+func (mb *mailboxTable) isSubscribed(b *mailbox, consumer *record.Consumer, t *record.Subscription) bool {
+	return mb.findSubscription(b, consumer, t) != nil
+}
+
+// findSubscription returns a wait as the lane knows it, or nil.
+func (mb *mailboxTable) findSubscription(b *mailbox, consumer *record.Consumer, t *record.Subscription) *record.Subscription {
+	if sameWait(consumer.First, t) {
+		return consumer.First
+	}
+	if consumer.Queued == 0 {
+		return nil
+	}
+	return rows.Load[record.Subscription](mb.rows, messageSubscriptionKey(b, consumer, t))
+}
+
+// addSubscription queues a wait by the time it opened. The first in the queue then has
+// a claim to every message that a later one has.
+func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, received *record.Subscription) {
+	t := &record.Subscription{
+		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, LeadsToSignalWait: received.LeadsToSignalWait, BarrierPaths: received.BarrierPaths,
+		HasDeadline: received.HasDeadline, Returns: received.Returns, StaysOpen: received.StaysOpen,
+	}
+	// However the two shards' clocks differ, the wait is open by now.
+	t.Leeway = max(received.Leeway, t.OpenedAt-mb.meta.Now)
+	b.LeadsToSignalWait = b.LeadsToSignalWait || t.LeadsToSignalWait
+	b.BarrierPaths |= t.BarrierPaths
+	if known := mb.findSubscription(b, consumer, t); known != nil {
+		mb.updateSubscription(b, consumer, known, t)
+		return
+	}
+	countSubscription(consumer, t)
+	if consumer.First == nil {
+		consumer.First = t
+		return
+	}
+	key := messageSubscriptionKey(b, consumer, t)
+	if firstKey := messageSubscriptionKey(b, consumer, consumer.First); bytes.Compare(key, firstKey) < 0 {
+		consumer.First, t, key = t, consumer.First, firstKey
+	}
+	mb.rows.Insert(key, mb.encode(t))
+	consumer.Queued++
+}
+
+// updateSubscription adds to a queued wait what a migration has given it. It takes nothing away, since
+// older news can come after newer.
+func (mb *mailboxTable) updateSubscription(b *mailbox, consumer *record.Consumer, known, received *record.Subscription) {
+	gained := &record.Subscription{HasDeadline: received.HasDeadline && !known.HasDeadline, Returns: received.Returns && !known.Returns}
+	if !gained.HasDeadline && !gained.Returns {
+		return
+	}
+	countSubscription(consumer, gained)
+	known.HasDeadline = known.HasDeadline || gained.HasDeadline
+	known.Returns = known.Returns || gained.Returns
+	if known != consumer.First {
+		mb.rows.Put(messageSubscriptionKey(b, consumer, known), mb.encode(known))
+	}
+}
+
+func (mb *mailboxTable) removeSubscription(b *mailbox, consumer *record.Consumer, t *record.Subscription) {
+	known := mb.findSubscription(b, consumer, t)
+	if known == nil {
+		return
+	}
+	uncountSubscription(consumer, known)
+	if known == consumer.First && consumer.Queued == 0 {
+		consumer.First = nil
+		return
+	}
+	key := messageSubscriptionKey(b, consumer, t)
+	if known == consumer.First {
+		key = mb.rows.FirstKeys(key, b.key.Under(tableMessageSubscription).Text(consumer.ProcessId).End(), 1)[0]
+		consumer.First = rows.Load[record.Subscription](mb.rows, key)
+	}
+	mb.rows.Delete(key)
+	consumer.Queued--
+}

@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// publicationResult answers a publication. Its holds come one after another, so each has it repeated.
+func (mb *mailboxTable) publicationResult(cmd *record.Command, b *mailbox, key uint64) Result {
+	if b.StartsDue && !mb.continueMessageStarts(key) {
+		return putOff
+	}
+	if !b.LeadsToSignalWait && len(cmd.Definitions) == 0 {
+		if b.delaysAcks() {
+			return Result{Key: key, Barrier: key}
+		}
+		return Result{Key: key}
+	}
+	mb.outbox.deliverLocal()
+	msg := mb.message(key)
+	b = mb.loadFor(key, msg)
+	barrier := b.offerWithBarrier(msg.Position)
+	if len(msg.Unconfirmed) > 0 || b.delaysAckOf(msg) {
+		barrier = key
+	}
+	for _, d := range msg.Deliveries {
+		if mb.startedBy(msg, d.ProcessId) != nil && mb.barriers.blocks(mb.instances.get(d.InstanceKey)) {
+			barrier = d.InstanceKey
+		}
+	}
+	return Result{Key: key, Barrier: barrier, Provisional: barrier != 0}
+}
+
+// offerWithBarrier returns a message on offer that lies no later than a position, or zero.
+func (b *mailbox) offerWithBarrier(position uint64) uint64 {
+	for _, consumer := range b.Consumers {
+		if b.LeadsToSignalWait && consumer.OfferedTo != nil && consumer.OfferedPosition <= position {
+			return consumer.OfferedMessage
+		}
+	}
+	return 0
+}
+
+func (mb *mailboxTable) barrierStands(key uint64) bool {
+	msg := mb.message(key)
+	if msg == nil {
+		return false
+	}
+	b := mb.loadFor(key, msg)
+	offeredWithBarrier := b.LeadsToSignalWait && slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.OfferedMessage == key })
+	return len(msg.Unconfirmed) > 0 || offeredWithBarrier || b.delaysAckOf(msg)
+}
+
+func (mb *mailboxTable) awaitConfirmation(key uint64, msg *record.Message, t *record.Subscription) {
+	if !slices.ContainsFunc(msg.Unconfirmed, func(u *record.Subscription) bool { return sameWait(t, u) }) {
+		msg.Unconfirmed = append(msg.Unconfirmed, t)
+		mb.rows.Put(rows.In(tableMessage).Key(key), mb.encode(msg))
+	}
+}
+
+func (mb *mailboxTable) onOfferConfirmed(o *record.Offer) {
+	if msg := mb.message(o.Message); msg != nil {
+		msg.Unconfirmed = slices.DeleteFunc(msg.Unconfirmed, func(t *record.Subscription) bool { return sameWait(t, o.Subscription) })
+		mb.rows.Put(rows.In(tableMessage).Key(o.Message), mb.encode(msg))
+	}
+	mb.effects.Released = append(mb.effects.Released, o.Message)
+}

@@ -1,0 +1,238 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+const (
+	// shortWalk is how many letters are cheaper to walk over than to search.
+	shortWalk = 32
+	maxSkips  = 8
+)
+
+func bufferedKey(b *mailbox, position uint64) rows.Key {
+	return b.key.Under(tableBuffered).Number(position)
+}
+
+func messageIDKey(b *mailbox, id string) rows.Key { return b.key.Under(tableMessageID).Text(id) }
+
+func (mb *mailboxTable) bufferedWithID(b *mailbox, id string) *record.BufferedMessage {
+	if b.Newest != nil && b.Newest.MessageId == id {
+		return b.Newest
+	}
+	if b.Filed == 0 {
+		return nil
+	}
+	return rows.Load[record.BufferedMessage](mb.rows, messageIDKey(b, id))
+}
+
+func (mb *mailboxTable) addBuffered(b *mailbox, buffered *record.BufferedMessage) {
+	if older := b.Newest; older != nil {
+		value := mb.encode(older)
+		mb.rows.Insert(bufferedKey(b, older.Position), value)
+		if !older.Renewal { // The id goes on naming the message's first letter.
+			mb.rows.Insert(messageIDKey(b, older.MessageId), value)
+		}
+		b.Filed++
+	}
+	b.Last++
+	b.Reach = max(b.Reach, buffered.ExpiresAt)
+	buffered.Position = b.Last
+	buffered.Reach = b.Reach
+	b.Newest = buffered
+}
+
+func (mb *mailboxTable) removeBuffered(b *mailbox, position uint64) {
+	if b.Newest.GetPosition() == position {
+		b.Newest = nil
+		return
+	}
+	mb.rows.Delete(bufferedKey(b, position))
+	b.Filed--
+}
+
+// scanBuffer visits the letters after a position, in order.
+func (mb *mailboxTable) scanBuffer(b *mailbox, afterPosition uint64, visit func(*record.BufferedMessage) bool) {
+	more := true
+	if b.Filed > 0 && (b.Newest == nil || afterPosition+1 < b.Newest.Position) {
+		mb.rows.Scan(bufferedKey(b, afterPosition+1), b.key.Under(tableBuffered).End(), func(_, value []byte) bool {
+			buffered := new(record.BufferedMessage)
+			rows.Decode(value, buffered)
+			more = visit(buffered)
+			return more
+		})
+	}
+	if more && b.Newest != nil && b.Newest.Position > afterPosition {
+		visit(b.Newest)
+	}
+}
+
+func (mb *mailboxTable) bufferedAfter(b *mailbox, position uint64) (first *record.BufferedMessage) {
+	mb.scanBuffer(b, position, func(buffered *record.BufferedMessage) bool {
+		first = buffered
+		return false
+	})
+	return first
+}
+
+// A claim says which letters a wait or a start may have.
+type claim struct {
+	// since is when it began. It has no claim to what had expired by then.
+	since int64
+	// barrierFrom is Lane.hold_from. Those letters are not acknowledged yet, and so do not expire.
+	barrierFrom uint64
+}
+
+func (c claim) expiry(buffered *record.BufferedMessage) int64 {
+	if c.barrierFrom != 0 && buffered.Position >= c.barrierFrom {
+		return Never
+	}
+	return buffered.ExpiresAt
+}
+
+func claimOf(consumer *record.Consumer, t *record.Subscription) claim {
+	return claim{since: t.OpenedAt - t.Leeway, barrierFrom: consumer.HoldFrom}
+}
+
+// skipExpired leaps from a position over letters that had all expired before
+// the claim began. It returns the new position, and the latest expiry among those passed.
+func (mb *mailboxTable) skipExpired(b *mailbox, position uint64, c claim) (uint64, int64) {
+	expired := int64(0)
+	last := b.Last
+	if c.barrierFrom != 0 {
+		last = c.barrierFrom - 1
+	}
+	if last <= position+shortWalk || mb.bufferedAfter(b, position).GetReach() >= c.since {
+		return position, expired
+	}
+	for high := last; high > position+shortWalk; {
+		middle := position + (high-position)/2
+		if probe := mb.bufferedAfter(b, middle); probe != nil && probe.Position <= last && probe.Reach < c.since {
+			position = probe.Position
+			expired = probe.Reach
+		} else {
+			high = middle
+		}
+	}
+	return position, expired
+}
+
+// nextForWait returns the oldest message that the lane's process has not taken
+// and that had not expired when a wait opened. It moves the cursor over the
+// letters before that, so that a deep buffer is walked only once.
+func (mb *mailboxTable) nextForWait(b *mailbox, consumer *record.Consumer, c claim) (*record.BufferedMessage, *record.Message) {
+	// A wait that was slow to arrive may have a claim to letters that a later one skipped.
+	consumer.Cursor, consumer.Skips = rewound(consumer, c.since)
+	return mb.walk(b, consumer.Cursor, c,
+		func(msg *record.Message) bool { return !takenBy(msg, consumer.ProcessId) },
+		func(position uint64, expiredAt int64) {
+			if expiredAt != 0 {
+				recordSkip(consumer, expiredAt)
+			}
+			consumer.Cursor = position
+		})
+}
+
+// recordSkip keeps a mark for each of the last few seconds in which skipped letters
+// expired, so that a wait which is a little late goes back only a little.
+func recordSkip(consumer *record.Consumer, expiredAt int64) {
+	if n := len(consumer.Skips); n > 0 && expiredAt/second <= consumer.Skips[n-1].Until/second {
+		consumer.Skips[n-1].Until = max(consumer.Skips[n-1].Until, expiredAt)
+		return
+	}
+	consumer.Skips = append(consumer.Skips, &record.Skip{After: consumer.Cursor, Until: expiredAt})
+	if len(consumer.Skips) > maxSkips {
+		consumer.Skips[1].After = consumer.Skips[0].After
+		consumer.Skips = consumer.Skips[1:]
+	}
+}
+
+// rewound returns a lane's cursor and skips from before it skipped a letter that was alive at since.
+func rewound(consumer *record.Consumer, since int64) (uint64, []*record.Skip) {
+	for n, skip := range consumer.Skips {
+		if since <= skip.Until {
+			return skip.After, consumer.Skips[:n]
+		}
+	}
+	return consumer.Cursor, consumer.Skips
+}
+
+// nextForStart has a cursor of its own: a letter that was too old for a wait may
+// still start an instance, and one that cannot may still go to a wait.
+func (mb *mailboxTable) nextForStart(b *mailbox, consumer *record.Consumer) (*record.BufferedMessage, *record.Message) {
+	settled, _ := rewound(consumer, consumer.VacantSince)
+	consumer.StartCursor = max(consumer.StartCursor, settled)
+	return mb.walk(b, consumer.StartCursor, claim{since: consumer.VacantSince},
+		func(msg *record.Message) bool {
+			return !takenBy(msg, consumer.ProcessId) && mb.startedBy(msg, consumer.ProcessId) != nil
+		},
+		func(position uint64, _ int64) { consumer.StartCursor = position })
+}
+
+// walk finds the first letter after a position that is claimed and wanted.
+// It reports how far it has passed, and the expiry of what it passed as expired.
+func (mb *mailboxTable) walk(b *mailbox, position uint64, c claim, want func(*record.Message) bool,
+	passed func(position uint64, expiredAt int64)) (found *record.BufferedMessage, msg *record.Message) {
+	if to, expiredAt := mb.skipExpired(b, position, c); to > position {
+		passed(to, expiredAt)
+		position = to
+	}
+	mb.scanBuffer(b, position, func(buffered *record.BufferedMessage) bool {
+		if c.expiry(buffered) < c.since {
+			passed(buffered.Position, buffered.ExpiresAt)
+		} else {
+			msg = mb.messageOf(b, buffered)
+			if want(msg) {
+				found = buffered
+			} else {
+				passed(buffered.Position, 0)
+			}
+		}
+		return found == nil
+	})
+	return found, msg
+}
+
+func takenBy(msg *record.Message, processID string) bool {
+	for _, d := range msg.Deliveries {
+		if d.ProcessId == processID {
+			return true
+		}
+	}
+	return false
+}
+
+// offering reports whether a message is on offer, or in line behind one that is.
+func (b *mailbox) offering(msg *record.Message) bool {
+	for _, consumer := range b.Consumers {
+		if consumer.OfferedTo != nil && consumer.OfferedPosition <= msg.Position {
+			return true
+		}
+	}
+	return false
+}
+
+// forgetMessage deletes a message and its id, unless it may yet be taken. It reports false
+// if it is to be tried again soon.
+func (mb *mailboxTable) forgetMessage(key uint64) bool {
+	msg := mb.message(key)
+	if keptUntil := msg.ExpiresAt + mb.meta.Settings.DedupWindow; msg.FirstPosition != 0 && keptUntil > mb.meta.Passed {
+		mb.sweeps.at(keptUntil, sweepMessage, rows.NumberValue(key)) // It was renewed after this sweep was listed.
+		return true
+	}
+	b := mb.loadFor(key, msg)
+	if b.offering(msg) || b.StartsDue {
+		return false
+	}
+	if msg.FirstPosition != 0 || b.Newest.GetMessage() != key {
+		mb.rows.Delete(messageIDKey(b, msg.MessageId))
+	}
+	if msg.FirstPosition != 0 {
+		mb.removeBuffered(b, msg.FirstPosition)
+	}
+	mb.removeBuffered(b, msg.Position)
+	mb.rows.Delete(rows.In(tableMessage).Key(key))
+	mb.save(b)
+	return true
+}

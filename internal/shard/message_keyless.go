@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// A message without a correlation key goes to the slot of its id, so that the instances
+// which such messages start spread over all shards. One that starts nothing, or whose name
+// some deployed process also waits for, is referred from there to the slot of the empty key.
+// The waits for that key are there, and so it starts its processes there too.
+//
+// A deployment can change which of the two a repeat would be. So every attempt begins
+// at the slot of the id, which remembers what the first one did.
+
+// referralSlack is more than can pass between a referral and the publication that follows it.
+const referralSlack = 60 * second
+
+// refer reports whether a message that its own mailbox does not have is referred.
+func (mb *mailboxTable) refer(cmd *record.Command, op *api.Publish, own *mailbox) bool {
+	key := messageIDKey(own, cmd.Request.RequestId)
+	row := mb.rows.Get(key)
+	if row == nil && len(cmd.Definitions) > 0 && !mb.startEvents.caught(op.Name) {
+		return false
+	}
+	until := mb.meta.Now + op.TimeToLive + mb.meta.Settings.DedupWindow + referralSlack
+	if row == nil || until > int64(rows.Number(row)) {
+		mb.rows.Put(key, rows.NumberValue(uint64(until)))
+		mb.sweeps.at(until, sweepReferral, key)
+	}
+	return true
+}
+
+func (mb *mailboxTable) forgetReferral(key rows.Key) {
+	if row := mb.rows.Get(key); row != nil && int64(rows.Number(row)) <= mb.meta.Passed {
+		mb.rows.Delete(key)
+	}
+}
+
+// Referred returns the command that follows a publication's referral.
+func Referred(cmd *record.Command, salt keys.Salt) *record.Command {
+	return &record.Command{Request: cmd.Request, Fingerprint: cmd.Fingerprint, BarrierPaths: cmd.BarrierPaths, Slot: keys.SlotOf(salt, ""), Referred: true}
+}

@@ -1,0 +1,208 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// An instance that loops on one correlation key must not pay a round trip between two shards for
+// each message. It must also take the messages in order, which several offers under way at once
+// could not ensure. So one offer carries a run of messages:
+//
+//  1. The mailbox offers its next message to its first wait. If that wait stays open, or may be
+//     followed at once by another, the offer also carries the next messages, in order.
+//  2. The wait takes the first. For as long as the instance is then waiting at the same mailbox again,
+//     it takes the next, in a step of its own. The mailbox never hears of the waits in between.
+//  3. The answer lists what was taken, which is always the beginning of the run, and names the wait
+//     with which the instance has come back. The rest of the run is offered again.
+//
+// The length of a run follows what the last one delivered, so that little is sent in vain to an
+// instance that could come back but does not.
+const (
+	maxFollowing      = 511
+	maxFollowingBytes = 256 << 10
+	followingGrowth   = 4
+	// maxRunWork leaves most of a batch to the other commands of the commit.
+	maxRunWork = process.BatchWork / 6
+)
+
+// offer sends a letter, and perhaps those after it, to the lane's first wait.
+func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, buffered *record.BufferedMessage, msg *record.Message) {
+	t := consumer.First
+	consumer.OfferedTo = t
+	consumer.OfferedMessage = buffered.Message
+	consumer.OfferedPosition = buffered.Position
+	m := &record.Envelope{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
+		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId,
+		Subscription: t, Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position,
+	}}
+	m.Offer.NothingOwed = t.HasDeadline && !mayOweAcknowledged(consumer)
+	t.LeadsToSignalWait = t.LeadsToSignalWait || mb.barriers.pathDeployed(t.BarrierPaths)
+	if t.LeadsToSignalWait {
+		// Its publications are each acknowledged only after a confirmation of their own.
+		mb.awaitConfirmation(buffered.Message, msg, t)
+	} else if t.Returns || t.StaysOpen {
+		mb.addFollowing(b, consumer, m)
+	}
+	mb.outbox.send(m)
+}
+
+// addFollowing adds to an offer the letters after its first. It leaves one for each other wait in the queue.
+func (mb *mailboxTable) addFollowing(b *mailbox, consumer *record.Consumer, m *record.Envelope) {
+	o := m.Offer
+	behind := b.Last - o.Position
+	if behind <= consumer.Queued {
+		return
+	}
+	limit := int(min(behind-consumer.Queued, maxFollowing, followingGrowth*uint64(consumer.LastFollowing+1)))
+	c := claimOf(consumer, o.Subscription)
+	size := 0
+	mb.scanBuffer(b, o.Position, func(buffered *record.BufferedMessage) bool {
+		if c.expiry(buffered) < c.since || buffered.Renewal && carries(o, buffered.Message) {
+			return false
+		}
+		msg := mb.messageOf(b, buffered)
+		size += len(msg.Variables)
+		if takenBy(msg, consumer.ProcessId) || size > maxFollowingBytes {
+			return false
+		}
+		o.Following = append(o.Following, &record.FollowingMessage{
+			Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position, ExpiresAt: c.expiry(buffered),
+		})
+		m.FollowingVariables = append(m.FollowingVariables, msg.Variables)
+		return len(o.Following) < limit
+	})
+}
+
+func carries(o *record.Offer, message uint64) bool {
+	return o.Message == message || slices.ContainsFunc(o.Following, func(f *record.FollowingMessage) bool { return f.Message == message })
+}
+
+// onOffer lets an instance take what it can of an offer, and answers.
+func (mw *messageWaits) onOffer(m *record.Envelope) {
+	o := m.Offer
+	update := &record.SubscriptionUpdate{Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Subscription: o.Subscription}
+	answer := &record.Envelope{Slot: keys.SlotOf(mw.Salt, o.CorrelationKey), Wait: update}
+	if o.Subscription.LeadsToSignalWait && o.Message != 0 {
+		mw.barriers.detachEnvelope(OutboxKey(answer)) // The reply to the opening waits for the reply to this.
+	}
+	i := mw.instances.get(o.Subscription.Instance)
+	if i != nil {
+		mw.fanouts.deliverOwed(i)
+	}
+	if i == nil || i.Wait(o.Subscription.Wait) == nil {
+		mw.answerForClosedWait(answer)
+		return
+	}
+	// An open wait is offered a mailbox's letters in order, so this finds a repeat. An offer of nothing ends here too.
+	earlier := mw.took(i.Key, o.Subscription.Wait)
+	if o.Position <= earlier.GetTookThrough() {
+		return
+	}
+
+	a := &offerTaking{waits: mw, instance: i, offer: o}
+	mw.answering = a
+	lastStep := a.takeRun(m)
+	mw.answering = nil
+
+	for n, w := range a.opened {
+		opening := mw.opening(i.Instance, w)
+		if n == 0 && len(opening.Before) == 0 {
+			update.Successor = opening.Wait.Subscription
+		}
+		mw.outbox.send(opening)
+	}
+	copyTook(update, &a.took)
+	if w := i.Wait(o.Subscription.Wait); w != nil {
+		update.Subscription = mw.updateForOpen(i.Instance, w).Wait.Subscription // A migration may have changed it since the mailbox heard.
+		a.took.NothingOwed = o.NothingOwed
+		mw.rows.Put(tookKey(i.Key, w.ID), mw.encode(&a.took))
+	} else {
+		update.Closed = true
+		if earlier != nil {
+			mw.rows.Delete(tookKey(i.Key, o.Subscription.Wait))
+		}
+	}
+	mw.outbox.send(answer)
+	mw.instances.record(i, lastStep)
+}
+
+// openingOfSuccessor returns the news that an answer's successor has opened.
+func openingOfSuccessor(answer *record.SubscriptionUpdate) *record.SubscriptionUpdate {
+	return &record.SubscriptionUpdate{Name: answer.Name, CorrelationKey: answer.CorrelationKey, ProcessId: answer.ProcessId, Subscription: answer.Successor}
+}
+
+// An offerTaking is an instance taking the messages of one offer.
+type offerTaking struct {
+	waits    *messageWaits
+	instance *instance
+	offer    *record.Offer
+	// opened has the waits at the offer's mailbox that its steps have opened, and that are still open,
+	// oldest first. The mailbox has not been told of them.
+	opened []*process.Wait
+	// took has the fields of the answer that say what was taken.
+	took record.SubscriptionUpdate
+}
+
+// takeRun records all its steps but the last, which it returns.
+func (a *offerTaking) takeRun(m *record.Envelope) (lastStep []byte) {
+	o := a.offer
+	since := a.waits.runner.Work()
+	step := a.take(o.Subscription.Wait, o.Message, o.MessageId, m.Variables)
+	a.took.Took = o.Message
+	a.took.TookThrough = o.Position
+	for n, next := range o.Following {
+		w := a.waitFor(next)
+		if w == nil || a.waits.runner.Work()-since >= maxRunWork || a.waits.meter.Exhausted() {
+			break
+		}
+		a.waits.instances.record(a.instance, step)
+		step = a.take(w.ID, next.Message, next.MessageId, m.FollowingVariables[n])
+		a.took.TookFollowing = append(a.took.TookFollowing, next.Message)
+		a.took.TookThrough = next.Position
+	}
+	return step
+}
+
+func (a *offerTaking) take(waitID, message uint64, messageID string, variables []byte) (step []byte) {
+	cause := process.Cause{Time: a.waits.meta.Now, RequestID: messageID}
+	return a.waits.runner.Correlate(a.instance.Instance, cause, waitID,
+		process.Message{Key: message, Name: a.offer.Name, CorrelationKey: a.offer.CorrelationKey, Variables: variables})
+}
+
+// waitFor returns the wait that can take the next message of the run, or nil.
+func (a *offerTaking) waitFor(next *record.FollowingMessage) *process.Wait {
+	if w := a.instance.Wait(a.offer.Subscription.Wait); w != nil {
+		return w // The mailbox has judged its claim.
+	}
+	// A wait that has just opened did so no earlier than the time that has surely passed.
+	if len(a.opened) == 0 || next.ExpiresAt < a.waits.meta.Passed || a.waits.barriers.leadsToSignalWait(a.instance.Instance, a.opened[0]) {
+		return nil
+	}
+	return a.opened[0]
+}
+
+// defersOpening keeps back the news of a wait that may yet take a message of the run. a may be nil.
+func (a *offerTaking) defersOpening(inst *process.Instance, w *process.Wait) bool {
+	if a == nil || inst.Key != a.instance.Key || w.Name != a.offer.Name || w.CorrelationKey != a.offer.CorrelationKey {
+		return false
+	}
+	a.opened = append(a.opened, w)
+	return true
+}
+
+// absorbsClosing reports whether a wait's closing needs no news of its own, because the answer will tell
+// of it or because its opening was kept back. a may be nil.
+func (a *offerTaking) absorbsClosing(inst *process.Instance, w *process.Wait) bool {
+	if a == nil || inst.Key != a.instance.Key {
+		return false
+	}
+	if n := slices.Index(a.opened, w); n >= 0 {
+		a.opened = slices.Delete(a.opened, n, n+1)
+		return true
+	}
+	return w.ID == a.offer.Subscription.Wait
+}

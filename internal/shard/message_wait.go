@@ -1,0 +1,178 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// This file is the instance's side of message correlation; mailbox.go is the other.
+// The instance tells the mailbox how its wait stands whenever that changes, and
+// that news doubles as the answer to an offer.
+type messageWaits struct {
+	*state
+	instances *instanceTable
+	fanouts   *signalFanouts
+	outbox    *outbox
+	barriers  *ackBarriers
+
+	// answering is the offer that an instance is taking now, or nil.
+	answering *offerTaking
+}
+
+// maxEarlierOpenings bounds what the opening of one wait reads and carries.
+const maxEarlierOpenings = 64
+
+func (mw *messageWaits) updateFor(inst *process.Instance, w *process.Wait) *record.Envelope {
+	return &record.Envelope{
+		Slot: keys.SlotOf(mw.Salt, w.CorrelationKey),
+		Wait: &record.SubscriptionUpdate{
+			Name:           w.Name,
+			CorrelationKey: w.CorrelationKey,
+			ProcessId:      w.ProcessID(),
+			Subscription:   &record.Subscription{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, LeadsToSignalWait: mw.barriers.leadsToSignalWait(inst, w), BarrierPaths: barrierPaths(inst, w)},
+		},
+	}
+}
+
+// updateForOpen is waitNews for a wait that is open.
+func (mw *messageWaits) updateForOpen(inst *process.Instance, w *process.Wait) *record.Envelope {
+	update := mw.updateFor(inst, w)
+	subscription := update.Wait.Subscription
+	subscription.Leeway = mw.meta.Now - mw.meta.Passed
+	subscription.HasDeadline = inst.HasDeadline(w)
+	subscription.Returns = w.Returns()
+	subscription.StaysOpen = w.StaysOpen()
+	return update
+}
+
+func (mw *messageWaits) open(inst *process.Instance, w *process.Wait) {
+	if !mw.answering.defersOpening(inst, w) {
+		mw.outbox.send(mw.opening(inst, w))
+	}
+}
+
+func (mw *messageWaits) opening(inst *process.Instance, w *process.Wait) *record.Envelope {
+	update := mw.updateForOpen(inst, w)
+	if update.Wait.Subscription.LeadsToSignalWait {
+		update.BarrierInstance = inst.Key
+	}
+	if hasOtherMessageWait(inst, w) {
+		update.Before = mw.earlierOpenings(update)
+	}
+	return update
+}
+
+// migrate tells their mailboxes of the waits that stay open through a migration, since the new
+// model may give them a deadline or bring them back.
+func (mw *messageWaits) migrate(inst *process.Instance, cause process.Cause, op *api.Migrate) ([]byte, *process.Refusal) {
+	before := inst.Version
+	step, refusal := mw.runner.Migrate(inst, cause, op)
+	if refusal != nil {
+		return nil, refusal
+	}
+	for w := range inst.Waits() {
+		if w.Kind != process.MessageWait || w.ID > before || !inst.HasDeadline(w) && !w.Returns() {
+			continue
+		}
+		// This replaces the wait's last news in the outbox, and so must say all that that did.
+		update := mw.opening(inst, w)
+		if copyTook(update.Wait, mw.took(inst.Key, w.ID)) {
+			update.BarrierInstance = 0
+		}
+		mw.outbox.send(update)
+	}
+	return step, nil
+}
+
+func hasOtherMessageWait(inst *process.Instance, w *process.Wait) bool {
+	for other := range inst.Waits() {
+		if other.Kind == process.MessageWait {
+			return other.OpenedAt < w.OpenedAt // None is older than the first.
+		}
+	}
+	return false
+}
+
+// earlierOpenings returns the unconfirmed openings of an instance's earlier waits at the
+// mailbox of a new one. If one came after the new wait had taken a message, it could
+// claim an older message that had expired in between, and the instance would have
+// the two out of order.
+func (mw *messageWaits) earlierOpenings(m *record.Envelope) (earlier []*record.SubscriptionUpdate) {
+	prefix := rows.In(tableOutbox).Slot(m.Slot).Kind(outboxSubscriptionUpdate).Number(m.Wait.Subscription.Instance)
+	visited := 0
+	mw.rows.Scan(prefix, prefix.End(), func(_, value []byte) bool {
+		var pending record.Envelope
+		rows.Decode(value, &pending)
+		if w := pending.Wait; opens(w) && w.Name == m.Wait.Name && w.CorrelationKey == m.Wait.CorrelationKey && w.Subscription.OpenedAt < m.Wait.Subscription.OpenedAt {
+			earlier = append(earlier, w)
+		}
+		visited++
+		return visited < maxEarlierOpenings
+	})
+	return earlier
+}
+
+// opens reports whether news is that of a wait's opening.
+func opens(update *record.SubscriptionUpdate) bool {
+	return update != nil && !update.Closed && update.Took == 0
+}
+
+func (mw *messageWaits) close(inst *process.Instance, w *process.Wait) {
+	if mw.answering.absorbsClosing(inst, w) {
+		return
+	}
+	update := mw.updateFor(inst, w)
+	update.Wait.Closed = true
+	if copyTook(update.Wait, mw.took(inst.Key, w.ID)) {
+		mw.rows.Delete(tookKey(inst.Key, w.ID))
+	}
+	mw.outbox.send(update)
+}
+
+func tookKey(instance, wait uint64) rows.Key { return annex(instance, annexTook).Number(wait) }
+
+// took returns what a wait that stayed open took from the last offer that it accepted, or nil.
+func (mw *messageWaits) took(instance, wait uint64) *record.SubscriptionUpdate {
+	return rows.Load[record.SubscriptionUpdate](mw.rows, tookKey(instance, wait))
+}
+
+// copyTook reports whether there was anything to copy.
+func copyTook(to, from *record.SubscriptionUpdate) bool {
+	if from == nil {
+		return false
+	}
+	to.Took = from.Took
+	to.TookFollowing = from.TookFollowing
+	to.TookThrough = from.TookThrough
+	return true
+}
+
+// answerForClosedWait says that a wait is gone. The news of its closing says what it
+// took, which nothing else here remembers, so until that is confirmed it is the
+// answer. It is sent again, since it may have arrived before the offer was made.
+func (mw *messageWaits) answerForClosedWait(answer *record.Envelope) {
+	subscription := answer.Wait.Subscription
+	for _, m := range mw.outbox.local {
+		if w := m.GetWait(); w.GetClosed() && sameWait(w.Subscription, subscription) {
+			return
+		}
+	}
+	answer.Wait.Closed = true
+	key := OutboxKey(answer)
+	if pending := rows.Load[record.Envelope](mw.rows, key); pending.GetWait().GetClosed() {
+		answer.Wait = pending.Wait
+	} else if pending != nil {
+		// The closing went to a mailbox on this shard, past the outbox. The older news
+		// that it left there would queue the wait again each time that it is sent.
+		mw.rows.Delete(key)
+		mw.barriers.countEnvelope(pending, false)
+	}
+	mw.outbox.send(answer)
+}
+
+func sameWait(a, b *record.Subscription) bool {
+	return a != nil && b != nil && a.Instance == b.Instance && a.Wait == b.Wait
+}

@@ -1,0 +1,103 @@
+package shard
+
+// parts lists the parts of a shard. Each owns some tables and some state in memory, and names in
+// its fields the other parts that it calls.
+type parts struct {
+	models       modelTable
+	instances    instanceTable
+	changes      changeLog
+	requests     instanceRequests
+	host         processHost
+	starts       startTable
+	startEvents  startEventTable
+	schedules    scheduleTable
+	timers       timerQueue
+	jobs         jobQueues
+	decisions    decisionTasks
+	calls        callTable
+	mailboxes    mailboxTable
+	messageWaits messageWaits
+	directory    signalDirectory
+	signalWaits  signalWaits
+	fanouts      signalFanouts
+	fallback     fallbackBroadcasts
+	outbox       outbox
+	inbox        inbox
+	barriers     ackBarriers
+	sweeps       sweepQueue
+	sweeper      sweeper
+	splitRepair  splitRepair
+}
+
+// connectParts resets every part, and gives it the others that it calls.
+func (s *Shard) connectParts() {
+	s.models = modelTable{state: &s.state}
+	s.instances = instanceTable{
+		state: &s.state, models: &s.models, changes: &s.changes, calls: &s.calls,
+		mailboxes: &s.mailboxes, fanouts: &s.fanouts, barriers: &s.barriers, sweeps: &s.sweeps,
+	}
+	s.changes = changeLog{state: &s.state, sweeps: &s.sweeps}
+	s.requests = instanceRequests{
+		state: &s.state, instances: &s.instances, jobs: &s.jobs, messageWaits: &s.messageWaits,
+		fanouts: &s.fanouts, barriers: &s.barriers,
+	}
+	s.host = processHost{
+		state: &s.state, instances: &s.instances, timers: &s.timers, jobs: &s.jobs,
+		decisions: &s.decisions, calls: &s.calls, messageWaits: &s.messageWaits, signalWaits: &s.signalWaits,
+		fallback: &s.fallback, outbox: &s.outbox,
+	}
+	s.starts = startTable{state: &s.state, models: &s.models, instances: &s.instances, barriers: &s.barriers}
+	s.startEvents = startEventTable{state: &s.state, models: &s.models}
+	s.schedules = scheduleTable{state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts}
+	s.timers = timerQueue{
+		state: &s.state, instances: &s.instances, schedules: &s.schedules, calls: &s.calls,
+		fanouts: &s.fanouts,
+	}
+	s.jobs = jobQueues{state: &s.state}
+	s.decisions = decisionTasks{state: &s.state, models: &s.models, instances: &s.instances, outbox: &s.outbox}
+	s.calls = callTable{
+		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
+		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
+	}
+	s.mailboxes = mailboxTable{
+		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
+		startEvents: &s.startEvents, outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
+	}
+	s.messageWaits = messageWaits{
+		state: &s.state, instances: &s.instances, fanouts: &s.fanouts, outbox: &s.outbox,
+		barriers: &s.barriers,
+	}
+	s.directory = signalDirectory{
+		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
+		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
+	}
+	s.signalWaits = signalWaits{
+		state: &s.state, fanouts: &s.fanouts, outbox: &s.outbox, barriers: &s.barriers,
+		sweeps: &s.sweeps,
+	}
+	s.fanouts = signalFanouts{
+		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits, fallback: &s.fallback,
+		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
+	}
+	s.fallback = fallbackBroadcasts{state: &s.state, signalWaits: &s.signalWaits, fanouts: &s.fanouts, outbox: &s.outbox}
+	s.outbox = outbox{
+		state: &s.state, instances: &s.instances, mailboxes: &s.mailboxes, inbox: &s.inbox,
+		barriers: &s.barriers,
+	}
+	s.inbox = inbox{
+		state: &s.state, instances: &s.instances, decisions: &s.decisions, calls: &s.calls,
+		mailboxes: &s.mailboxes, messageWaits: &s.messageWaits, directory: &s.directory, signalWaits: &s.signalWaits,
+		fanouts: &s.fanouts, fallback: &s.fallback, barriers: &s.barriers,
+	}
+	s.barriers = ackBarriers{state: &s.state, instances: &s.instances, fanouts: &s.fanouts, outbox: &s.outbox}
+	s.sweeps = sweepQueue{state: &s.state}
+	s.sweeper = sweeper{
+		state: &s.state, instances: &s.instances, changes: &s.changes, starts: &s.starts,
+		calls: &s.calls, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
+		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair,
+	}
+	s.splitRepair = splitRepair{
+		state: &s.state, signalWaits: &s.signalWaits, fanouts: &s.fanouts, outbox: &s.outbox,
+		sweeps: &s.sweeps,
+	}
+}

@@ -1,0 +1,50 @@
+package rows
+
+import (
+	"encoding/binary"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+)
+
+// A Key is built part by part, each sorting as its value does.
+type Key []byte
+
+// In begins a key. It is small enough to be inlined, and its buffer to stay on
+// the stack where the key does not escape.
+func In(table byte) Key { return append(make(Key, 0, 64), table) }
+
+func (k Key) Kind(b byte) Key     { return append(k, b) }
+func (k Key) Number(n uint64) Key { return binary.BigEndian.AppendUint64(k, n) }
+func (k Key) Time(t int64) Key    { return k.Number(uint64(t)) }
+func (k Key) Key(key uint64) Key  { return keys.AppendByAge(k, key) }
+func (k Key) Slot(s uint32) Key   { return append(k, byte(s>>16), byte(s>>8), byte(s)) }
+
+func (k Key) Text(s string) Key {
+	return append(binary.AppendUvarint(k, uint64(len(s))), s...)
+}
+
+// Under returns a copy of k in another table.
+func (k Key) Under(table byte) Key { return append(In(table), k[1:]...) }
+
+// End returns a key after all that begin with k. No part begins with nine 0xFF bytes.
+func (k Key) End() Key {
+	return append(k[:len(k):len(k)], 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF)
+}
+
+// After returns the first key that sorts after key.
+func After(key []byte) Key { return append(append(make(Key, 0, len(key)+1), key...), 0) }
+
+func Number(b []byte) uint64 { return binary.BigEndian.Uint64(b) }
+
+func NumberValue(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// SkipText returns where the text that begins at key[at] ends.
+func SkipText(key []byte, at int) int {
+	length, n := binary.Uvarint(key[at:])
+	return at + n + int(length)
+}
+
+func TextAt(key []byte, at int) string {
+	length, n := binary.Uvarint(key[at:])
+	return string(key[at+n:][:length])
+}

@@ -1,0 +1,99 @@
+// Package rows is how a shard reaches its store: it builds keys, decodes rows, and meters what
+// each log entry costs.
+package rows
+
+import (
+	"fmt"
+
+	"github.com/millrace-io/millrace/internal/storage/store"
+)
+
+// Store is the store, with a charge for each use.
+type Store struct {
+	// Unmetered is for the reads that fill a cache, which only some replicas make.
+	Unmetered *store.Store
+	Meter     *Meter
+}
+
+func (r *Store) Get(key []byte) []byte {
+	value := r.Unmetered.Get(key)
+	r.Meter.ChargeLoad(len(value))
+	return value
+}
+
+func (r *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	r.Meter.ChargeWork(rowWork)
+	r.Unmetered.Scan(from, to, func(key, value []byte) bool {
+		r.Meter.ChargeLoad(len(key) + len(value))
+		return visit(key, value)
+	})
+}
+
+func (r *Store) Put(key, value []byte) {
+	r.Meter.chargeWrite(len(key) + len(value))
+	r.Unmetered.Put(key, value)
+}
+
+func (r *Store) Insert(key, value []byte) {
+	r.Meter.chargeWrite(len(key) + len(value))
+	r.Unmetered.Insert(key, value)
+}
+
+func (r *Store) Delete(key []byte) {
+	r.Meter.chargeWrite(len(key))
+	r.Unmetered.Delete(key)
+}
+
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+// Load returns the row at key, or nil.
+func Load[T any, P interface {
+	*T
+	Message
+}](r *Store, key []byte) P {
+	return Parse[T, P](r.Get(key))
+}
+
+// Parse returns the message in a row, or nil if there is no row.
+func Parse[T any, P interface {
+	*T
+	Message
+}](value []byte) P {
+	if value == nil {
+		return nil
+	}
+	m := P(new(T))
+	Decode(value, m)
+	return m
+}
+
+func Decode(value []byte, m Message) {
+	Check(m.UnmarshalVT(value))
+}
+
+// Check stops the node if its own rows make no sense. They have passed the store's
+// checksums, so the fault is in the code and every replica has it: treating it as
+// damage would have them all throw their state away.
+func Check(err error) {
+	if err != nil {
+		panic(fmt.Sprint("shard: unreadable row: ", err))
+	}
+}
+
+// FirstKeys returns copies of the first keys in [from, to), so that the caller
+// can go on to change their rows.
+func (r *Store) FirstKeys(from, to Key, limit int) []Key {
+	var found []Key
+	r.Scan(from, to, func(key, _ []byte) bool {
+		found = append(found, append(Key(nil), key...))
+		return len(found) < limit
+	})
+	return found
+}
+
+// Any reports whether the key of some row begins with prefix.
+func (r *Store) Any(prefix Key) bool { return len(r.FirstKeys(prefix, prefix.End(), 1)) > 0 }

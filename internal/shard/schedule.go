@@ -1,0 +1,113 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// A process's timer start events belong to the shard that owns the slot of its id, as
+// one row: its schedule. That shard starts the instances itself, in the commit that
+// moves the schedule on, so each time fires once and nothing has to be mailed.
+//
+// The earliest of a schedule's times has a row among the shard's timers. In place of
+// an instance it names the slot's block zero, which is never handed out.
+type scheduleTable struct {
+	*state
+	models    *modelTable
+	instances *instanceTable
+	starts    *startTable
+}
+
+func (sc *scheduleTable) scheduleKey(processID string) rows.Key {
+	return rows.In(tableSchedule).Slot(keys.SlotOf(sc.Salt, processID)).Text(processID)
+}
+
+// scheduleTimer returns the key of a schedule's timer, or nil if it has run out.
+func (sc *scheduleTable) scheduleTimer(schedule *record.Schedule) rows.Key {
+	if len(schedule.GetTimers()) == 0 {
+		return nil
+	}
+	return rows.In(tableTimer).Time(nextStart(schedule)).Key(keys.New(keys.SlotOf(sc.Salt, schedule.ProcessId), 0)).Number(schedule.Definition)
+}
+
+func nextStart(schedule *record.Schedule) int64 { return max(schedule.Timers[0].DueAt, schedule.SetAt) }
+
+func isScheduleTimer(key uint64) bool { return key == keys.New(keys.Slot(key), 0) }
+
+// Outdates reports whether the catalog's word on a process is news to this shard.
+// Nodes hear it at different times, so a new leader may know less than the last.
+func (s *Shard) Outdates(order *record.Schedule) bool { return s.schedules.outdates(order) }
+
+func (sc *scheduleTable) outdates(order *record.Schedule) bool {
+	known := rows.Load[record.Schedule](sc.rows, sc.scheduleKey(order.ProcessId))
+	return order.CatalogVersion > known.GetCatalogVersion() && order.Definition != known.GetDefinition()
+}
+
+func (sc *scheduleTable) reschedule(order *record.Schedule) {
+	if !sc.Slots.Contains(keys.SlotOf(sc.Salt, order.ProcessId)) || !sc.outdates(order) {
+		return
+	}
+	replaced := rows.Load[record.Schedule](sc.rows, sc.scheduleKey(order.ProcessId))
+	if timer := sc.scheduleTimer(replaced); timer != nil {
+		sc.rows.Delete(timer)
+	}
+	order.LastFired = replaced.GetLastFired()
+	if order.Model != nil {
+		sc.models.install(order.Model)
+		m := sc.models.process(order.Definition)
+		since := sc.firstTurnFrom(order)
+		for _, start := range m.TimerStarts {
+			if due, cycle, ok := sc.runner.FirstStart(start, since, sc.meta.Now); ok {
+				order.Timers = append(order.Timers, &record.StartTimer{Element: uint32(start.Index), DueAt: due, Cycle: cycle})
+			}
+		}
+	}
+	order.Model = nil
+	sc.save(order, sc.meta.Passed)
+}
+
+// firstTurnFrom returns the time from which a new schedule owes the turns of a calendar. The shard
+// may hear of a deployment long after it was acknowledged, and must not leave out the turns between.
+// But the version before may have gone on firing meanwhile, and those turns must not fire twice.
+func (sc *scheduleTable) firstTurnFrom(order *record.Schedule) int64 {
+	return max(min(order.LatestSince, sc.meta.Now), order.LastFired+1)
+}
+
+func (sc *scheduleTable) save(schedule *record.Schedule, notBefore int64) {
+	slices.SortStableFunc(schedule.Timers, func(a, b *record.StartTimer) int { return cmp.Compare(a.DueAt, b.DueAt) })
+	schedule.SetAt = notBefore
+	if timer := sc.scheduleTimer(schedule); timer != nil {
+		sc.rows.Insert(timer, []byte{})
+		sc.meta.TimerFloor = min(sc.meta.TimerFloor, nextStart(schedule))
+	}
+	sc.rows.Put(sc.scheduleKey(schedule.ProcessId), sc.encode(schedule))
+}
+
+func (sc *scheduleTable) fire(timer rows.Key, definition uint64) {
+	m := sc.models.process(definition)
+	schedule := rows.Load[record.Schedule](sc.rows, sc.scheduleKey(m.ID))
+	due := schedule.Timers[0]
+	sc.rows.Delete(timer)
+
+	i := sc.instances.blank(sc.starts.anySlot(), m)
+	sc.starts.createUnasked(i, sc.runner.StartByTimer(i.Instance, definition, process.Cause{Time: sc.meta.Now}, m.Elements[due.Element], due.DueAt))
+
+	schedule.LastFired = max(schedule.LastFired, due.DueAt)
+	var again bool
+	due.DueAt, due.Cycle, again = process.NextStart(due.Cycle, due.DueAt)
+	if !again {
+		schedule.Timers = schedule.Timers[1:]
+	}
+	sc.save(schedule, sc.meta.Passed)
+}
+
+// postpone moves a schedule's row out of the way of the other timers. Its turn stays due.
+func (sc *scheduleTable) postpone(timer rows.Key, definition uint64) {
+	sc.rows.Delete(timer)
+	sc.save(rows.Load[record.Schedule](sc.rows, sc.scheduleKey(sc.models.process(definition).ID)), sc.meta.Passed+second)
+}

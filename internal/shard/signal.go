@@ -1,0 +1,147 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// The shard that owns a signal name's slot keeps its directory: which shards
+// have subscribers, never which instances. A broadcast mails those shards, and is
+// acknowledged when all of them have logged it. subscribers.go is their side, and
+// detour.go what happens while this shard is away.
+type signalDirectory struct {
+	*state
+	models    *modelTable
+	instances *instanceTable
+	starts    *startTable
+	outbox    *outbox
+	barriers  *ackBarriers
+	sweeps    *sweepQueue
+}
+
+// onInterestUpdate keeps the latest news of each slot. It can be that of an earlier shard
+// with more slots, so a row may lose a part to later news, or leave news only a part.
+func (sd *signalDirectory) onInterestUpdate(update *record.InterestUpdate) *record.Receipt {
+	next := update.FirstSlot
+	for _, known := range sd.overlapping(update) {
+		if known.Epoch >= update.Epoch {
+			sd.register(update, next, known.FirstSlot)
+			next = known.LastSlot + 1
+			continue
+		}
+		sd.rows.Delete(directoryKey(known.Name, known.LastSlot))
+		sd.register(known, known.FirstSlot, update.FirstSlot)
+		sd.register(known, update.LastSlot+1, known.LastSlot+1)
+	}
+	sd.register(update, next, update.LastSlot+1)
+	if update.Withdrawn {
+		return nil
+	}
+	return sd.listPast(update.Name)
+}
+
+func directoryKey(name string, lastSlot uint32) rows.Key {
+	return rows.In(tableDirectory).Text(name).Slot(lastSlot)
+}
+
+// overlapping returns the rows of a directory that share a slot with some news.
+func (sd *signalDirectory) overlapping(update *record.InterestUpdate) (found []*record.InterestUpdate) {
+	sd.rows.Scan(directoryKey(update.Name, update.FirstSlot), rows.In(tableDirectory).Text(update.Name).End(), func(_, value []byte) bool {
+		known := new(record.InterestUpdate)
+		rows.Decode(value, known)
+		if known.FirstSlot <= update.LastSlot {
+			found = append(found, known)
+		}
+		return known.LastSlot < update.LastSlot
+	})
+	return found
+}
+
+// register writes what some news says of the slots from first and before end.
+func (sd *signalDirectory) register(update *record.InterestUpdate, first, end uint32) {
+	if first < end && !update.Withdrawn {
+		sd.rows.Put(directoryKey(update.Name, end-1), sd.encode(&record.InterestUpdate{Name: update.Name, FirstSlot: first, LastSlot: end - 1, Epoch: update.Epoch}))
+	}
+}
+
+func (sd *signalDirectory) broadcastRow(key uint64) *record.Broadcast {
+	return rows.Load[record.Broadcast](sd.rows, rows.In(tableBroadcast).Key(key))
+}
+
+func signalIDKey(name, requestID string) rows.Key {
+	return rows.In(tableSignalID).Text(name).Text(requestID)
+}
+
+// broadcast also starts an instance of each of the command's definitions.
+func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, cmd *record.Command) Result {
+	id := op.RequestId
+	definitions := cmd.GetDefinitions()
+	if first := rows.Load[record.Answer](sd.rows, signalIDKey(op.Name, id)); first != nil {
+		b := sd.broadcastRow(first.Key)
+		if first.Fingerprint != op.Fingerprint {
+			return idTakenResult(first.Key, b)
+		}
+		if b.StartsDue && len(definitions) > 0 {
+			b = sd.startBySignal(first.Key, op, definitions)
+		} else {
+			b = sd.continueSignalStarts(first.Key, b)
+		}
+		return sd.broadcastResult(first.Key, b)
+	}
+
+	key := sd.newKey(slot)
+	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: sd.meta.Now, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
+	directory := rows.In(tableDirectory).Text(op.Name)
+	sd.rows.Scan(directory, directory.End(), func(_, value []byte) bool {
+		var interest record.InterestUpdate
+		rows.Decode(value, &interest)
+		b.Delivering = append(b.Delivering, &record.Span{First: interest.FirstSlot, Last: interest.LastSlot})
+		return true
+	})
+	b.Shards = uint32(len(b.Delivering))
+	sd.sendToSpans(b, &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint}, keys.Range{Last: keys.Slots - 1})
+	sd.rows.Insert(signalIDKey(op.Name, id), sd.encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))
+	sd.saveBroadcast(key, b)
+	if len(definitions) > 0 {
+		b = sd.startBySignal(key, op, definitions)
+	}
+	return sd.broadcastResult(key, b)
+}
+
+func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Result {
+	if b.Contested {
+		return contestedResult(key, b)
+	} else if len(b.Unstarted) > 0 {
+		return Result{Key: key, Provisional: true, PutOff: true}
+	} else if b.Unlogged > 0 {
+		return Result{Key: key, Barrier: key, Provisional: len(b.Started) > 0}
+	}
+	for _, started := range b.Started {
+		if sd.barriers.blocks(sd.instances.get(started)) {
+			return Result{Key: key, Barrier: started, Provisional: true}
+		}
+	}
+	return Result{Key: key}
+}
+
+func (sd *signalDirectory) saveBroadcast(key uint64, b *record.Broadcast) {
+	if b.Unlogged == 0 {
+		b.Variables = nil
+		if len(b.Delivering) == 0 && !b.Repeatable {
+			sd.sweeps.at(sd.meta.Now+sd.meta.Settings.DedupWindow, sweepBroadcast, rows.NumberValue(key))
+		}
+	}
+	sd.rows.Put(rows.In(tableBroadcast).Key(key), sd.encode(b))
+}
+
+// forgetBroadcast deletes a signal and its id, unless it has processes left to start.
+func (sd *signalDirectory) forgetBroadcast(key uint64) bool {
+	b := sd.broadcastRow(key)
+	if len(b.Unstarted) > 0 {
+		return false
+	}
+	sd.rows.Delete(signalIDKey(b.Name, b.RequestId))
+	sd.rows.Delete(rows.In(tableBroadcast).Key(key))
+	return true
+}

@@ -1,0 +1,157 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// While the shard of a signal's name does not answer, the node that has the request
+// takes it to every shard itself, without a key. One with subscribers delivers it, and
+// announces it to the name's shard, which sends it round as usual when it is back.
+//
+// The request may be the repeat of one that was acknowledged long ago, which must not
+// reach waits that have opened since. So a shard in a name's directory knows all of
+// that name's request ids: the later ones from having been sent them, and the earlier
+// ones from the receipt for its registration.
+//
+// A shard takes one content for an id, the first that it gets. If the name's shard has
+// given the id to another, the shard declines that, and it is never acknowledged.
+type fallbackBroadcasts struct {
+	*state
+	signalWaits *signalWaits
+	fanouts     *signalFanouts
+	outbox      *outbox
+}
+
+// maxPast bounds that receipt. A shard that cannot be told all waits for the name's shard.
+const maxPast = 16 << 10
+
+func (sd *signalDirectory) listPast(name string) *record.Receipt {
+	past := new(record.PastSignals)
+	ids := rows.In(tableSignalID).Text(name)
+	sd.rows.Scan(ids, ids.End(), func(key, _ []byte) bool {
+		past.Ids = append(past.Ids, xxhash.Sum64String(rows.TextAt(key, len(ids))))
+		return len(past.Ids) <= maxPast
+	})
+	if len(past.Ids) == 0 {
+		return nil
+	} else if len(past.Ids) > maxPast {
+		past.Ids = nil
+		past.UnlistedUntil = sd.meta.Now + sd.meta.Settings.DedupWindow
+	}
+	return &record.Receipt{Past: past}
+}
+
+// onSignal reports whether this shard delivers the signal, or has.
+func (fb *fallbackBroadcasts) onSignal(m *record.Envelope) bool {
+	signal := m.Signal
+	if seen := rows.Load[record.SeenSignal](fb.rows, seenSignalKey(signal.Name, signal.RequestId)); seen != nil {
+		return seen.Fingerprint == signal.Fingerprint
+	} else if !fb.signalWaits.interest(signal.Name).GetListening() {
+		return false
+	}
+	past := rows.Load[record.PastSignals](fb.rows, rows.In(tablePastSignals).Text(signal.Name))
+	if past.GetUnlistedUntil() > fb.meta.Passed || slices.Contains(past.GetIds(), xxhash.Sum64String(signal.RequestId)) {
+		return false
+	}
+	fb.fanouts.beginSignal(m)
+	fb.outbox.send(fb.broadcastRequest(signal, m.Variables))
+	return true
+}
+
+func (fb *fallbackBroadcasts) broadcastRequest(signal *record.Signal, variables []byte) *record.Envelope {
+	return &record.Envelope{
+		Slot: keys.SlotOf(fb.Salt, signal.Name), Binding: &record.Binding{Kind: record.Binding_SIGNAL_STARTS, Id: signal.Name},
+		BroadcastRequest: &record.BroadcastRequest{Name: signal.Name, RequestId: signal.RequestId, Fingerprint: signal.Fingerprint, Variables: variables},
+	}
+}
+
+// onFanoutEnded keeps the count of a pass until there is a key to report it under.
+func (fb *fallbackBroadcasts) onFanoutEnded(f *fanout) {
+	row := seenSignalKey(f.Name, f.Signal.RequestId)
+	if seen := rows.Load[record.SeenSignal](fb.rows, row); seen != nil && seen.Key == 0 {
+		seen.Reached = f.Reached
+		seen.Slot = f.Slot
+		fb.rows.Put(row, fb.encode(seen))
+	}
+}
+
+// onRequestConfirmed takes the key that the name's shard has for a signal. There is none if
+// the id has gone to another signal.
+func (fb *fallbackBroadcasts) onRequestConfirmed(a *record.BroadcastRequest, key uint64) {
+	switch seen := rows.Load[record.SeenSignal](fb.rows, seenSignalKey(a.Name, a.RequestId)); {
+	case seen == nil || seen.Key != 0:
+	case key == 0:
+		fb.fanouts.onResultConfirmed(&record.FanoutResult{Name: a.Name, RequestId: a.RequestId})
+	default:
+		fb.adopt(&record.Signal{Key: key, Name: a.Name, RequestId: a.RequestId}, seen)
+	}
+}
+
+// adopt makes a detour count as this shard's delivery of a signal.
+func (fb *fallbackBroadcasts) adopt(signal *record.Signal, seen *record.SeenSignal) {
+	seen.Key = signal.Key
+	fb.rows.Put(seenSignalKey(signal.Name, signal.RequestId), fb.encode(seen))
+	for _, f := range fb.fanouts.open.all() {
+		if f.Signal != nil && f.Signal.Key == 0 && f.Name == signal.Name && f.Signal.RequestId == signal.RequestId {
+			f.Signal = signal
+			f.changed = true
+			return
+		}
+	}
+	fb.outbox.send(fb.fanouts.resultEnvelope(signal, fb.reachedCount(seen)))
+}
+
+// decline ends this shard's part in a signal without delivering it. The fingerprint stays
+// that of the signal which it did deliver.
+func (fb *fallbackBroadcasts) decline(signal *record.Signal, seen *record.SeenSignal) {
+	seen.Key = signal.Key
+	fb.rows.Put(seenSignalKey(signal.Name, signal.RequestId), fb.encode(seen))
+	m := fb.fanouts.resultEnvelope(signal, 0)
+	m.Reached.Declined = true
+	fb.outbox.send(m)
+}
+
+// contested answers a signal that a shard has declined. A refusal would say that nobody got
+// it, and an acknowledgement that everybody did. The hold never ends, so the request is repeated.
+func contestedResult(key uint64, b *record.Broadcast) (result Result) {
+	switch {
+	case b.Delivered > 0:
+		result = refuse(api.Code_UNKNOWN,
+			"request id %q was used with other content while this signal's shard was down, and some instances may have had that instead: look at their journals before you send it with a new id", b.RequestId)
+	case len(b.Delivering) > 0:
+		result.Barrier = key
+	default:
+		result = reused(b.RequestId)
+	}
+	result.Key = key
+	return result
+}
+
+// rivalled answers a signal whose id belongs to another. A detour may have delivered it all the
+// same, which shows once every shard has logged or declined the other.
+func idTakenResult(key uint64, other *record.Broadcast) Result {
+	switch {
+	case other.Contested:
+		return refuse(api.Code_UNKNOWN,
+			"request id %q was used with two contents while this signal's shard was down, and some instances may have had this one: look at their journals before you send it with a new id", other.RequestId)
+	case other.Unlogged > 0:
+		return Result{Barrier: key, Provisional: true}
+	default:
+		return reused(other.RequestId)
+	}
+}
+
+// reachedCount returns the instances of a finished detour, if it is this part's to report them.
+func (fb *fallbackBroadcasts) reachedCount(seen *record.SeenSignal) uint64 {
+	if fb.Slots.Contains(seen.Slot) {
+		return seen.Reached
+	}
+	return 0
+}

@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// A subscription is a row beside its instance. Its value is the shard's serial
+// when the wait opened or last took a signal, and it is owed exactly the signals
+// logged after that. Zero marks a wait that is held until the name's directory
+// has confirmed this shard's interest.
+type signalWaits struct {
+	*state
+	fanouts  *signalFanouts
+	outbox   *outbox
+	barriers *ackBarriers
+	sweeps   *sweepQueue
+
+	// interests caches the rows of tableInterest, including their absence.
+	interests map[string]*record.Interest
+}
+
+const (
+	// A shard stays in a directory for a while after a subscriber has left, so that a
+	// name in steady use is registered only once. The while doubles each time that
+	// others turn out to be left, which makes the reviews of a popular name rare.
+	interestLinger, maxDoublings = 15 * second, 5
+	// cachedInterests bounds the cache of interest rows.
+	cachedInterests = 4096
+)
+
+func signalSubscriptionKey(instance uint64, w *process.Wait) rows.Key {
+	return rows.In(tableSignalSubscription).Text(w.Name).Key(instance).Number(w.ID)
+}
+
+// interest returns the shard's interest in a name, or nil.
+func (sw *signalWaits) interest(name string) *record.Interest {
+	interest, ok := sw.interests[name]
+	if !ok {
+		if len(sw.interests) >= cachedInterests {
+			clear(sw.interests)
+		}
+		interest = rows.Parse[record.Interest](sw.rows.Unmetered.Get(rows.In(tableInterest).Text(name)))
+		sw.interests[name] = interest
+	}
+	return interest
+}
+
+func (sw *signalWaits) saveInterest(name string, interest *record.Interest) {
+	sw.interests[name] = interest
+	sw.rows.Put(rows.In(tableInterest).Text(name), sw.encode(interest))
+}
+
+func (sw *signalWaits) open(inst *process.Instance, w *process.Wait) {
+	seen := sw.meta.Serial
+	if w.Pending {
+		seen = 0
+	}
+	sw.rows.Insert(signalSubscriptionKey(inst.Key, w), rows.NumberValue(seen))
+	if interest := sw.interest(w.Name); interest == nil {
+		epoch := sw.nextSerial()
+		sw.saveInterest(w.Name, &record.Interest{Epoch: epoch, LeadsToSignalWait: sw.barriers.leadsToSignalWait(inst, w), BarrierPaths: barrierPaths(inst, w)})
+		sw.outbox.send(sw.interestEnvelope(w.Name, epoch, false))
+	} else if !interest.LeadsToSignalWait && (sw.barriers.leadsToSignalWait(inst, w) || barrierPaths(inst, w)&^interest.BarrierPaths != 0) {
+		interest.LeadsToSignalWait = sw.barriers.leadsToSignalWait(inst, w)
+		interest.BarrierPaths = interest.BarrierPaths | barrierPaths(inst, w)
+		sw.saveInterest(w.Name, interest)
+	}
+}
+
+func (sw *signalWaits) close(inst *process.Instance, w *process.Wait) {
+	sw.rows.Delete(signalSubscriptionKey(inst.Key, w))
+	sw.scheduleReview(w.Name, sw.interest(w.Name))
+}
+
+func (sw *signalWaits) scheduleReview(name string, interest *record.Interest) {
+	if !interest.ReviewDue {
+		interest.ReviewDue = true
+		sw.saveInterest(name, interest)
+		sw.sweeps.at(sw.meta.Now+interestLinger<<interest.Doublings, sweepInterest, []byte(name))
+	}
+}
+
+func (sw *signalWaits) onInterestConfirmed(update *record.InterestUpdate, past *record.PastSignals) {
+	if interest := sw.interest(update.Name); interest.GetEpoch() == update.Epoch {
+		interest.Listening = true
+		sw.saveInterest(update.Name, interest)
+		if past != nil {
+			sw.rows.Put(rows.In(tablePastSignals).Text(update.Name), sw.encode(past))
+		}
+		sw.fanouts.begin(&record.Fanout{Name: update.Name})
+	}
+}
+
+// reviewInterest leaves a name's directory if no subscriber is left. A detour that is
+// still to be announced keeps it there, so that its deliveries are counted.
+func (sw *signalWaits) reviewInterest(name string) {
+	if sw.rows.Any(rows.In(tableOutbox).Slot(keys.SlotOf(sw.Salt, name)).Kind(outboxBroadcastRequest).Text(name)) {
+		sw.sweeps.at(sw.meta.Now+interestLinger, sweepInterest, []byte(name))
+		return
+	}
+	if sw.rows.Any(rows.In(tableSignalSubscription).Text(name)) {
+		interest := sw.interest(name)
+		interest.ReviewDue = false
+		interest.Doublings = min(interest.Doublings+1, maxDoublings)
+		sw.saveInterest(name, interest)
+		return
+	}
+	delete(sw.interests, name)
+	sw.rows.Delete(rows.In(tableInterest).Text(name))
+	if past := rows.In(tablePastSignals).Text(name); sw.rows.Get(past) != nil {
+		sw.rows.Delete(past)
+	}
+	sw.outbox.send(sw.interestEnvelope(name, sw.nextSerial(), true))
+}
+
+func (sw *signalWaits) interestEnvelope(name string, epoch uint64, withdrawn bool) *record.Envelope {
+	return &record.Envelope{Slot: keys.SlotOf(sw.Salt, name), Interest: &record.InterestUpdate{
+		Name: name, FirstSlot: sw.Slots.First, LastSlot: sw.Slots.Last, Epoch: epoch, Withdrawn: withdrawn,
+	}}
+}
+
+// dropSubscriptions deletes some subscriptions of an instance that has been set aside, and reports whether that was all.
+func (sw *signalWaits) dropSubscriptions(name string, instance uint64) bool {
+	prefix := rows.In(tableSignalSubscription).Text(name).Key(instance)
+	found := sw.rows.FirstKeys(prefix, prefix.End(), rowsPerItem)
+	for _, key := range found {
+		sw.rows.Delete(key)
+	}
+	sw.scheduleReview(name, sw.interest(name))
+	return len(found) < rowsPerItem
+}

@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// A split gives each part of a shard all of its rows, and hides from each those that
+// are another's. This file is the one place that says whose a row is. A test fails for
+// a table or a kind of sweep that is missing here.
+
+// An owner returns the slot that a row goes with, or everywhere. A key must have the
+// same owner whatever value it is given later.
+type owner func(c *Config, key, value []byte) uint32
+
+// everywhere is the slot of a row that all the parts keep.
+const everywhere = keys.Slots
+
+var tableOwners = map[byte]owner{
+	tableMeta:   copied, // Its counters only rise, so each part carries them on.
+	tableModel:  copied,
+	tableChange: copied, // Its readers skip the instances of other slots.
+	tableSweep:  copied, // Item by item; see sweepOwners.
+
+	tableInstance: leadingKey,
+	tableAnnex:    leadingKey,
+	tableAlias:    leadingKey,
+	tableStart:    leadingSlot,
+	tableCall:     leadingSlot,
+	tableSchedule: leadingSlot,
+	tableTimer:    waitingInstance,
+	tableJob:      func(_ *Config, _, value []byte) uint32 { return keys.Slot(rows.Number(value)) },
+
+	tableMessage:             leadingKey,
+	tableMailbox:             leadingSlot,
+	tableMessageID:           leadingSlot,
+	tableBuffered:            leadingSlot,
+	tableMessageSubscription: leadingSlot,
+
+	tableSignalID:           leadingName,
+	tableDirectory:          leadingName,
+	tableBroadcast:          leadingKey,
+	tableSignalSubscription: waitingInstance,
+	tableInterest:           copied,
+	tableSeenSignal:         copied,
+	tableFanout:             copied,
+	tablePastSignals:        copied,
+	tableFanoutBarrier:      func(_ *Config, key, _ []byte) uint32 { return keys.Slot(keys.FromAge(key[9:])) },
+
+	tableMessageStart: copied,
+	tableSignalStart:  leadingName,
+
+	tableOutbox: sender,
+}
+
+// sweepOwners are given an item's argument as the value.
+var sweepOwners = map[byte]owner{
+	sweepJournal:    argumentKey,
+	sweepAnnex:      argumentKey,
+	sweepIDs:        argumentKey,
+	sweepMessage:    argumentKey,
+	sweepBroadcast:  argumentKey,
+	sweepSeenSignal: copied,
+	sweepInterest:   copied,
+	sweepInherited:  copied,
+	sweepChanges:    copied,
+	sweepCall:       argumentRow,
+	sweepReferral:   argumentRow,
+	sweepSubscription: func(c *Config, _, argument []byte) uint32 {
+		var update record.SubscriptionUpdate
+		rows.Decode(argument, &update)
+		return keys.SlotOf(c.Salt, update.CorrelationKey)
+	},
+
+	sweepMessageStarts: argumentKey,
+	sweepSignalStarts:  argumentKey,
+}
+
+// sender returns the slot that a mail in the outbox speaks for.
+func sender(c *Config, _, value []byte) uint32 {
+	var m record.Envelope
+	rows.Decode(value, &m)
+	switch {
+	case m.Wait != nil:
+		return keys.Slot(m.Wait.Subscription.Instance)
+	case m.Offer != nil:
+		return keys.SlotOf(c.Salt, m.Offer.CorrelationKey)
+	case m.StartedInstanceEnded != nil:
+		return keys.Slot(m.StartedInstanceEnded.Instance)
+	case m.Signal != nil:
+		return keys.Slot(m.Signal.Key)
+	case m.Decide != nil:
+		return m.Slot
+	case m.Call != nil:
+		return keys.Slot(m.Call.Caller.Instance)
+	case m.Child != nil:
+		return callSlot(c.Salt, m.Child.Caller)
+	case m.Throw != nil:
+		return keys.Slot(m.Throw.From)
+	case m.BroadcastRequest.GetThrower() != 0:
+		return keys.Slot(m.BroadcastRequest.Thrower)
+	case m.Interest != nil, m.Reached != nil, m.BroadcastRequest != nil:
+		return everywhere
+	default:
+		panic(fmt.Sprintf("shard: no rule says which part of a split sends %v", &m))
+	}
+}
+
+func copied(*Config, []byte, []byte) uint32 { return everywhere }
+
+func leadingKey(_ *Config, key, _ []byte) uint32 { return keys.Slot(keys.FromAge(key[1:])) }
+
+func leadingSlot(_ *Config, key, _ []byte) uint32 {
+	return uint32(key[1])<<16 | uint32(key[2])<<8 | uint32(key[3])
+}
+
+func leadingName(c *Config, key, _ []byte) uint32 { return keys.SlotOf(c.Salt, rows.TextAt(key, 1)) }
+
+func waitingInstance(_ *Config, key, _ []byte) uint32 {
+	instance, _ := instanceAndWait(key)
+	return keys.Slot(instance)
+}
+
+func argumentKey(_ *Config, _, argument []byte) uint32 { return keys.Slot(rows.Number(argument)) }
+
+func argumentRow(c *Config, _, row []byte) uint32 { return leadingSlot(c, row, nil) }
+
+// Keeps reports whether a row is this shard's. One of a table that is not a shard's is.
+func (c *Config) Keeps(key, value []byte) bool {
+	of := tableOwners[key[0]]
+	return of == nil || c.owns(of(c, key, value))
+}
+
+func (c *Config) owns(slot uint32) bool { return slot == everywhere || c.Slots.Contains(slot) }

@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// One message or signal can start any number of processes, each with its own copy of the
+// variables. The starts that do not fit an entry's budget are noted in the mailbox's or the
+// broadcast's row, and a sweep that is due at once goes on with them. So they happen even if
+// the client gives up. The request is answered only when all have happened, and each repeat of
+// it goes on with them too.
+
+// advanceConsumers advances all lanes of a mailbox, as far as the meter allows. The message is any
+// that the mailbox has.
+func (mb *mailboxTable) advanceConsumers(b *mailbox, message uint64) {
+	wasDue := b.StartsDue
+	b.StartsDue = false
+	for _, consumer := range b.Consumers {
+		if consumer.Startable && mb.meter.Exhausted() {
+			b.StartsDue = true
+		} else {
+			mb.advance(b, consumer)
+		}
+	}
+	if b.StartsDue && !wasDue {
+		mb.sweeps.soon(sweepMessageStarts, rows.NumberValue(message))
+	}
+}
+
+// continueMessageStarts goes on with the starts of a message's mailbox, and reports whether they are done.
+func (mb *mailboxTable) continueMessageStarts(message uint64) bool {
+	msg := mb.message(message)
+	if msg == nil {
+		return true
+	}
+	b := mb.loadFor(message, msg)
+	if b.StartsDue {
+		mb.advanceConsumers(b, message)
+		mb.save(b)
+	}
+	return !b.StartsDue
+}
+
+// startBySignal starts instances on the shard of the signal's name, and returns the broadcast's row.
+func (sd *signalDirectory) startBySignal(key uint64, op *record.BroadcastRequest, definitions []uint64) *record.Broadcast {
+	// This shard's own subscribers are settled first, so that an instance which goes
+	// on to wait for the name is not owed the signal that started it.
+	sd.outbox.localQuota += len(sd.outbox.local)
+	sd.outbox.deliverLocal()
+	b := sd.broadcastRow(key)
+	b.StartsDue = false
+	b.Unstarted = definitions
+	b.StartVariables = op.Variables
+	b = sd.continueSignalStarts(key, b)
+	if len(b.Unstarted) > 0 {
+		sd.sweeps.soon(sweepSignalStarts, rows.NumberValue(key))
+	}
+	return b
+}
+
+// continueSignalStarts starts as many of a broadcast's unstarted processes as the meter allows,
+// and returns its row as that is afterwards. b may be nil.
+func (sd *signalDirectory) continueSignalStarts(key uint64, b *record.Broadcast) *record.Broadcast {
+	if len(b.GetUnstarted()) == 0 {
+		return b
+	}
+	cause := process.Cause{Time: sd.meta.Now, RequestID: b.RequestId}
+	for len(b.Unstarted) > 0 && !sd.meter.Exhausted() {
+		definition := b.Unstarted[0]
+		i := sd.instances.blank(sd.starts.anySlot(), sd.models.process(definition))
+		sd.starts.createUnasked(i, sd.runner.StartBySignal(i.Instance, definition, cause, key, b.Name, b.StartVariables))
+		b.Unstarted = b.Unstarted[1:]
+		b.Started = append(b.Started, i.Key)
+		b.Delivered++
+		sd.instances.cache.release()
+	}
+	if len(b.Unstarted) == 0 {
+		b.StartVariables = nil
+	}
+	sd.rows.Put(rows.In(tableBroadcast).Key(key), sd.encode(b))
+	sd.outbox.deliverLocal()
+	return sd.broadcastRow(key)
+}

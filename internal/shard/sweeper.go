@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+type sweeper struct {
+	*state
+	instances   *instanceTable
+	changes     *changeLog
+	starts      *startTable
+	calls       *callTable
+	mailboxes   *mailboxTable
+	directory   *signalDirectory
+	signalWaits *signalWaits
+	fanouts     *signalFanouts
+	sweeps      *sweepQueue
+	splitRepair *splitRepair
+}
+
+// runBatch works through due rows until it has deleted about limit things.
+func (sp *sweeper) runBatch(limit int) {
+	for _, key := range sp.takeDue(tableSweep, &sp.meta.SweepFloor, limit/4, nil) {
+		if limit <= 0 || sp.meter.Exhausted() {
+			sp.meta.SweepFloor = int64(rows.Number(key[1:]))
+			return
+		}
+		for items := sp.rows.Get(key); len(items) > 0; {
+			if sp.meter.Exhausted() {
+				sp.rows.Put(key, bytes.Clone(items))
+				sp.meta.SweepFloor = int64(rows.Number(key[1:]))
+				return
+			}
+			length, n := binary.Uvarint(items[1:])
+			limit -= 1 + sp.sweep(items[0], items[1+n:][:length])
+			items = items[1+n+int(length):]
+		}
+		sp.rows.Delete(key)
+	}
+}
+
+// sweep handles one item, and returns how many rows it deleted if that can be many.
+func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
+	if !sp.owns(sweepOwners[kind](&sp.Config, nil, argument)) {
+		return 0
+	}
+	again := false
+	switch kind {
+	case sweepJournal:
+		sp.forgetJournal(rows.Number(argument))
+	case sweepAnnex:
+		instance := rows.Number(argument)
+		deleted = sp.clearAnnex(instance, annex(instance, annexAlias))
+		again = deleted == rowsPerItem
+	case sweepIDs:
+		instance := rows.Number(argument)
+		deleted = sp.clearAnnex(instance, rows.In(tableAnnex).Key(instance).End())
+		again = deleted == rowsPerItem
+		if !again {
+			sp.starts.forgetStart(instance, argument[8:])
+		}
+	case sweepMessage:
+		again = !sp.mailboxes.forgetMessage(rows.Number(argument))
+	case sweepBroadcast:
+		again = !sp.directory.forgetBroadcast(rows.Number(argument))
+	case sweepMessageStarts:
+		if !sp.mailboxes.continueMessageStarts(rows.Number(argument)) {
+			sp.sweeps.soon(kind, argument)
+		}
+	case sweepSignalStarts:
+		signal := rows.Number(argument)
+		if left := sp.directory.continueSignalStarts(signal, sp.directory.broadcastRow(signal)).GetUnstarted(); len(left) > 0 {
+			sp.sweeps.soon(kind, argument)
+		}
+	case sweepSeenSignal:
+		sp.fanouts.forgetSeen(rows.Number(argument), argument[8:])
+	case sweepInterest:
+		sp.signalWaits.reviewInterest(string(argument))
+	case sweepInherited:
+		deleted = sp.splitRepair.reviewInherited(argument)
+	case sweepSubscription:
+		sp.mailboxes.reviewSubscription(argument)
+	case sweepCall:
+		sp.calls.forgetCall(argument)
+	case sweepReferral:
+		sp.mailboxes.forgetReferral(argument)
+	case sweepChanges:
+		deleted = sp.changes.trim(rows.Number(argument))
+		again = deleted == rowsPerItem
+	}
+	if again && deleted > 0 {
+		sp.sweeps.soon(kind, argument)
+	} else if again {
+		sp.sweeps.at(sp.meta.Now+second, kind, argument)
+	}
+	return deleted
+}
+
+// forgetJournal deletes an ended instance. Its request ids stay for what is left
+// of the dedup window.
+func (sp *sweeper) forgetJournal(key uint64) {
+	sp.meta.IdsOutliveJournals = true
+	i := sp.instances.get(key)
+	if i == nil {
+		return // It has been set aside.
+	}
+	ids := append(rows.NumberValue(key), sp.starts.startRow(i)...)
+	if idsEnd := i.EndedAt + sp.meta.Settings.DedupWindow; idsEnd <= sp.meta.Passed {
+		sp.sweep(sweepIDs, ids)
+	} else {
+		sp.instances.fileReceipts(key, i.tail())
+		sp.sweeps.at(idsEnd, sweepIDs, ids)
+		if i.head.chunked > 0 {
+			sp.sweep(sweepAnnex, rows.NumberValue(key))
+		}
+	}
+	sp.rows.Delete(rows.In(tableInstance).Key(key))
+	sp.instances.cache.drop(key)
+	sp.changes.add(Change{Instance: key}, nil)
+}
+
+// clearAnnex deletes the first rows of an instance's annex that lie before end.
+func (sp *sweeper) clearAnnex(instance uint64, end rows.Key) int {
+	const kindAt = 9
+	found := sp.rows.FirstKeys(rows.In(tableAnnex).Key(instance), end, rowsPerItem)
+	for _, key := range found {
+		if key[kindAt] == annexAlias {
+			sp.rows.Delete(rows.In(tableAlias).Key(keys.FromAge(key[kindAt+1:])))
+		}
+		sp.rows.Delete(key)
+	}
+	return len(found)
+}

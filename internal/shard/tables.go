@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/storage/store"
+)
+
+// The tables, and what their keys are made of. parting.go says how a split parts each.
+//
+// The large rows (instances, messages) are keyed by age and the small ones that
+// find them by hash, because only the latter then pay for being written at random.
+const (
+	tableMeta        = 1  //
+	tableModel       = 2  // definition
+	tableStart       = 3  // slot, kind, process, ids
+	tableMailbox     = 4  // slot, name, correlation key
+	tableMessageID   = 5  // mailbox, message id
+	tablePastSignals = 6  // name
+	tableInterest    = 7  // name
+	tableSeenSignal  = 8  // name, request id
+	tableAlias       = 9  // block of keys
+	tableBroadcast   = 10 // signal
+	tableMessage     = 11 // message
+	tableInstance    = 12 // instance
+	tableCall        = 30 // slot, parent, wait
+	tableSchedule    = 31 // slot, process
+
+	tableChange              = store.Ordered | 1  // number
+	tableSweep               = store.Ordered | 2  // due time, serial
+	tableAnnex               = store.Ordered | 3  // instance, kind, ...
+	tableBuffered            = store.Ordered | 4  // mailbox, position
+	tableMessageSubscription = store.Ordered | 5  // mailbox, process, opening time, instance, wait
+	tableDirectory           = store.Ordered | 6  // name, last slot
+	tableFanout              = store.Ordered | 7  // serial
+	tableSignalSubscription  = store.Ordered | 8  // name, instance, wait
+	tableTimer               = store.Ordered | 9  // due time, instance, wait
+	tableJob                 = store.Ordered | 10 // type, time, job
+	tableOutbox              = store.Ordered | 11 // slot, kind, ...
+	tableSignalID            = store.Ordered | 12 // name, request id
+	tableFanoutBarrier       = store.Ordered | 13 // pass, instance
+	tableMessageStart        = store.Ordered | 20 // name
+	tableSignalStart         = store.Ordered | 21 // name
+)
+
+// instanceAndWait reads the last two parts of a timer's or a subscription's key.
+func instanceAndWait(key []byte) (instance, wait uint64) {
+	return keys.FromAge(key[len(key)-16:]), rows.Number(key[len(key)-8:])
+}

@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+type timerQueue struct {
+	*state
+	instances *instanceTable
+	schedules *scheduleTable
+	calls     *callTable
+	fanouts   *signalFanouts
+}
+
+// Never is the due time of nothing.
+const Never = math.MaxInt64
+
+// timerKey sorts timers by due time, then by the age of their instances, which
+// is the order that those have on disk. A date in the past counts as due when it
+// was set, so that no timer appears far behind the ones already fired. A cycle
+// that catches up after an outage therefore joins the end of the queue for each of its turns.
+func timerKey(inst *process.Instance, w *process.Wait) rows.Key {
+	return rows.In(tableTimer).Time(max(w.DueAt, w.OpenedAt)).Key(inst.Key).Number(w.ID)
+}
+
+func (tq *timerQueue) set(inst *process.Instance, w *process.Wait) {
+	tq.rows.Insert(timerKey(inst, w), []byte{})
+	tq.meta.TimerFloor = min(tq.meta.TimerFloor, max(w.DueAt, w.OpenedAt))
+}
+
+// manySignalWaits is the number beyond which a timer does not bring its instance the signals that
+// it is owed. That could take many entries, and all later timers would wait behind it.
+const manySignalWaits = 64
+
+// fireDue fires up to limit due timers. It passes over those of an instance that is in the
+// middle of a long delivery of signals: they stay due until the signals' passes are through with it.
+func (tq *timerQueue) fireDue(limit int, postponeStarts bool) {
+	since := tq.runner.Work()
+	var passedOver []uint64
+	firstLeft := int64(Never)
+	due := tq.takeDue(tableTimer, &tq.meta.TimerFloor, limit, nil)
+	for len(due) > 0 {
+		row := due[0]
+		key, _ := instanceAndWait(row)
+		dueAt := int64(rows.Number(row[1:]))
+		if tq.batchSpent(since) {
+			firstLeft = min(firstLeft, dueAt)
+			break
+		}
+		fired := tq.fire(row, postponeStarts)
+		tq.instances.cache.release()
+		due = due[1:]
+		limit--
+		if !fired {
+			// The instance may have enough timers to fill the batch, so the batch is drawn again without them.
+			passedOver = append(passedOver, key)
+			firstLeft = min(firstLeft, dueAt)
+			tq.meta.TimerFloor = min(tq.meta.TimerFloor, dueAt)
+			due = tq.takeDue(tableTimer, &tq.meta.TimerFloor, limit, passedOver)
+		}
+	}
+	tq.meta.TimerFloor = min(tq.meta.TimerFloor, firstLeft)
+}
+
+// fire reports false if the timer has to wait for the signals that its instance is owed.
+func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
+	key, waitID := instanceAndWait(row)
+	late := tq.meta.Now - int64(rows.Number(row[1:]))
+	if isScheduleTimer(key) {
+		if postponeStarts {
+			tq.schedules.postpone(row, waitID)
+		} else {
+			tq.effects.Tally.fired(late)
+			tq.schedules.fire(row, waitID)
+		}
+		return true
+	}
+	i := tq.instances.get(key)
+	if i == nil {
+		tq.rows.Delete(row) // Its instance has been set aside.
+		return true
+	}
+	longDelivery := len(tq.fanouts.open.queue) > 0 && i.Count(process.SignalWait) > manySignalWaits && tq.fanouts.firstOwed(i) != nil
+	caughtUp := !longDelivery && tq.fanouts.catchUp(i)
+	switch w := i.Wait(waitID); {
+	case w == nil: // An earlier timer or a signal has cancelled it.
+	case caughtUp:
+		tq.effects.Tally.fired(late)
+		tq.calls.timingOut = w.IsDeadline()
+		tq.instances.record(i, tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now}, waitID))
+		tq.calls.timingOut = false
+	case w.Resumes() && late >= second:
+		// The instance only pauses again. A timer that stayed due would make the shard look late, and refuse starts.
+		tq.instances.record(i, tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now, Brief: true}, waitID))
+		return false
+	default:
+		return false
+	}
+	return true
+}
+
+// takeDue returns the keys of up to limit due rows of a table that is ordered by
+// time, and raises floor to the time of the next. The caller deletes them. It leaves out the timers of some instances.
+func (s *state) takeDue(table byte, floor *int64, limit int, leftOut []uint64) []rows.Key {
+	if *floor > s.meta.Passed {
+		return nil
+	}
+	var due []rows.Key
+	from := rows.In(table).Time(*floor)
+	*floor = Never
+	s.rows.Scan(from, rows.In(table).End(), func(key, _ []byte) bool {
+		if at := int64(rows.Number(key[1:])); at > s.meta.Passed || len(due) == limit {
+			*floor = at
+			return false
+		}
+		if len(leftOut) > 0 {
+			if instance, _ := instanceAndWait(key); slices.Contains(leftOut, instance) {
+				return true
+			}
+		}
+		due = append(due, append(rows.Key(nil), key...))
+		return true
+	})
+	return due
+}
+
+// A TimerPlace is a place among the timers. The zero value is before them all.
+type TimerPlace []byte
+
+// CountTimers counts up to limit timers that lie beyond a place, and are due from one time
+// and before another. It also returns the place that it reached.
+func (s *Shard) CountTimers(beyond TimerPlace, from, before int64, limit int) (count int, reached TimerPlace) {
+	first := rows.In(tableTimer).Time(from)
+	end := rows.In(tableTimer).Time(before)
+	if bytes.Compare(beyond, first) > 0 {
+		first = rows.Key(beyond)
+	}
+	reached = TimerPlace(end)
+	s.rows.Scan(first, end, func(key, _ []byte) bool {
+		count++
+		if count == limit {
+			reached = TimerPlace(rows.After(key))
+		}
+		return count < limit
+	})
+	return count, reached
+}
