@@ -1,4 +1,4 @@
-# Three nodes in the namespace "millrace". docs/operations.md says how to make the two secrets.
+# This runs three nodes in the namespace "millrace". docs/operations.md says how to create the two secrets.
 apiVersion: v1
 kind: Service
 metadata:
@@ -10,8 +10,8 @@ spec:
     - {name: http, port: 8080}
     - {name: grpc, port: 26500}
 ---
-# Gives each node the name that is its identity. Nodes become ready by talking to
-# each other, so the names must resolve before they are.
+# This service gives each node a stable name, which is its identity. Nodes become ready by talking to
+# each other, so the names must resolve before the pods are ready.
 apiVersion: v1
 kind: Service
 metadata:
@@ -43,7 +43,7 @@ metadata:
 spec:
   serviceName: peers
   replicas: 3
-  # The founders wait for each other. Updates still go one ready pod at a time.
+  # The first nodes wait for each other, so they must start in parallel. Updates still replace one pod at a time.
   podManagementPolicy: Parallel
   minReadySeconds: 10
   selector:
@@ -52,7 +52,7 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: millrace}
     spec:
-      # The service's own variables would look like flags: MILLRACE_PORT and so on.
+      # Kubernetes would otherwise set variables such as MILLRACE_PORT, which a node would read as flags.
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext:
@@ -95,7 +95,7 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
-            # Empty, unless the cluster copies its machines' zones to their pods.
+            # This is empty, unless Kubernetes copies each machine's zone label to its pods.
             - name: ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
           ports:
@@ -106,12 +106,12 @@ spec:
             httpGet: {path: /readyz, port: http, scheme: HTTPS}
             periodSeconds: 5
             timeoutSeconds: 6
-          # Never /readyz: restarting a node that waits for the others helps nobody.
+          # Do not use /readyz for liveness. A node that is waiting for its peers is not ready, and a restart would not help.
           livenessProbe:
             httpGet: {path: /healthz, port: http, scheme: HTTPS}
             timeoutSeconds: 6
             failureThreshold: 6
-          # No limit on CPU: to the others, a throttled node looks like a paused one.
+          # There is no CPU limit, because a throttled node looks paused to its peers.
           resources:
             requests: {cpu: "1", memory: 4Gi}
             limits: {memory: 4Gi}
@@ -125,7 +125,7 @@ spec:
             - {name: certs, mountPath: /etc/millrace/certs, readOnly: true}
             - {name: tokens, mountPath: /etc/millrace/tokens, readOnly: true}
       volumes:
-        # Outlives the container but not the pod, and is in no snapshot of the data.
+        # The high-water mark must outlive the container but not the pod, and must not be in a snapshot of the data volume.
         - name: marks
           emptyDir: {medium: Memory, sizeLimit: 1Mi}
         - name: certs

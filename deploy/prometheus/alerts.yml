@@ -1,4 +1,4 @@
-# "page" means that a promise is being broken or is about to be. docs/operations.md says what to do about each.
+# The severity "page" means that a guarantee is being broken or soon will be. docs/operations.md says what to do about each alert.
 groups:
   - name: millrace
     rules:
@@ -29,7 +29,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot trust its copy of group {{ $labels.group }} until it hears from the other replicas."
 
-      # The histogram has the timers that fired, and the gauge those that have not.
+      # The histogram covers timers that have fired, and the gauge covers overdue timers that have not fired yet.
       - alert: MillraceTimersLate
         expr: |
           sum by (job) (increase(millrace_timer_lateness_seconds_count[5m]))
@@ -55,7 +55,7 @@ groups:
         annotations:
           summary: New instances are being refused for lack of capacity.
 
-      # Starts are refused at 1 GiB, or at a tenth of a disk that is smaller than 10 GiB.
+      # A node refuses starts when 1 GiB is free, or when a tenth is free on a disk smaller than 10 GiB.
       - alert: MillraceDiskFilling
         expr: |
           millrace_disk_free_bytes < 0.15 * millrace_disk_size_bytes
@@ -65,7 +65,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."
 
-      # A difference that a quorum can settle is gone within seconds.
+      # If a quorum of the replicas agrees, the difference is repaired within seconds.
       - alert: MillraceReplicasDiffer
         expr: max by (job, group) (millrace_replica_differs) == 1
         for: 1m
@@ -95,7 +95,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a replica that is not caught up and voting. Its /readyz says why."
 
-      # Damage is mostly found at start-up, before the first scrape, where increase() would miss it.
+      # Damage is usually found at start-up, before the first scrape, so increase() alone would miss it.
       - alert: MillraceFileDamaged
         expr: millrace_damaged_files_total > 0 unless millrace_damaged_files_total == millrace_damaged_files_total offset 1h
         labels: {severity: warning}

@@ -1,4 +1,4 @@
-// Command go is Kestrel's shipment worker, on Millrace's own client.
+// Command go is a worker for the shipment process. It uses Millrace's own client.
 package main
 
 import (
@@ -35,7 +35,7 @@ func main() {
 	}
 }
 
-// bookCarrier may see a job twice, so the reference depends on the shipment alone.
+// bookCarrier is idempotent, because a job may be handed out twice: the reference depends only on the shipment.
 func bookCarrier(_ context.Context, job client.Job) (any, error) {
 	var shipment struct{ TrackingNumber string }
 	if err := json.Unmarshal(job.Variables, &shipment); err != nil || shipment.TrackingNumber == "" {

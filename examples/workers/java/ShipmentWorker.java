@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Kestrel's shipment worker, on Camunda's Java client. CAMUNDA_REST_ADDRESS names the cluster. */
+/** A worker for the shipment process, using Camunda's Java client. CAMUNDA_REST_ADDRESS names the cluster. */
 public class ShipmentWorker {
   public static void main(String[] args) throws InterruptedException {
     try (CamundaClient client = CamundaClient.newClient()) {
@@ -14,7 +14,7 @@ public class ShipmentWorker {
     }
   }
 
-  /** A job may be handed out twice, so the reference depends on the shipment alone. */
+  /** A job may be handed out twice, so this is idempotent: the reference depends only on the shipment. */
   private static Map<String, Object> bookCarrier(ActivatedJob job) {
     return Map.of("customsRef", "CUSTOMS-" + job.getVariable("trackingNumber"));
   }

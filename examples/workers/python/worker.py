@@ -7,7 +7,7 @@ from pyzeebe import ZeebeTaskRouter, ZeebeWorker, create_insecure_channel
 tasks = ZeebeTaskRouter()
 
 
-# A job may be handed out twice, so the reference depends on the shipment alone.
+# A job may be handed out twice, so this is idempotent: the reference depends only on the shipment.
 @tasks.task(task_type="book-carrier", timeout_ms=10_000)
 async def book_carrier(trackingNumber: str) -> dict[str, str]:
     return {"customsRef": f"CUSTOMS-{trackingNumber}"}
@@ -19,7 +19,7 @@ async def reroute() -> dict[str, str]:
 
 
 async def main() -> None:
-    # By default pyzeebe gives up for good after ten broken calls in its lifetime.
+    # By default pyzeebe stops retrying permanently after ten connection failures.
     worker = ZeebeWorker(create_insecure_channel(), name="kestrel-python", max_connection_retries=-1)
     worker.include_router(tasks)
     await worker.work()
