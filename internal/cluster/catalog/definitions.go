@@ -17,8 +17,8 @@ func (m *Map) Definition(key uint64) *Definition {
 // Deleted reports whether the resource with a key has been deleted.
 func (m *Map) Deleted(key uint64) bool { return m.deleted[key] }
 
-// Process returns a version of a process, or nil. For version zero that is the
-// latest, which is a deleted one only if all are.
+// Process returns a version of a process, or nil. Version zero means the latest that is not
+// deleted, or the last of all if every version is deleted.
 func (m *Map) Process(id string, version int32) *Definition {
 	versions := m.versions[id]
 	if version == 0 {
@@ -49,7 +49,7 @@ func (m *Map) latestWhere(id string, fits func(*Definition) bool) *Definition {
 // Bound returns the key of the resource that a binding names, or zero.
 func (m *Map) Bound(b *record.Binding) uint64 {
 	if m.Definition(b.From) == nil {
-		return 0 // This copy is older than the model, so it may lack what came with that.
+		return 0 // This map is older than the calling model, so it may lack what was deployed with it.
 	}
 	if b.Kind != record.Binding_PROCESS {
 		if r := m.BoundResource(b); r != nil {
@@ -79,12 +79,12 @@ type starts struct {
 	// caught has the names of the messages that an instance of any version can wait for.
 	caught map[string]bool
 	// timed has the ids of the processes of which any version has a timer start event.
-	timed  []string
-	relays uint32
+	timed        []string
+	barrierPaths uint32
 }
 
 func (m *Map) indexStarts() {
-	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses(), relays: m.findRelays()}
+	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses(), barrierPaths: m.findBarrierPaths()}
 	m.caught = map[string]bool{}
 	for _, d := range m.definitions {
 		for _, name := range d.MessageCatches {
@@ -102,8 +102,9 @@ func (m *Map) indexStarts() {
 	}
 }
 
-// findRelays looks at all versions, since an instance may be migrated to any.
-func (m *Map) findRelays() (relays uint32) {
+// findBarrierPaths computes BarrierPaths. It looks at all versions, since an instance may be
+// migrated to any of them.
+func (m *Map) findBarrierPaths() (paths uint32) {
 	called := map[string]bool{}
 	startedAndCalling := false
 	for _, d := range m.definitions {
@@ -114,20 +115,22 @@ func (m *Map) findRelays() (relays uint32) {
 	}
 	for _, d := range m.definitions {
 		if d.ListensAfterCall || d.ListensAtStart && (called[""] || called[d.Definition.GetProcessId()]) {
-			relays |= record.ByCall
+			paths |= record.ByCall
 		}
 		if d.ListensAtMessageStart {
-			relays |= record.BySuccession
+			paths |= record.BySuccession
 		}
 	}
-	if relays != 0 && startedAndCalling { // Either can lead to the other.
+	if paths != 0 && startedAndCalling { // Either path can then lead to the other.
 		return record.ByCall | record.BySuccession
 	}
-	return relays
+	return paths
 }
 
-// BarrierPaths returns the ways in which one instance's step may open another's wait for a signal.
-func (m *Map) BarrierPaths() uint32 { return m.relays }
+// BarrierPaths returns the ways in which one instance's step may open another instance's wait for a
+// signal, as a set of record.ByCall and record.BySuccession. The acknowledgement barrier follows
+// only these paths.
+func (m *Map) BarrierPaths() uint32 { return m.barrierPaths }
 
 // StartedBy returns the keys of the definitions that a message name starts.
 func (m *Map) StartedBy(name string) []uint64 { return m.byMessage[name] }

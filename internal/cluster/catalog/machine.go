@@ -14,26 +14,26 @@ import (
 )
 
 const (
-	tableAnswer = 1                 // request id
-	tableChange = store.Ordered | 1 // version
+	tableAnswer = 1                 // keyed by request id
+	tableChange = store.Ordered | 1 // keyed by version
 )
 
-// StateMachine is the catalog's replicated state. The key of each of its responses is
-// the version that a node needs in order to have seen the outcome.
+// StateMachine is the catalog's replicated state. The Key of each of its responses is the version
+// that a node's local cache needs in order to show the outcome.
 type StateMachine struct {
 	config  StateMachineConfig
 	rows    *store.Store
 	current *Map
-	seat    replica.Env
-	// arranger is nil on a follower.
-	arranger *arranger
+	env     replica.Env
+	// rebalancer is nil on a follower.
+	rebalancer *rebalancer
 }
 
-// StateMachineConfig is what a Machine is handed.
+// StateMachineConfig holds the dependencies of a StateMachine.
 type StateMachineConfig struct {
 	// Founding has the first changes. They are not logged: every replica is created from them.
 	Founding []*record.Change
-	// Changed hears of each new version.
+	// Changed is called with each new version.
 	Changed func(*Map)
 	// RollCall is how the leader finds out which nodes are alive.
 	RollCall RollCall
@@ -41,16 +41,16 @@ type StateMachineConfig struct {
 	ReplaceSilent bool
 }
 
-// OpenStateMachine returns the catalog in a seat's store.
-func OpenStateMachine(seat replica.Env, config StateMachineConfig) *StateMachine {
+// OpenStateMachine loads the catalog from a replica's store.
+func OpenStateMachine(env replica.Env, config StateMachineConfig) *StateMachine {
 	changes := slices.Clone(config.Founding)
-	seat.Store().Scan([]byte{tableChange}, []byte{tableChange, 0xFF}, func(_, value []byte) bool {
+	env.Store().Scan([]byte{tableChange}, []byte{tableChange, 0xFF}, func(_, value []byte) bool {
 		change := new(record.Change)
 		decode(value, change)
 		changes = append(changes, change)
 		return true
 	})
-	m := &StateMachine{seat: seat, rows: seat.Store(), current: new(Map).With(changes...), config: config}
+	m := &StateMachine{env: env, rows: env.Store(), current: new(Map).With(changes...), config: config}
 	config.Changed(m.current)
 	return m
 }
@@ -72,7 +72,7 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 		case cmd.Join != nil:
 			response = m.join(cmd.Join)
 		case cmd.Gone != 0:
-			response = m.amend(cmd.Gone, func(member *record.Member) { member.Gone = true })
+			response = m.updateMember(cmd.Gone, func(member *record.Member) { member.Gone = true })
 		case cmd.Drain != nil:
 			response = m.drain(cmd.Drain)
 		case cmd.Arrange != nil:
@@ -85,26 +85,26 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 		if len(replies) > 0 {
 			reply := &wire.Reply{Response: response}
 			if response.GetDeployment() != nil {
-				reply.Receipt = &record.Receipt{Rollout: m.current.fenceFor(m.current.processesIn(cmd.Deploy, cmd.Delete))}
+				reply.Receipt = &record.Receipt{Rollout: m.current.rolloutFor(m.current.processesIn(cmd.Deploy, cmd.Delete))}
 			}
 			replies[i](reply)
 		}
 	}
 }
 
-// Query implements replica.StateMachine. The only question is the version.
+// Query implements replica.StateMachine. The only query is for the current version.
 func (m *StateMachine) Query(_ *wire.Call, reply replica.Reply) {
 	reply(&wire.Reply{Response: &api.Response{Key: m.current.Version()}})
 }
 
 // Lead implements replica.StateMachine.
 func (m *StateMachine) Lead() {
-	m.arranger = newArranger(m)
-	m.arranger.run()
+	m.rebalancer = newRebalancer(m)
+	m.rebalancer.run()
 }
 
 // Follow implements replica.StateMachine.
-func (m *StateMachine) Follow() { m.arranger = nil }
+func (m *StateMachine) Follow() { m.rebalancer = nil }
 
 // Seal implements replica.StateMachine. All of the catalog is in its rows.
 func (m *StateMachine) Seal() {}
@@ -116,7 +116,7 @@ func (m *StateMachine) commit(change *record.Change) {
 	m.config.Changed(m.current)
 }
 
-// changeResources deploys, deletes or begins a backup, once for each request id.
+// changeResources deploys, deletes or begins a backup. It is idempotent by request id.
 func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *api.Response {
 	answerKey := append([]byte{tableAnswer}, cmd.RequestId...)
 	answer := new(record.DeployAnswer)
@@ -141,14 +141,14 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 		row, _ = answer.MarshalVT()
 		m.rows.Insert(answerKey, row)
 	}
-	// The node that announces the change may have a copy too old to list them all.
+	// The node that announces the change may have a cache too old to list all members.
 	for _, member := range m.current.Members {
 		answer.Deployment.UnreachedNodes = append(answer.Deployment.UnreachedNodes, member.Id)
 	}
 	return &api.Response{Key: answer.Deployment.Key, Result: &api.Response_Deployment{Deployment: answer.Deployment}}
 }
 
-// delete returns nil if there is no such resource.
+// delete marks a definition or a file as deleted. It returns nil if there is no such resource.
 func (m *StateMachine) delete(key uint64, now int64) *api.Deployment {
 	r := m.current.Resource(key)
 	if isFile := r != nil && r.Decision == nil; !isFile && m.current.Definition(key) == nil || m.current.Deleted(key) {
@@ -158,8 +158,8 @@ func (m *StateMachine) delete(key uint64, now int64) *api.Deployment {
 	return &api.Deployment{Key: m.current.Version()}
 }
 
-// addVersions gives everything in a deployment a new version, unless none of it
-// differs from its latest. So what is deployed together can be bound together.
+// addVersions gives everything in a deployment a new version, unless none of it differs from its
+// latest version. What is deployed together can therefore be bound together.
 func (m *StateMachine) addVersions(sources []*record.Source, now int64) *api.Deployment {
 	deployment := new(api.Deployment)
 	changed := slices.ContainsFunc(sources, m.current.differsFrom)

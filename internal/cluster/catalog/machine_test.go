@@ -16,7 +16,7 @@ import (
 
 func founding() *record.Change { return Found(7, founders(3, 1, layouts["no zones"])) }
 
-// A catalog is a machine on a store of its own. It needs no more of a seat than that.
+// A catalog is a machine on a store of its own. It needs no more of an Env than that.
 type catalog struct {
 	replica.Env
 	rows    *store.Store
@@ -118,7 +118,7 @@ func TestABindingPicksItsVersion(t *testing.T) {
 		return keys
 	}
 	require.Equal(t, []uint64{2, 3, 4}, bound(1))
-	require.Equal(t, []uint64{0, 0, 0}, bound(5), "a copy that lacks the caller cannot tell")
+	require.Equal(t, []uint64{0, 0, 0}, bound(5), "a map that lacks the caller cannot tell")
 	c.delete("d1", 3)
 	require.Equal(t, []uint64{2, 2, 4}, bound(1))
 	c.delete("d2", 2)

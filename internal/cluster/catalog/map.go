@@ -1,9 +1,17 @@
-// Package catalog knows the cluster: its members, where its shards are, and what
-// is deployed.
+// Package catalog knows the cluster: its members, where its shards are, and what is deployed.
 //
-// One small Raft group decides changes to these, and hears of nothing else. Every
-// node keeps a copy on its own disk and works from that, so requests never wait
-// for the catalog, and shards go on while it is down.
+// The catalog is a list of changes, and its version is their number. One small Raft group decides
+// on the changes (StateMachine), and does nothing else. Every node keeps them on its own disk
+// (LocalCache) and works from the result (Map). So requests do not wait for the catalog's group,
+// and shards keep working while it is down.
+//
+// The protocols are described where they are implemented:
+//
+//   - bootstrap.go: how a cluster is founded, and how a node joins it.
+//   - gossip.go: how changes reach every node.
+//   - verification.go: how a restarted node comes to trust its local cache.
+//   - split_brain.go: how a node that has served alone by mistake is stopped.
+//   - plan.go, rebalancer.go and liveness.go: how shards are moved and split.
 package catalog
 
 import (
@@ -15,14 +23,16 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// A Map is the catalog at one version. It never changes, so any goroutine may read it.
+// A Map is the catalog at one version. It is immutable, so any goroutine may read it.
 type Map struct {
 	// Changes is the history that led here. Its length is the version.
 	Changes []*record.Change
-	// Cluster is the cluster's id. That is also the salt of its slots, unless it was restored.
+	// Cluster is the cluster's id. It is also the Salt with which keys are hashed to slots, unless
+	// the cluster was restored from a backup.
 	Cluster uint64
 	Salt    keys.Salt
-	// ClusterVersion is the latest that all nodes know, and LastBackup the id of the latest begun.
+	// ClusterVersion is the latest that all nodes know. LastBackup is the id of the latest backup
+	// that was begun.
 	ClusterVersion uint32
 	LastBackup     uint64
 	// Members are in order of id, from 1, and Shards in order of slot.
@@ -30,12 +40,12 @@ type Map struct {
 	Shards  []*record.Placement
 	Catalog *record.Placement
 
-	whereabouts
+	groupIndex
 	ring []uint64
 	// definitions are in order of key, from 1, and each process's in order of version.
 	definitions []*Definition
 	versions    map[string][]*Definition
-	// deleted has the keys of deleted resources. They are kept for their instances.
+	// deleted has the keys of deleted resources. The resources are kept for running instances.
 	deleted map[uint64]bool
 	starts
 	startEventsVersion uint64
@@ -55,7 +65,7 @@ type Definition struct {
 // Version returns the number of changes in m.
 func (m *Map) Version() uint64 { return uint64(len(m.Changes)) }
 
-// With returns m after some more changes.
+// With returns the map that results from applying some changes to m.
 func (m *Map) With(changes ...*record.Change) *Map {
 	next := *m
 	next.Changes = append(slices.Clip(m.Changes), changes...)
@@ -71,11 +81,11 @@ func (m *Map) With(changes ...*record.Change) *Map {
 	for i, c := range changes {
 		version := m.Version() + uint64(i) + 1
 		next.apply(c)
-		next.noteMessageStarts(c.Sources)
+		next.addMessageStarts(c.Sources)
 		if c.Backup {
 			next.LastBackup = version
 		}
-		if next.fenceFor(next.processesIn(c.Sources, c.Deleted)) != nil {
+		if next.rolloutFor(next.processesIn(c.Sources, c.Deleted)) != nil {
 			next.startEventsVersion = version
 		}
 	}
@@ -141,17 +151,18 @@ func Slots(shard *record.Placement) keys.Range {
 	return keys.Range{First: shard.FirstSlot, Last: shard.LastSlot}
 }
 
-// formRing leaves out the members that are gone, unless a node would have no neighbour.
+// formRing lists the members that take part in gossip. It leaves out those that are gone, unless a
+// node would then have no neighbour.
 func (m *Map) formRing() {
-	everyone := team(m.Members).ids()
+	everyone := replicaSet(m.Members).ids()
 	m.ring = slices.DeleteFunc(slices.Clone(everyone), func(id uint64) bool { return m.Member(id).Gone })
 	if len(m.ring) < 2 {
 		m.ring = everyone
 	}
 }
 
-// Neighbours returns the few nodes that a node passes news to: those 1, 2, 4, 16,
-// 64, … places before it on the ring of ids. News gets anywhere in a few hops.
+// Neighbours returns the few nodes that a node gossips to: those 1, 2, 4, 16, 64, … places before
+// it on the ring of ids. A change reaches any node in a few hops.
 func (m *Map) Neighbours(self uint64) []uint64 {
 	var neighbours []uint64
 	at, _ := slices.BinarySearch(m.ring, self)

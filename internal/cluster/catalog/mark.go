@@ -11,16 +11,19 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
-// A MarkFile is where a node notes how much of the catalog it must have: all that it has
-// ever said it had. The place must not go back in time unnoticed, as a data folder can.
+// A MarkFile holds the high-water mark of the local cache: the latest version that the node has
+// ever told others it has. It must be in a place that cannot be rolled back unnoticed, as a data
+// folder can.
 //
-// Losing a mark is safe, since it only ever vouches. Leaving a stale one is not.
+// Losing a mark is safe, since the node then verifies its cache by asking others. Leaving a stale
+// mark is not, since it would verify a cache that was rolled back.
 type MarkFile struct {
 	FS   vfs.FS
 	Path string
 }
 
-// A mark is zero if there is none. Its file holds the two numbers and a checksum.
+// A mark is the content of a MarkFile, or zero if there is none. The file holds the two numbers and
+// a checksum.
 type mark struct{ cluster, version uint64 }
 
 const markBytes = 24
@@ -39,7 +42,7 @@ func (f MarkFile) read() mark {
 	return mark{binary.LittleEndian.Uint64(data[:]), binary.LittleEndian.Uint64(data[8:])}
 }
 
-// write fails only if it leaves the old mark in place.
+// write replaces the mark, or else removes it. It fails only if the old mark may still be there.
 func (f MarkFile) write(m mark) error {
 	err := f.overwrite(m)
 	if err == nil || f.read() == (mark{}) {
@@ -66,10 +69,10 @@ func (f MarkFile) overwrite(m mark) error {
 	return errors.Join(err, file.Sync(), file.Close(), folder.Sync(f.FS, dir))
 }
 
-// marks belong to the disk loop, apart from found.
+// marks are a cache's mark files. Apart from found, they belong to the disk loop.
 type marks struct {
 	files []MarkFile
-	// found is what they said when the copy was opened, and kept what they are to say.
+	// found is the highest mark when the cache was opened, and kept is the one to write.
 	found, kept mark
 	// saved is the latest version written in this run.
 	saved uint64
@@ -86,7 +89,8 @@ func readMarks(files []MarkFile) marks {
 	return m
 }
 
-// raise is called before a version shows, and so before any other node hears that it is here.
+// raise updates the marks. It is called before a version becomes visible, and so before any other
+// node hears that this one has it.
 func (m *marks) raise(version uint64) error {
 	m.saved = max(m.saved, version)
 	if m.kept.cluster == 0 {
@@ -100,20 +104,20 @@ func (m *marks) raise(version uint64) error {
 	return err
 }
 
-// proven reports whether a mark shows that the copy has all that it ever had.
-func (c *LocalCache) proven() bool {
+// verifiedByMark reports whether a mark shows that the cache has all that it ever had.
+func (c *LocalCache) verifiedByMark() bool {
 	m := c.Map()
 	found := c.marks.found
 	return found.cluster == m.Cluster && found.version <= m.Version()
 }
 
-// vouch begins the marks anew, once the copy is known to have all that it owes.
-func (c *LocalCache) vouch() {
+// markVerified writes new marks, once the cache is known to have lost nothing.
+func (c *LocalCache) markVerified() {
 	m := c.Map()
 	c.disk.Post(func() {
 		c.marks.kept = mark{m.Cluster, m.Version()}
 		if err := c.marks.raise(m.Version()); err != nil {
-			c.logger.Error("cannot mark the copy of the catalog", "error", err)
+			c.logger.Error("cannot write the high-water mark of the catalog", "error", err)
 		}
 	})
 }

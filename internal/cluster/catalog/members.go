@@ -11,14 +11,15 @@ import (
 
 func isActive(member *record.Member) bool { return !member.Gone && !member.Draining }
 
-// isNew reports whether a member has joined and has not been given a place yet.
+// isNew reports whether a member has joined and has not been assigned to a cell yet.
 func isNew(member *record.Member) bool { return member.Cell == 0 }
 
-// replaceSilent returns silent members as given up, one for each new node that is alive.
+// replaceSilent returns silent members marked as gone, one for each new node that is alive.
 //
-// The grace period saves copying data for a node that may come back. A new node is about to be sent
-// a share of the data anyway, so it had better be the share that is short of a replica. No more
-// nodes are given up than have come, so an outage during a join does not set the whole cluster moving.
+// The grace period avoids copying the data of a node that may come back. But a new node is about to
+// be sent a share of the data anyway, and that had better be the share which is short of a replica.
+// No more nodes are given up than have joined, so an outage during a join does not set the whole
+// cluster moving.
 func (m *Map) replaceSilent(silent map[uint64]bool) (givenUp []*record.Member) {
 	active := m.active()
 	spares := 0
@@ -51,7 +52,8 @@ func (m *Map) activeOf(ids []uint64) (nodes []*record.Member) {
 	return nodes
 }
 
-// Listing returns how the catalog should list a node that is running and describes itself so.
+// Listing returns the entry that the catalog should have for a running node, given that node's
+// description of itself.
 func (m *Map) Listing(self *record.Member) *record.Member {
 	listing := proto.CloneOf(self)
 	known := m.MemberAt(self.PeerAddress)
@@ -65,8 +67,9 @@ func (m *Map) Listing(self *record.Member) *record.Member {
 	return listing
 }
 
-// sharedBehaviour passes over the nodes that are gone. One that returns with an older build stops by itself.
-func sharedBehaviour(members []*record.Member) (shared uint32) {
+// sharedClusterVersion returns the latest cluster version that all members know. It ignores those
+// that are gone: one that returns with an older build stops by itself.
+func sharedClusterVersion(members []*record.Member) (shared uint32) {
 	first := true
 	for _, member := range members {
 		if !member.Gone && (first || member.ClusterVersion < shared) {
@@ -81,35 +84,35 @@ func (m *StateMachine) join(node *record.Member) *api.Response {
 	if node.ClusterVersion < m.current.ClusterVersion {
 		return api.Failure(api.Code_INVALID_STATE, "the node does not know behaviour %d: run a newer build", m.current.ClusterVersion)
 	}
-	return m.list(m.current.Listing(node))
+	return m.putMember(m.current.Listing(node))
 }
 
-func (m *StateMachine) list(member *record.Member) *api.Response {
+func (m *StateMachine) putMember(member *record.Member) *api.Response {
 	if !proto.Equal(member, m.current.Member(member.Id)) {
 		m.commit(&record.Change{Members: []*record.Member{member}})
-		m.raiseBehaviour()
-		if m.arranger != nil {
-			m.arranger.stir()
+		m.raiseClusterVersion()
+		if m.rebalancer != nil {
+			m.rebalancer.memberChanged()
 		}
 	}
 	return &api.Response{Key: m.current.Version()}
 }
 
-// raiseBehaviour switches the cluster to the latest behaviour that all its members know.
-func (m *StateMachine) raiseBehaviour() {
-	if shared := sharedBehaviour(m.current.Members); shared > m.current.ClusterVersion {
+// raiseClusterVersion switches the cluster to the latest version that all its members know.
+func (m *StateMachine) raiseClusterVersion() {
+	if shared := sharedClusterVersion(m.current.Members); shared > m.current.ClusterVersion {
 		m.commit(&record.Change{ClusterVersion: shared})
 	}
 }
 
-// amend changes what the catalog says of a node.
-func (m *StateMachine) amend(id uint64, change func(*record.Member)) *api.Response {
+// updateMember changes a node's entry in the catalog.
+func (m *StateMachine) updateMember(id uint64, change func(*record.Member)) *api.Response {
 	if m.current.Member(id) == nil {
 		return api.Failure(api.Code_NOT_FOUND, "there is no node %d: millrace status lists them", id)
 	}
 	member := proto.CloneOf(m.current.Member(id))
 	change(member)
-	return m.list(member)
+	return m.putMember(member)
 }
 
 func (m *StateMachine) drain(op *api.Drain) *api.Response {
@@ -123,5 +126,5 @@ func (m *StateMachine) drain(op *api.Drain) *api.Response {
 		return api.Failure(api.Code_INVALID_STATE,
 			"each shard has %d replicas, and only %d other nodes can hold one: add a node before draining this one", needed, len(others))
 	}
-	return m.amend(op.Node, func(member *record.Member) { member.Draining = !op.Cancel })
+	return m.updateMember(op.Node, func(member *record.Member) { member.Draining = !op.Cancel })
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -9,18 +10,18 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// whereabouts is where the groups are, apart from Map.Shards and Map.Catalog. Those name a
-// group until the catalog hears that its move has finished, which is a little after
-// its heirs have taken over, or long after if the catalog was down.
-type whereabouts struct {
+// groupIndex says where the groups are, beyond Map.Shards and Map.Catalog. Those two list a group
+// until the catalog has recorded that its move is finished. That is a little after its successors
+// have taken over, or long after if the catalog was down.
+type groupIndex struct {
 	// Moves are those under way, by id.
 	Moves []*record.Move
 	// LastGroup is the highest id given to a group.
 	LastGroup uint64
 
-	// groups has the heirs of Moves too.
+	// groups has all groups by id, including the successors in Moves.
 	groups map[uint64]*record.Placement
-	// origins has the move that began a group, for those that the cluster was not founded with.
+	// origins has the move that created each group, except for the cluster's first groups.
 	origins map[uint64]*record.Move
 }
 
@@ -43,10 +44,10 @@ func (m *Map) HoldsCatalog(group uint64) bool {
 	return group == m.Catalog.Id || group != 0 && group == MoveID(m.MoveOf(m.Catalog.Id))
 }
 
-// Ended reports whether a group has been and is no more.
+// Ended reports whether a group once existed and no longer does.
 func (m *Map) Ended(group uint64) bool { return group <= m.LastGroup && m.groups[group] == nil }
 
-// MoveOf returns the move under way that is to end a group, or nil.
+// MoveOf returns the move under way that is to replace a group, or nil.
 func (m *Map) MoveOf(group uint64) *record.Move {
 	for _, move := range m.Moves {
 		if move.From == group {
@@ -67,21 +68,22 @@ func (m *Map) Move(id uint64) *record.Move {
 // Successors returns the groups that are to take a group's place, in order of slot.
 func (m *Map) Successors(group uint64) []*record.Placement { return m.MoveOf(group).GetTo() }
 
-// Span returns the slots around one that are sure to have the same owner, however far a move has got.
+// Span returns the range around a slot that is sure to have a single owner, however far a move has
+// progressed.
 func (m *Map) Span(slot uint32) keys.Range {
 	owner := m.Owner(slot)
-	for _, heir := range m.Successors(owner.Id) {
-		if slot <= heir.LastSlot {
-			return Slots(heir)
+	for _, successor := range m.Successors(owner.Id) {
+		if slot <= successor.LastSlot {
+			return Slots(successor)
 		}
 	}
 	return Slots(owner)
 }
 
-// Origin returns the move that began a group, or nil.
+// Origin returns the move that created a group, or nil.
 func (m *Map) Origin(group uint64) *record.Move { return m.origins[group] }
 
-// Groups returns the catalog's group, the shards, and the heirs of both.
+// Groups returns the catalog's group, the shards, and the successors of both.
 func (m *Map) Groups() []*record.Placement {
 	all := append([]*record.Placement{m.Catalog}, m.Shards...)
 	for _, move := range m.Moves {
@@ -104,7 +106,7 @@ func (m *Map) found(c *record.Change) {
 	m.Shards = slices.Clone(c.Shards)
 	m.Catalog = c.Catalog
 	m.Salt = keys.Salt(cmp.Or(c.Restored.GetSalt(), c.Cluster))
-	m.whereabouts = whereabouts{LastGroup: uint64(len(c.Shards)), groups: map[uint64]*record.Placement{}, origins: map[uint64]*record.Move{}}
+	m.groupIndex = groupIndex{LastGroup: uint64(len(c.Shards)), groups: map[uint64]*record.Placement{}, origins: map[uint64]*record.Move{}}
 	for _, p := range m.Groups() {
 		m.groups[p.Id] = p
 	}
@@ -112,7 +114,7 @@ func (m *Map) found(c *record.Change) {
 
 func movesGroups(c *record.Change) bool { return len(c.Moves)+len(c.Finished)+len(c.Abandoned) > 0 }
 
-// unshare gives m whereabouts that it may change.
+// unshare clones the placements, so that m can change them without affecting older maps.
 func (m *Map) unshare() {
 	m.Moves = slices.Clone(m.Moves)
 	m.Shards = slices.Clone(m.Shards)
@@ -122,20 +124,21 @@ func (m *Map) unshare() {
 
 func (m *Map) applyMoves(c *record.Change) {
 	for _, move := range c.Moves {
-		m.begin(move)
+		m.beginMove(move)
 	}
 	for _, id := range c.Finished {
-		if move := m.end(id); move != nil {
-			m.succeed(move)
+		if move := m.removeMove(id); move != nil {
+			m.replaceWithSuccessors(move)
 		}
 	}
 	for _, id := range c.Abandoned {
-		m.drop(m.end(id).GetTo()...)
+		m.drop(m.removeMove(id).GetTo()...)
 	}
 }
 
-// begin passes over a move that does not fit, which an outline cannot tell.
-func (m *Map) begin(move *record.Move) {
+// beginMove records a move. It ignores one that does not match a current group, which a summary
+// cannot check.
+func (m *Map) beginMove(move *record.Move) {
 	last := move.To[len(move.To)-1]
 	m.LastGroup = last.Id
 	from := m.groups[move.From]
@@ -150,19 +153,22 @@ func (m *Map) begin(move *record.Move) {
 	}
 }
 
-func (m *Map) end(id uint64) *record.Move {
+func (m *Map) removeMove(id uint64) *record.Move {
 	move := m.Move(id)
 	m.Moves = slices.DeleteFunc(m.Moves, func(other *record.Move) bool { return other == move })
 	return move
 }
 
-func (m *Map) succeed(move *record.Move) {
+func (m *Map) replaceWithSuccessors(move *record.Move) {
 	from := m.groups[move.From]
 	m.drop(from)
 	if from == m.Catalog {
 		m.Catalog = move.To[0]
 	} else {
 		at := slices.Index(m.Shards, from)
+		if at < 0 {
+			panic(fmt.Sprintf("catalog: move %d replaces group %d, which is not a current shard", MoveID(move), move.From))
+		}
 		m.Shards = slices.Replace(m.Shards, at, at+1, move.To...)
 	}
 }

@@ -14,7 +14,8 @@ const (
 	coresPerShard, maxShardsPerNode = 4, 4
 )
 
-// Found returns the first change of a cluster of these nodes.
+// Found returns the first change of a new cluster. It numbers the founders, forms cells, and
+// divides the slots evenly among the shards.
 func Found(cluster uint64, founders []*record.Member) *record.Change {
 	founders = slices.Clone(founders)
 	slices.SortFunc(founders, func(a, b *record.Member) int {
@@ -24,17 +25,17 @@ func Found(cluster uint64, founders []*record.Member) *record.Change {
 		m.Id = uint64(i + 1)
 	}
 
-	change := &record.Change{Cluster: cluster, Members: founders, ClusterVersion: sharedBehaviour(founders)}
-	cells := deal(founders)
+	change := &record.Change{Cluster: cluster, Members: founders, ClusterVersion: sharedClusterVersion(founders)}
+	cells := formCells(founders)
 	p := newPlacer(founders)
 	perNode := shardsPerNode(founders)
-	teams := p.teams(cells, func(uint64) []*record.Member { return nil })
+	sets := p.replicaSets(cells, func(uint64) []*record.Member { return nil })
 	var everyCell []*record.Member
 	for i, c := range cells {
 		for _, node := range c {
 			node.Cell = uint32(i + 1)
 			for range perNode {
-				change.Shards = append(change.Shards, &record.Placement{Replicas: teams[node.Id].ids()})
+				change.Shards = append(change.Shards, &record.Placement{Replicas: sets[node.Id].ids()})
 			}
 		}
 		everyCell = append(everyCell, c[i%len(c)])
@@ -49,7 +50,7 @@ func Found(cluster uint64, founders []*record.Member) *record.Change {
 	return change
 }
 
-// shardsPerNode goes by the smallest node, since all lead the same share.
+// shardsPerNode depends on the smallest node, since all nodes lead the same share of the slots.
 func shardsPerNode(nodes []*record.Member) int {
 	n := uint32(maxShardsPerNode)
 	for _, node := range nodes {
@@ -58,22 +59,23 @@ func shardsPerNode(nodes []*record.Member) int {
 	return int(n)
 }
 
-// A team is the nodes that hold a group, its usual leader first.
-type team []*record.Member
+// A replicaSet is the nodes that hold a group, with its preferred leader first.
+type replicaSet []*record.Member
 
-func (t team) ids() (ids []uint64) {
+func (t replicaSet) ids() (ids []uint64) {
 	for _, node := range t {
 		ids = append(ids, node.Id)
 	}
 	return ids
 }
 
+// A placer chooses replica sets that are spread over machines and zones.
 type placer struct {
 	nodes []*record.Member
-	// With fewer than three machines or zones, one of them has a majority whatever
-	// is done, so no balance is given up for them.
+	// With fewer than three machines or zones, one of them holds a quorum wherever the replicas go.
+	// The placer then ignores them, and keeps the load even.
 	manyMachines, manyZones bool
-	// load counts each node's teams, by id.
+	// load counts the replica sets that each node is in, by node id.
 	load map[uint64]int
 }
 
@@ -87,29 +89,30 @@ func newPlacer(nodes []*record.Member) *placer {
 	return &placer{nodes, len(machines) >= replicasPerGroup, len(zones) >= replicasPerGroup, map[uint64]int{}}
 }
 
-// overlap weighs what a node has in common with a team.
-func (p *placer) overlap(t team, node *record.Member) (cost int) {
-	for _, mate := range t {
-		if mate == node {
+// overlap returns the cost of adding a node to a set. Being in it already costs most, then sharing
+// a machine with a member, then sharing a zone.
+func (p *placer) overlap(t replicaSet, node *record.Member) (cost int) {
+	for _, other := range t {
+		if other == node {
 			cost += 100
 		}
-		if p.manyMachines && mate.Machine == node.Machine {
+		if p.manyMachines && other.Machine == node.Machine {
 			cost += 10
 		}
-		if p.manyZones && mate.Zone == node.Zone {
+		if p.manyZones && other.Zone == node.Zone {
 			cost++
 		}
 	}
 	return cost
 }
 
-func (p *placer) add(t team, node *record.Member) team {
+func (p *placer) add(t replicaSet, node *record.Member) replicaSet {
 	p.load[node.Id]++
 	return append(t, node)
 }
 
-// within begins a team with as many of some nodes, in order, as have nothing in common.
-func (p *placer) within(nodes []*record.Member) (t team) {
+// within begins a replica set with those of some nodes, in order, that share no failure domain.
+func (p *placer) within(nodes []*record.Member) (t replicaSet) {
 	for _, node := range nodes {
 		if len(t) < replicasPerGroup && p.overlap(t, node) == 0 {
 			t = p.add(t, node)
@@ -118,8 +121,8 @@ func (p *placer) within(nodes []*record.Member) (t team) {
 	return t
 }
 
-// complete fills a team's empty places from the whole cluster.
-func (p *placer) complete(t team) team {
+// complete fills the empty places of a replica set from the whole cluster.
+func (p *placer) complete(t replicaSet) replicaSet {
 	for len(t) < min(replicasPerGroup, len(p.nodes)) {
 		t = p.add(t, slices.MinFunc(p.nodes, func(a, b *record.Member) int {
 			return cmp.Or(cmp.Compare(p.overlap(t, a), p.overlap(t, b)), cmp.Compare(p.load[a.Id], p.load[b.Id]))
@@ -128,8 +131,9 @@ func (p *placer) complete(t team) team {
 	return t
 }
 
-// keep fills a team's empty places with nodes that hold its data already, where no other would do better.
-func (p *placer) keep(t team, holders []*record.Member) team {
+// keep fills the empty places of a replica set with nodes that hold its data already, as long as no
+// other node would spread it better.
+func (p *placer) keep(t replicaSet, holders []*record.Member) replicaSet {
 	for len(t) < min(replicasPerGroup, len(p.nodes)) && len(holders) > 0 {
 		overlap := func(node *record.Member) int { return p.overlap(t, node) }
 		best := holders[leastBy(holders, overlap)]
@@ -141,22 +145,23 @@ func (p *placer) keep(t team, holders []*record.Member) team {
 	return t
 }
 
-// teams returns the team of each node's shards, which is within its cell.
+// replicaSets returns, for each node, the replica set of the shards that it leads. That is normally
+// within its cell.
 //
-// Where zones or machines differ in size, some cells cannot keep a shard's replicas
-// apart. Those borrow: the nodes that hold the leader's shards now, or else the least
-// loaded that will do. A small zone works harder, rather than a large one taking a
-// majority down with it.
-func (p *placer) teams(cells []cell, holders func(leader uint64) []*record.Member) map[uint64]team {
-	teams := map[uint64]team{}
+// Where zones or machines differ in size, some cells cannot keep a shard's replicas apart. Those
+// borrow nodes from outside: the ones that hold the leader's shards now, or else the least loaded
+// that are suitable. A small zone then works harder, but the loss of a large one takes no quorum
+// with it.
+func (p *placer) replicaSets(cells []cell, holders func(leader uint64) []*record.Member) map[uint64]replicaSet {
+	sets := map[uint64]replicaSet{}
 	for _, c := range cells {
 		for i, leader := range c {
-			teams[leader.Id] = p.keep(p.within(slices.Concat(c[i:], c[:i])), holders(leader.Id))
+			sets[leader.Id] = p.keep(p.within(slices.Concat(c[i:], c[:i])), holders(leader.Id))
 		}
 	}
-	// New borrowing comes second, when it is known what each node does already.
+	// New nodes are borrowed last, when the load of each node is known.
 	for _, leader := range slices.Concat(cells...) {
-		teams[leader.Id] = p.complete(teams[leader.Id])
+		sets[leader.Id] = p.complete(sets[leader.Id])
 	}
-	return teams
+	return sets
 }

@@ -163,7 +163,7 @@ func TestPlacementIgnoresTheOrderInWhichNodesMet(t *testing.T) {
 	require.True(t, proto.Equal(want, Found(1, nodes)))
 }
 
-func TestNewsGetsEverywhereInAFewHops(t *testing.T) {
+func TestGossipGetsEverywhereInAFewHops(t *testing.T) {
 	for _, n := range []int{1, 2, 3, 7, 64, 1000} {
 		m := new(Map).With(Found(1, founders(n, 1, layouts["no zones"])))
 		hops := map[uint64]int{1: 0}

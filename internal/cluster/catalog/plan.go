@@ -2,36 +2,39 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// Balance is by slots led, in shares of the mean. Shards never merge, so every split is
-// for ever, and the cluster puts up with some unevenness rather than make slivers.
+// Load is measured in slots led, as a share of the mean. Shards never merge, so every split is
+// permanent, and the cluster tolerates some imbalance to avoid making tiny shards.
 const (
-	// Slots pass from one node to another if the first is above the one, or the second below the other.
+	// Slots pass from one node to another if the first is above highShare or the second is below
+	// lowShare.
 	highShare, lowShare = 1.15, 0.75
 	smallestPiece       = 1.0 / 6
 	// A shard moves whole if it is within this factor of the piece that is wanted.
 	closeEnough = 4.0 / 3
-	// maxMoves bounds the moves under way in the whole cluster, and so the catalog's work.
+	// maxMoves bounds the moves under way in the whole cluster, and with them the catalog's work.
 	maxMoves = 64
 )
 
-// A planner works out the next moves from one version of the catalog.
+// A planner computes the next moves from one version of the catalog. See Map.Plan.
 type planner struct {
 	*Map
 	Conditions
 	placer *placer
-	// teams has the nodes that each node's shards belong on.
-	teams map[uint64]team
-	// leads has the shards that each node should lead once the moves under way are over, and load their slots.
+	// replicaSets has, for each node, the nodes on which the shards that it leads belong.
+	replicaSets map[uint64]replicaSet
+	// leads has the shards that each node will lead once the moves under way are over, and load has
+	// the number of their slots.
 	leads map[uint64][]*record.Placement
 	load  map[uint64]float64
 	mean  float64
-	// A node leads perNode shards, and takes part in as many moves at once.
+	// A node leads perNode shards, and takes part in at most that many moves at once.
 	perNode int
 	busy    map[uint64]int
 	planned []*record.Move
@@ -41,19 +44,36 @@ type planner struct {
 // Conditions are what the catalog's leader knows beyond the catalog. The zero value is a cluster
 // in which all is well.
 type Conditions struct {
-	// Resting, if set, reports whether a group must not be moved now.
-	Resting func(group uint64) bool
+	// BackingOff, if set, reports whether a group must not be moved now.
+	BackingOff func(group uint64) bool
 	// Silent has the nodes that do not answer. No replica is placed on them.
 	Silent map[uint64]bool
 	// ReplaceSilent lets a new node take the place of a silent one before its grace period is over.
 	ReplaceSilent bool
 }
 
-func (c Conditions) resting(group uint64) bool { return c.Resting != nil && c.Resting(group) }
+func (c Conditions) backingOff(group uint64) bool { return c.BackingOff != nil && c.BackingOff(group) }
 
 func (c Conditions) silent(node uint64) bool { return c.Silent[node] }
 
-// Plan returns the next change that brings the cluster nearer to where it should be, or nil.
+// Plan returns the next change that brings the cluster nearer to its desired state, or nil.
+//
+// Nodes join, drain and die, and shards must follow with little copying. A group's replicas never
+// change. Instead a move replaces the group with successors that have new ids. The invariants are
+// that a move's successors cover exactly the slots of their predecessor, and that a group has at
+// most one move at a time.
+//
+// Plan has no state and counts the moves under way as done, so a new leader carries on where the
+// old one stopped. Its steps are in order of urgency:
+//
+//  1. If any node needs a new cell, the change says only that, and moves are planned next time.
+//  2. The catalog's group is moved if it is short of replicas or badly spread.
+//  3. Shards that are short of replicas are moved.
+//  4. Slots are passed from the nodes that lead most to those that lead least.
+//  5. Shards are brought into their leaders' cells, and those that are too large are split.
+//
+// A move that cannot begin now, because one of its nodes is busy or silent, is left for a later
+// call.
 func (m *Map) Plan(conditions Conditions) *record.Change {
 	active := m.active()
 	if len(active) < len(m.Catalog.Replicas) {
@@ -68,16 +88,16 @@ func (m *Map) Plan(conditions Conditions) *record.Change {
 	}
 	p := m.newPlanner(active, conditions)
 	p.placeCatalog()
-	p.eachShard(p.rescue)
+	p.eachShard(p.repair)
 	p.balance()
-	p.eachShard(p.tidy)
+	p.eachShard(p.realign)
 	if len(p.planned) == 0 {
 		return nil
 	}
 	return &record.Change{Moves: p.planned}
 }
 
-// Settled reports whether no move is under way and none is called for.
+// Settled reports whether no move is under way and none is needed.
 func (m *Map) Settled() bool {
 	return len(m.Moves) == 0 && m.Plan(Conditions{}) == nil
 }
@@ -94,7 +114,7 @@ func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planne
 		p.account(move)
 	}
 	cells, _ := cellsOf(active)
-	p.teams = p.placer.teams(cells, func(leader uint64) []*record.Member { return m.activeOf(NodesOf(p.leads[leader]...)) })
+	p.replicaSets = p.placer.replicaSets(cells, func(leader uint64) []*record.Member { return m.activeOf(NodesOf(p.leads[leader]...)) })
 	return p
 }
 
@@ -106,11 +126,11 @@ func (p *planner) count(shard *record.Placement) {
 	p.load[leader] = p.load[leader] + size(shard)
 }
 
-// account counts a move as done, and its nodes as busy. A move that waits for a lost
-// majority would keep them from all others.
+// account counts a move as done, and its nodes as busy. A move that waits for a lost quorum makes
+// no node busy, since it would block their other moves indefinitely.
 func (p *planner) account(move *record.Move) {
 	from := p.Placement(move.From)
-	if !p.stranded(from) && !slices.ContainsFunc(move.To, p.stranded) {
+	if !p.lacksQuorum(from) && !slices.ContainsFunc(move.To, p.lacksQuorum) {
 		for _, node := range NodesOf(append(slices.Clip(move.To), from)...) {
 			p.busy[node]++
 		}
@@ -121,12 +141,13 @@ func (p *planner) account(move *record.Move) {
 	leader := from.Replicas[0]
 	p.leads[leader] = slices.DeleteFunc(p.leads[leader], func(shard *record.Placement) bool { return shard == from })
 	p.load[leader] -= size(from)
-	for _, heir := range move.To {
-		p.count(heir)
+	for _, successor := range move.To {
+		p.count(successor)
 	}
 }
 
-func (p *planner) stranded(group *record.Placement) bool {
+// lacksQuorum reports whether so many of a group's nodes are gone that the rest are no quorum.
+func (p *planner) lacksQuorum(group *record.Placement) bool {
 	present := slices.DeleteFunc(slices.Clone(group.Replicas), func(id uint64) bool { return p.Member(id).Gone })
 	return 2*len(present) <= len(group.Replicas)
 }
@@ -140,18 +161,24 @@ func (p *planner) movable(group *record.Placement) bool {
 	from := func(move *record.Move) bool { return move.From == group.Id }
 	return len(p.Moves)+len(p.planned) < maxMoves && p.free(group.Replicas) &&
 		(group == p.Catalog || group == p.Owner(group.FirstSlot)) &&
-		!slices.ContainsFunc(p.Moves, from) && !slices.ContainsFunc(p.planned, from) && !p.stranded(group) && !p.resting(group.Id)
+		!slices.ContainsFunc(p.Moves, from) && !slices.ContainsFunc(p.planned, from) && !p.lacksQuorum(group) && !p.backingOff(group.Id)
 }
 
-// try plans a move, unless one of its nodes has enough to do, or is to get a replica and is silent.
+// try plans a move, unless one of its nodes is busy, or is to get a replica and is silent.
 func (p *planner) try(from *record.Placement, to ...*record.Placement) bool {
 	targets := NodesOf(to...)
 	if !p.movable(from) || !p.free(targets) || slices.ContainsFunc(targets, p.silent) {
 		return false
 	}
-	for _, heir := range to {
+	first := to[0].FirstSlot
+	last := to[len(to)-1].LastSlot
+	if first != from.FirstSlot || last != from.LastSlot {
+		panic(fmt.Sprintf("catalog: group %d has slots %d to %d, but its successors would have %d to %d",
+			from.Id, from.FirstSlot, from.LastSlot, first, last))
+	}
+	for _, successor := range to {
 		p.lastID++
-		heir.Id = p.lastID
+		successor.Id = p.lastID
 	}
 	move := &record.Move{From: from.Id, To: to}
 	p.planned = append(p.planned, move)
@@ -159,23 +186,23 @@ func (p *planner) try(from *record.Placement, to ...*record.Placement) bool {
 	return true
 }
 
-// parts returns how many shards so many slots should make.
+// parts returns how many shards a number of slots should be divided into.
 func (p *planner) parts(slots float64) uint32 {
 	return uint32(min(max(1, slots*float64(p.perNode)/p.mean+0.25), float64(p.perNode), slots))
 }
 
-// carve makes shards of some slots for a node to lead.
-func (p *planner) carve(first, last uint32, leader uint64) (shards []*record.Placement) {
+// divide returns the shards that a range of slots should form, for a node to lead.
+func (p *planner) divide(first, last uint32, leader uint64) (shards []*record.Placement) {
 	slots := last - first + 1
 	n := p.parts(float64(slots))
 	for i := range n {
-		shards = append(shards, &record.Placement{FirstSlot: first + i*slots/n, LastSlot: first + (i+1)*slots/n - 1, Replicas: p.teams[leader].ids()})
+		shards = append(shards, &record.Placement{FirstSlot: first + i*slots/n, LastSlot: first + (i+1)*slots/n - 1, Replicas: p.replicaSets[leader].ids()})
 	}
 	return shards
 }
 
 func (p *planner) give(shard *record.Placement, leader uint64) bool {
-	return p.try(shard, p.carve(shard.FirstSlot, shard.LastSlot, leader)...)
+	return p.try(shard, p.divide(shard.FirstSlot, shard.LastSlot, leader)...)
 }
 
 func (p *planner) eachShard(f func(*record.Placement)) {
@@ -192,15 +219,15 @@ func (p *planner) placeCatalog() {
 	}
 }
 
-// rescue moves a shard that is short of replicas. If its leader is to go, a node with
-// room takes it, or else one that has the data already.
-func (p *planner) rescue(shard *record.Placement) {
+// repair moves a shard that is short of replicas. If its leader is leaving, a node with spare
+// capacity takes over, or else one that has the data already.
+func (p *planner) repair(shard *record.Placement) {
 	left := p.activeOf(shard.Replicas)
-	if len(left) == min(replicasPerGroup, len(p.teams)) || !p.movable(shard) {
+	if len(left) == min(replicasPerGroup, len(p.replicaSets)) || !p.movable(shard) {
 		return
 	}
 	leader := shard.Replicas[0]
-	if p.teams[leader] == nil {
+	if p.replicaSets[leader] == nil {
 		leader = p.lightest(p.placer.nodes)
 		if p.load[leader]+size(shard) > highShare*p.mean && len(left) > 0 {
 			leader = p.lightest(left)
@@ -213,32 +240,33 @@ func (p *planner) lightest(nodes []*record.Member) uint64 {
 	return nodes[leastBy(nodes, func(node *record.Member) int { return int(p.load[node.Id]) })].Id
 }
 
-// balance passes slots from the nodes that lead most to those that lead least. It waits
-// for those if they are busy, since a second best would only have to pass them on.
+// balance passes slots from the nodes that lead most to those that lead least. It waits for those
+// if they are busy, since a second choice would only have to pass the slots on.
 func (p *planner) balance() {
-	nodes := team(p.placer.nodes).ids()
+	nodes := replicaSet(p.placer.nodes).ids()
 	slices.SortStableFunc(nodes, func(a, b uint64) int { return cmp.Compare(p.load[a], p.load[b]) })
 	step := smallestPiece * p.mean
 	light := max(p.load[nodes[0]]+step/2, p.mean-step)
 	heavy := min(p.load[nodes[len(nodes)-1]]-step/2, p.mean+step)
-	takers := slices.DeleteFunc(slices.Clone(nodes), func(id uint64) bool { return p.load[id] > light })
-	for _, giver := range slices.Backward(nodes) {
-		for _, taker := range takers {
-			has := p.load[giver]
-			lacks := p.load[taker]
-			if has < heavy || p.busy[giver] >= p.perNode {
+	recipients := slices.DeleteFunc(slices.Clone(nodes), func(id uint64) bool { return p.load[id] > light })
+	for _, donor := range slices.Backward(nodes) {
+		for _, recipient := range recipients {
+			has := p.load[donor]
+			lacks := p.load[recipient]
+			if has < heavy || p.busy[donor] >= p.perNode {
 				break
 			}
-			if p.busy[taker] < p.perNode && lacks <= light && has-lacks > 1.5*step && (has > highShare*p.mean || lacks < lowShare*p.mean) {
-				p.pass(giver, taker, max(step, min(has-p.mean, p.mean-lacks)))
+			if p.busy[recipient] < p.perNode && lacks <= light && has-lacks > 1.5*step && (has > highShare*p.mean || lacks < lowShare*p.mean) {
+				p.transfer(donor, recipient, max(step, min(has-p.mean, p.mean-lacks)))
 			}
 		}
 	}
 }
 
-// pass gives about so many slots, as a whole shard if one is near enough.
-func (p *planner) pass(giver, taker uint64, slots float64) {
-	shards := p.leads[giver]
+// transfer gives about so many slots to another node. It moves a whole shard if one is near enough
+// in size, and splits one otherwise.
+func (p *planner) transfer(donor, recipient uint64, slots float64) {
+	shards := p.leads[donor]
 	shard := shards[leastBy(shards, func(shard *record.Placement) int {
 		switch miss := int(max(size(shard)-slots, slots-size(shard))); {
 		case size(shard) < slots/closeEnough:
@@ -249,23 +277,23 @@ func (p *planner) pass(giver, taker uint64, slots float64) {
 			return miss
 		}
 	})]
-	// A whole shard that takes the taker above its share would have to be split after all.
-	fits := p.load[taker]+size(shard) <= max(p.load[taker]+slots+1, highShare*p.mean)
+	// A whole shard that takes the recipient above its share would have to be split after all.
+	fits := p.load[recipient]+size(shard) <= max(p.load[recipient]+slots+1, highShare*p.mean)
 	if size(shard) <= slots*closeEnough && fits {
-		p.give(shard, taker)
+		p.give(shard, recipient)
 		return
 	}
-	cut := shard.LastSlot - uint32(slots)
-	p.try(shard, append(p.carve(shard.FirstSlot, cut, giver), p.carve(cut+1, shard.LastSlot, taker)...)...)
+	boundary := shard.LastSlot - uint32(slots)
+	p.try(shard, append(p.divide(shard.FirstSlot, boundary, donor), p.divide(boundary+1, shard.LastSlot, recipient)...)...)
 }
 
-// tidy brings a shard into its leader's cell, and splits one that is too large for a core.
-func (p *planner) tidy(shard *record.Placement) {
+// realign brings a shard into its leader's cell, and splits one that is too large for a core.
+func (p *planner) realign(shard *record.Placement) {
 	leader := shard.Replicas[0]
-	if p.teams[leader] == nil {
+	if p.replicaSets[leader] == nil {
 		return
 	}
-	misplaced := !slices.Equal(NodesOf(shard), slices.Sorted(slices.Values(p.teams[leader].ids())))
+	misplaced := !slices.Equal(NodesOf(shard), slices.Sorted(slices.Values(p.replicaSets[leader].ids())))
 	if misplaced || len(p.leads[leader]) < p.perNode && p.parts(size(shard)) > 1 {
 		p.give(shard, leader)
 	}

@@ -17,7 +17,7 @@ import (
 type chronicle struct {
 	*Map
 	t       *testing.T
-	outline outline
+	summary summary
 	random  *rand.Rand
 	// moves counts those since the last settle, and rounds the longest chain of them.
 	moves, rounds int
@@ -32,7 +32,7 @@ func newChronicle(t *testing.T, nodes []*record.Member) *chronicle {
 
 func (h *chronicle) commit(change *record.Change) {
 	var err error
-	h.outline, err = h.outline.with(change)
+	h.summary, err = h.summary.with(change)
 	require.NoError(h.t, err)
 	before := len(h.Moves)
 	h.Map = h.With(change)
@@ -110,8 +110,8 @@ func (h *chronicle) requireInShape() {
 	}
 	requireApart(h.t, h.Map, (*record.Member).GetMachine)
 	requireApart(h.t, h.Map, (*record.Member).GetZone)
-	cells, loose := cellsOf(active)
-	require.Empty(h.t, loose)
+	cells, unassigned := cellsOf(active)
+	require.Empty(h.t, unassigned)
 	for _, c := range cells {
 		require.True(h.t, len(c) >= min(3, len(active)) && len(c) <= 5, "a cell of %d", len(c))
 	}

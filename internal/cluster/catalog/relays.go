@@ -5,12 +5,12 @@ import (
 	"slices"
 )
 
-// Relay returns the node by way of which one node best reaches another, which may be
-// that one itself.
+// Relay returns the relay through which one node best reaches another, or the destination itself.
 //
-// The nodes form a de Bruijn graph. With d as the root of their number, the node at place i
-// on the ring writes only to the d that begin at place i×d. Those in turn write to the d×d that
-// begin at i×d×d, which is everybody. So its own frames and those that it relays share d links.
+// The nodes form a de Bruijn graph. Let d be the square root of their number. The node at place i
+// on the ring sends to the d nodes that begin at place i×d. Those in turn send to the d×d that
+// begin at i×d×d, which is all of them. So a node's own relayed frames and those that it passes on
+// share d links.
 func (m *Map) Relay(from, to uint64) uint64 {
 	a, hasFrom := slices.BinarySearch(m.ring, from)
 	b, hasTo := slices.BinarySearch(m.ring, to)

@@ -29,7 +29,7 @@ type Resource struct {
 // FileKey returns the key of the resource's file, which is what gets deleted.
 func (r *Resource) FileKey() uint64 { return r.Requirements.GetKey() | r.Form.GetKey() }
 
-// A lineage is all the versions of one thing.
+// A lineage identifies all the versions of one DMN file, decision or form.
 type lineage struct {
 	kind record.Binding_Kind
 	id   string
@@ -40,7 +40,7 @@ type resources struct {
 	lineages map[lineage][]*Resource
 }
 
-// with returns r and the DMN files and forms of a change.
+// with returns r with the DMN files and forms of a change added.
 func (r resources) with(c *record.Change) resources {
 	if len(c.Sources) == 0 {
 		return r
@@ -108,8 +108,8 @@ func (m *Map) Model(key uint64) *record.Model {
 	return &record.Model{Definition: d.Definition, Xml: d.XML}
 }
 
-// unchanged returns the deployed source that is the same as a DMN file or form, if
-// that still has the latest version of all its parts.
+// unchanged returns the deployed source that equals a DMN file or form, provided that it still has
+// the latest version of all its parts. Otherwise it returns nil.
 func (m *Map) unchanged(source *record.Source) (same *record.Source) {
 	for _, p := range partsOf(source) {
 		latest := m.BoundResource(&record.Binding{Kind: p.kind, Id: p.id})

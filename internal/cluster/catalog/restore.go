@@ -7,12 +7,14 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// A restored cluster is a new one, with an id and members of its own, so that a survivor of
-// the old one cannot disturb it. It keeps the salt and the shards' slots, by which the rows
-// are placed, and has one change for each of the old ones, since a deployment's key is its version.
+// A restored cluster is a new one, with its own id and members, so that a surviving node of the old
+// cluster cannot disturb it. It keeps the salt and the shards' slots, because those determine where
+// each row is. It also has one change for each change of the old catalog, because a deployment's
+// key is the version that it made.
 
-// Refound makes a first change that of a cluster restored from a backup, whose catalog was old.
-// The parts are dealt over the places that its shards would have had.
+// Refound turns the first change of a new cluster into that of a cluster restored from a backup.
+// old is the backup's catalog. Each part of the backup becomes a shard, and the shards are spread
+// over the replica sets that the new cluster would have had.
 func Refound(first *record.Change, name string, old *Map, parts []keys.Range) {
 	first.Restored = &record.Restoration{Backup: name, Salt: uint64(old.Salt), Version: old.Version(), Generation: old.Restored().GetGeneration() + 1}
 	places := first.Shards
@@ -24,7 +26,8 @@ func Refound(first *record.Change, name string, old *Map, parts []keys.Range) {
 	}
 }
 
-// Legacy returns the changes that follow such a first one: what m's did to resources, and nothing else.
+// Legacy returns the changes that follow the first in a cluster restored from m. They are m's
+// changes, with everything removed except what they did to resources.
 func (m *Map) Legacy() (changes []*record.Change) {
 	for _, c := range m.Changes[1:] {
 		c = proto.CloneOf(c)
@@ -55,7 +58,8 @@ func (m *Map) Founding() []*record.Change {
 	return nil
 }
 
-// Admitted returns the node with a peer address, once m has enough for it to run.
+// Admitted returns the member with a peer address, once m has all the founding changes that the
+// node needs in order to run. Until then it returns nil.
 func (m *Map) Admitted(address string) *record.Member {
 	if m.Founding() == nil {
 		return nil

@@ -7,8 +7,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// Schedules names the timer start events that are in force, for each process in some
-// slots that has ever had one. Only a latest version has any.
+// Schedules returns the timer start events that are in force, for each process in some slots that
+// has ever had one. Only the latest version of a process has any in force.
 func (m *Map) Schedules(slots keys.Range) (schedules []*record.Schedule) {
 	if len(m.timed) == 0 {
 		return nil

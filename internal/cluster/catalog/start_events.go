@@ -8,8 +8,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// This file is the catalog's side of message and signal start events. shard/start_events.go
-// explains how they reach the shards, and why a deployment waits for that.
+// This file is the catalog's side of message and signal start events. The shards that need a
+// deployment's start events must log them before it is acknowledged. That is called a rollout.
 
 // StartEventsVersion returns the version of the last change that may have altered what some
 // message or signal starts, or zero.
@@ -18,7 +18,7 @@ func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 // StartEvents returns the start events that the shard of some slots must have: those of every
 // message name, and those of the signal names in its slots.
 func (m *Map) StartEvents(slots keys.Range) *record.StartEvents {
-	all := &record.StartEvents{CatalogVersion: m.startEventsVersion, BarrierPaths: m.relays}
+	all := &record.StartEvents{CatalogVersion: m.startEventsVersion, BarrierPaths: m.barrierPaths}
 	for _, name := range slices.Sorted(maps.Keys(m.byMessage)) {
 		all.Events = append(all.Events, &record.StartEvent{Name: name, Definitions: m.byMessage[name], Caught: m.caught[name]})
 	}
@@ -30,13 +30,13 @@ func (m *Map) StartEvents(slots keys.Range) *record.StartEvents {
 	return all
 }
 
-// fenceFor says which shards must have m's start events before a deployment or deletion of some
+// rolloutFor says which shards must have m's start events before a deployment or deletion of some
 // processes is acknowledged. It returns nil if none must.
 //
 // All versions of the processes count, not only the last two. An earlier change that dropped a
 // start event may never have been acknowledged, so some shard may still have that event.
-func (m *Map) fenceFor(processIDs []string) *record.Rollout {
-	fence := &record.Rollout{CatalogVersion: m.startEventsVersion}
+func (m *Map) rolloutFor(processIDs []string) *record.Rollout {
+	rollout := &record.Rollout{CatalogVersion: m.startEventsVersion}
 	for _, id := range processIDs {
 		for _, d := range m.versions[id] {
 			catchesStartingName := slices.ContainsFunc(d.MessageCatches, func(name string) bool { return m.everStarting[name] })
@@ -44,19 +44,19 @@ func (m *Map) fenceFor(processIDs []string) *record.Rollout {
 				return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
 			}
 			for _, name := range d.SignalStarts {
-				fence.Slots = append(fence.Slots, keys.SlotOf(m.Salt, name))
+				rollout.Slots = append(rollout.Slots, keys.SlotOf(m.Salt, name))
 			}
 		}
 	}
-	if len(fence.Slots) == 0 {
+	if len(rollout.Slots) == 0 {
 		return nil
 	}
-	slices.Sort(fence.Slots)
-	fence.Slots = slices.Compact(fence.Slots)
-	return fence
+	slices.Sort(rollout.Slots)
+	rollout.Slots = slices.Compact(rollout.Slots)
+	return rollout
 }
 
-func (m *Map) noteMessageStarts(sources []*record.Source) {
+func (m *Map) addMessageStarts(sources []*record.Source) {
 	for _, source := range sources {
 		for _, p := range source.Processes {
 			for _, name := range p.MessageStarts {

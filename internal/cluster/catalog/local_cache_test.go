@@ -96,13 +96,13 @@ func TestADamagedFileIsFetchedAgainButANewerOneIsNot(t *testing.T) {
 	require.ErrorContains(t, err, "run a newer build")
 }
 
-func TestNewsComesInPages(t *testing.T) {
+func TestGossipComesInPages(t *testing.T) {
 	loops := new(looptest.Manual)
 	c := openCopy(t, vfs.NewMem(), loops)
 	c.Add(0, history(t, pageBytes*2/3))
 	loops.Advance(0)
 	for after, want := range map[uint64]int{0: 3, 3: 1, 4: 0, 9: 0} {
-		require.Len(t, c.news(after).Changes, want)
+		require.Len(t, c.changesAfter(after).Changes, want)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
-// A lobby is a network of greeters.
+// A lobby is a network of Bootstraps.
 type lobby struct {
 	looptest.Manual
 	t        *testing.T
@@ -104,8 +104,8 @@ func TestOnlyALoneFounderStopsForAnotherClustersInvitation(t *testing.T) {
 	}
 }
 
-func greeting(kind wire.Greeting_Kind, from string, news *wire.Gossip) []byte {
-	body, _ := (&wire.Greeting{Kind: kind, From: &record.Member{PeerAddress: from}, Dialed: from, Gossip: news}).MarshalVT()
+func greeting(kind wire.Greeting_Kind, from string, gossip *wire.Gossip) []byte {
+	body, _ := (&wire.Greeting{Kind: kind, From: &record.Member{PeerAddress: from}, Dialed: from, Gossip: gossip}).MarshalVT()
 	return append([]byte{GreetingFrame}, body...)
 }
 

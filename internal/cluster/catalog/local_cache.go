@@ -23,12 +23,13 @@ import (
 const (
 	// fileFormat is the first byte of a change's file. The change and a checksum follow.
 	fileFormat = 1
-	// pageBytes ends a page of changes sent to another node.
+	// pageBytes is the size at which a page of changes for another node is ended.
 	pageBytes = 1 << 20
 )
 
-// A Cache is one node's copy of the catalog, a file for each change. A version
-// shows only once it is on disk. Apart from Map, it belongs to the control loop.
+// A LocalCache is one node's copy of the catalog, stored as one file for each change. A version
+// becomes visible only once it is durable. Apart from Map, its methods must be called on the
+// control loop.
 type LocalCache struct {
 	fs            vfs.FS
 	dir           string
@@ -36,13 +37,14 @@ type LocalCache struct {
 	logger        *slog.Logger
 
 	current atomic.Pointer[Map]
-	// ahead is the catalog once all that is being written is on disk.
-	ahead    outline
+	// accepted summarizes the catalog as it will be once all pending writes are durable.
+	accepted summary
 	watchers []func()
 	marks    marks
 }
 
-// OpenLocalCache reads the copy in dir, as far as it is sound. The rest comes again from other nodes.
+// OpenLocalCache reads the cache in dir, up to the first change that is missing or damaged. Gossip
+// fetches the rest from other nodes.
 func OpenLocalCache(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog.Logger, markFiles ...MarkFile) (*LocalCache, error) {
 	c := &LocalCache{fs: fs, dir: dir, control: control, disk: disk, logger: logger, marks: readMarks(markFiles)}
 	if err := folder.Make(fs, dir); err != nil {
@@ -59,7 +61,7 @@ func OpenLocalCache(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog
 		changes = append(changes, change)
 	}
 	c.current.Store(new(Map).With(changes...))
-	c.ahead = outlineOf(c.Map())
+	c.accepted = summaryOf(c.Map())
 	return c, nil
 }
 
@@ -69,34 +71,35 @@ func (c *LocalCache) Map() *Map { return c.current.Load() }
 // Watch has f called after each new version.
 func (c *LocalCache) Watch(f func()) { c.watchers = append(c.watchers, f) }
 
-// Add takes in the changes that follow a version, as far as they are new and sound.
+// Add saves the changes that follow version after. It skips those that the cache has already, stops
+// at one that is malformed, and ignores all if they would leave a gap.
 func (c *LocalCache) Add(after uint64, changes []*record.Change) {
-	has := c.ahead.version
+	has := c.accepted.version
 	if after > has || after+uint64(len(changes)) <= has {
 		return
 	}
 	changes = changes[has-after:]
 	for _, change := range changes {
-		next, err := c.ahead.with(change)
+		next, err := c.accepted.with(change)
 		if err != nil {
-			c.logger.Error("refusing a malformed change of the catalog", "version", c.ahead.version+1, "error", err)
+			c.logger.Error("refusing a malformed change of the catalog", "version", c.accepted.version+1, "error", err)
 			break
 		}
-		c.ahead = next
+		c.accepted = next
 	}
-	if sound := changes[:c.ahead.version-has]; len(sound) > 0 {
-		c.disk.Post(func() { c.save(has, sound) })
+	if valid := changes[:c.accepted.version-has]; len(valid) > 0 {
+		c.disk.Post(func() { c.save(has, valid) })
 	}
 }
 
-// save runs on the disk loop.
+// save writes changes, and retries until that succeeds. It runs on the disk loop.
 func (c *LocalCache) save(after uint64, changes []*record.Change) {
 	if err := c.writeAll(after, changes); err != nil {
 		c.logger.Error("cannot save the catalog; trying again", "error", err)
 		c.disk.After(time.Second, func() { c.save(after, changes) })
 		return
 	}
-	c.control.Post(func() { c.show(after, changes) })
+	c.control.Post(func() { c.publish(after, changes) })
 }
 
 func (c *LocalCache) writeAll(after uint64, changes []*record.Change) error {
@@ -108,10 +111,14 @@ func (c *LocalCache) writeAll(after uint64, changes []*record.Change) error {
 	return c.marks.raise(after + uint64(len(changes)))
 }
 
-func (c *LocalCache) show(after uint64, changes []*record.Change) {
+// publish makes durable changes visible, in order of version, and tells the watchers.
+func (c *LocalCache) publish(after uint64, changes []*record.Change) {
+	if version := c.Map().Version(); after < version {
+		panic(fmt.Sprintf("catalog: publishing the changes after version %d again, at version %d", after, version))
+	}
 	if after != c.Map().Version() {
-		// Earlier changes are being saved again.
-		c.control.After(100*time.Millisecond, func() { c.show(after, changes) })
+		// The saving of earlier changes has failed, and is being retried.
+		c.control.After(100*time.Millisecond, func() { c.publish(after, changes) })
 		return
 	}
 	c.current.Store(c.Map().With(changes...))
@@ -120,22 +127,23 @@ func (c *LocalCache) show(after uint64, changes []*record.Change) {
 	}
 }
 
-// heading returns news without changes.
-func (c *LocalCache) heading() *wire.Gossip {
+// versionMessage returns gossip that states the cache's version and has no changes.
+func (c *LocalCache) versionMessage() *wire.Gossip {
 	m := c.Map()
 	return &wire.Gossip{Version: m.Version(), Catalog: m.Catalog.GetId()}
 }
 
-// news returns the copy's version, and the first of the changes after another.
-func (c *LocalCache) news(after uint64) *wire.Gossip {
+// changesAfter returns gossip with the cache's version and one page of the changes that follow a
+// version.
+func (c *LocalCache) changesAfter(after uint64) *wire.Gossip {
 	m := c.Map()
-	news := c.heading()
-	news.After = after
+	gossip := c.versionMessage()
+	gossip.After = after
 	for size := 0; after < m.Version() && size < pageBytes; after++ {
-		news.Changes = append(news.Changes, m.Changes[after])
+		gossip.Changes = append(gossip.Changes, m.Changes[after])
 		size = size + m.Changes[after].SizeVT()
 	}
-	return news
+	return gossip
 }
 
 func (c *LocalCache) path(version uint64) string {

@@ -1,0 +1,259 @@
+package catalog
+
+import (
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
+)
+
+// GreetingFrame is the first byte of a frame that holds a greeting. Greetings bypass the mesh,
+// which works only between members.
+const GreetingFrame = 0x80
+
+const (
+	helloEvery = 200 * time.Millisecond
+	// blankFor is how long a node counts as blank after it last said so.
+	blankFor = 2 * time.Second
+	// A node that could found a cluster alone first listens for one that it belonged to before it
+	// was wiped. Members send to a silent node several times within aloneAfter, and invite it
+	// within invitedWithin.
+	aloneAfter, invitedWithin = 600 * time.Millisecond, 3 * gossipEvery
+	// maxUnexpected bounds how many nodes beyond Expect a blank node remembers. Those left out join
+	// the cluster once it is founded.
+	maxUnexpected = 1024
+)
+
+// BootstrapConfig holds the dependencies of a Bootstrap.
+type BootstrapConfig struct {
+	Runtime loop.Runtime
+	Loop    loop.Loop
+	Network mesh.Network
+	Rand    *rand.Rand
+	Logger  *slog.Logger
+	Cache   *LocalCache
+
+	// Self describes this node. It has no id yet.
+	Self *record.Member
+	// Join and Expect are the node's --join and --expect flags.
+	Join   []string
+	Expect int
+	// Former has the addresses of members of a cluster that the node was in before it was wiped.
+	// Like those of Join, they must all answer as blank before it founds another cluster.
+	Former []string
+	// Found returns the first change of a cluster.
+	Found func(cluster uint64, founders []*record.Member) *record.Change
+	// Admit asks the catalog to add a node. It is called only on a member.
+	Admit func(*record.Member)
+	// WentOn reports whether the node has verified its replica of a group, and so may have served
+	// from it.
+	WentOn func(group uint64) bool
+	// SplitBrain stops a node that has served alone, now that a member of its true cluster has
+	// reached it.
+	SplitBrain func(member string)
+}
+
+// A Bootstrap brings a node into its cluster, and later welcomes other nodes.
+//
+// A node with an empty disk is blank. It cannot tell whether the cluster is new or whether it has
+// been wiped, and the catalog cannot decide that, because there may be no catalog yet. The
+// invariant is that a node founds a cluster only if every address on its list has recently answered
+// as blank. So a wiped node never founds a second cluster beside its own.
+//
+//  1. A node that is not a member in its local cache sends HELLO to each address in Join and
+//     Former, again and again.
+//  2. A member answers WELCOME with a page of the catalog, and asks the catalog to admit the node.
+//     The node has joined once its local cache lists it.
+//  3. A blank node answers BLANK, and remembers the sender as a possible founder.
+//  4. When all addresses have answered BLANK, the node with the lowest address among those of Join
+//     founds the cluster, as soon as it has met Expect nodes. It writes the first change to its own
+//     cache, and welcomes the others when they next say HELLO.
+//
+// A node whose list names only itself has nobody to ask. It relies on Former, and listens for a
+// while before it founds a cluster. split_brain.go describes what happens if it was wrong.
+type Bootstrap struct {
+	BootstrapConfig
+	// On a blank node, met has the nodes that said HELLO, and answered has the node that answered
+	// BLANK at each address.
+	met, answered map[string]sighting
+	// host is the address of a member that has welcomed this node.
+	host     string
+	founding bool
+	nextLog  time.Duration
+	// listensUntil is the earliest time at which the node may conclude that it is alone.
+	listensUntil time.Duration
+	// latestCatalog is the latest group that a member has said holds the catalog.
+	latestCatalog uint64
+}
+
+type sighting struct {
+	member *record.Member
+	at     time.Duration
+}
+
+// NewBootstrap returns a Bootstrap that sends HELLO until the node is a member.
+func NewBootstrap(config BootstrapConfig) *Bootstrap {
+	b := &Bootstrap{BootstrapConfig: config, met: map[string]sighting{}, answered: map[string]sighting{}}
+	b.Join = slices.Compact(slices.Sorted(slices.Values(b.Join)))
+	if len(b.Join) == 0 {
+		b.Join = []string{b.Self.PeerAddress}
+	}
+	b.nextLog = b.Runtime.Now() + 3*time.Second
+	b.Loop.Post(b.sayHello)
+	b.listensUntil = b.Runtime.Now() + aloneAfter
+	return b
+}
+
+func (b *Bootstrap) needsNoOther() bool { return b.Expect == 1 && len(b.Join) == 1 }
+
+func (b *Bootstrap) dialed() []string { return slices.Concat(b.Join, b.Former) }
+
+// Overhear must be called when a frame of the mesh arrives while the node knows of no other member.
+// Only members send those, so the node waits longer for an invitation.
+func (b *Bootstrap) Overhear() { b.listensUntil = b.Runtime.Now() + invitedWithin }
+
+// Listening reports whether it is too early for a node that knows of no other member to conclude
+// that there is none.
+func (b *Bootstrap) Listening() bool { return b.Runtime.Now() < b.listensUntil }
+
+func (b *Bootstrap) isMember() bool { return b.Cache.Map().Admitted(b.Self.PeerAddress) != nil }
+
+func (b *Bootstrap) send(to string, kind wire.Greeting_Kind, dialed string, gossip *wire.Gossip) {
+	body, _ := (&wire.Greeting{Kind: kind, From: b.Self, Dialed: dialed, Gossip: gossip}).MarshalVT()
+	frame := append([]byte{GreetingFrame}, body...)
+	if to == b.Self.PeerAddress {
+		b.Loop.Post(func() { b.Receive(frame) })
+	} else {
+		b.Network.Send(to, frame)
+	}
+}
+
+func (b *Bootstrap) sayHello() {
+	if b.isMember() {
+		return
+	}
+	maps.DeleteFunc(b.met, func(_ string, s sighting) bool { return !b.recent(s) })
+	m := b.Cache.Map()
+	for _, address := range append(b.dialed(), b.host) {
+		if address != "" {
+			b.send(address, wire.Greeting_HELLO, address, &wire.Gossip{Version: m.Version(), Cluster: m.Cluster})
+		}
+	}
+	if now := b.Runtime.Now(); now >= b.nextLog {
+		b.nextLog = now + 10*time.Second
+		b.Logger.Info("waiting for a cluster", "silent addresses", b.silent(), "nodes met", len(b.recentlyMet()), "expected", b.Expect)
+	}
+	b.Loop.After(helloEvery, b.sayHello)
+}
+
+// Invite sends an unrequested WELCOME to a member that does not answer. That node may have been
+// wiped, and have only its own address to join.
+func (b *Bootstrap) Invite(address string) {
+	m := b.Cache.Map()
+	b.send(address, wire.Greeting_WELCOME, "", &wire.Gossip{Cluster: m.Cluster, Catalog: m.Catalog.GetId()})
+}
+
+// Receive handles a frame that begins with GreetingFrame.
+func (b *Bootstrap) Receive(frame []byte) {
+	var greeting wire.Greeting
+	if greeting.UnmarshalVT(frame[1:]) != nil || greeting.From.GetPeerAddress() == "" {
+		return
+	}
+	from := greeting.From
+	gossip := greeting.Gossip
+	ours := b.Cache.accepted.cluster
+	if theirs := gossip.GetCluster(); theirs != 0 && ours != 0 && theirs != ours {
+		if greeting.Kind == wire.Greeting_WELCOME && b.invitedElsewhere(gossip) {
+			b.SplitBrain(from.PeerAddress)
+		}
+		return
+	}
+	if !b.mayAccept(from.PeerAddress, gossip) {
+		return
+	}
+	switch seen := (sighting{from, b.Runtime.Now()}); {
+	case greeting.Kind == wire.Greeting_HELLO && b.isMember():
+		b.welcome(from, gossip.GetVersion())
+	case greeting.Kind == wire.Greeting_WELCOME && b.isMember():
+		b.catchUp(from.PeerAddress, gossip)
+	case b.isMember() || b.founding:
+	case greeting.Kind == wire.Greeting_WELCOME:
+		b.host = from.PeerAddress
+		b.Cache.addGossip(gossip)
+	case b.host != "" || ours != 0 || gossip.GetVersion() > 0:
+		// A cluster exists, so this node is not blank, but it cannot welcome others yet.
+	case greeting.Kind == wire.Greeting_HELLO:
+		if _, known := b.met[from.PeerAddress]; known || len(b.met) < b.Expect+maxUnexpected {
+			b.met[from.PeerAddress] = seen
+		}
+		b.send(from.PeerAddress, wire.Greeting_BLANK, greeting.Dialed, nil)
+		b.maybeFound()
+	case slices.Contains(b.dialed(), greeting.Dialed):
+		b.answered[greeting.Dialed] = seen
+		b.maybeFound()
+	}
+}
+
+// catchUp handles a WELCOME on a node that is a member already. It may have been away for so long
+// that all the nodes it knows have left, and the mesh drops frames from unknown nodes.
+func (b *Bootstrap) catchUp(host string, gossip *wire.Gossip) {
+	if m := b.Cache.Map(); gossip.GetVersion() == 0 {
+		b.send(host, wire.Greeting_HELLO, host, &wire.Gossip{Version: m.Version(), Cluster: m.Cluster})
+	} else if gossip.Cluster == m.Cluster {
+		b.Cache.addGossip(gossip)
+	}
+}
+
+func (b *Bootstrap) welcome(newcomer *record.Member, has uint64) {
+	if b.Cache.Map().MemberAt(newcomer.PeerAddress) == nil {
+		b.Admit(newcomer)
+	}
+	gossip := b.Cache.changesAfter(has)
+	gossip.Cluster = b.Cache.Map().Cluster
+	gossip.LoneRun = newcomer.LoneRun
+	gossip.LoneRunListed = b.Cache.Map().everListed(newcomer.LoneRun)
+	b.send(newcomer.PeerAddress, wire.Greeting_WELCOME, "", gossip)
+}
+
+func (b *Bootstrap) recent(s sighting) bool {
+	return s.member != nil && b.Runtime.Now()-s.at < blankFor
+}
+
+func (b *Bootstrap) silent() []string {
+	return slices.DeleteFunc(b.dialed(), func(address string) bool { return b.recent(b.answered[address]) })
+}
+
+func (b *Bootstrap) recentlyMet() (members []*record.Member) {
+	for _, address := range slices.Sorted(maps.Keys(b.met)) {
+		if b.recent(b.met[address]) {
+			members = append(members, b.met[address].member)
+		}
+	}
+	return members
+}
+
+// maybeFound founds a cluster if this node is the one to do so and all conditions are met.
+func (b *Bootstrap) maybeFound() {
+	if len(b.met) < b.Expect || len(b.silent()) > 0 || b.needsNoOther() && b.Listening() {
+		return
+	}
+	// Nodes may spell the same address differently, so they compare the addresses by which the
+	// answering nodes call themselves.
+	for _, address := range b.Join {
+		if b.answered[address].member.PeerAddress < b.Self.PeerAddress {
+			return
+		}
+	}
+	onList := slices.ContainsFunc(b.Join, func(a string) bool { return b.answered[a].member.PeerAddress == b.Self.PeerAddress })
+	if founders := b.recentlyMet(); onList && len(founders) >= b.Expect {
+		b.founding = true
+		b.Logger.Info("founding a cluster", "nodes", len(founders))
+		b.Cache.Add(0, []*record.Change{b.Found(b.Rand.Uint64()|1, founders)})
+	}
+}

@@ -1,0 +1,251 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+const (
+	gossipEvery = 2 * time.Second
+	askEvery    = 200 * time.Millisecond
+	// AnnounceFor is how long a deployment waits for every node to have it.
+	AnnounceFor = 2 * time.Second
+	// catalogTimeout is how long a node waits for the catalog's group before it does without.
+	catalogTimeout = 3 * time.Second
+)
+
+// GossipConfig holds the dependencies of a Gossip.
+type GossipConfig struct {
+	Self      uint64
+	Runtime   loop.Runtime
+	Loop      loop.Loop
+	Mesh      *mesh.Mesh
+	Router    *router.Router
+	Cache     *LocalCache
+	Bootstrap *Bootstrap
+}
+
+// Gossip keeps a member's local cache up to date, and those of its neighbours.
+//
+// Every node needs every change, but the catalog's group is small and must not have to talk to all
+// nodes. Changes are numbered and never altered, so the invariant is simple: each cache holds a
+// prefix of the same list, and a node states only a version that is durable on its disk.
+//
+//  1. A node tells its neighbours its version every gossipEvery, and at once when that rises.
+//  2. A node that hears of a lower version replies with a page of the missing changes. One that
+//     hears of a higher version replies with its own, and is then sent the changes.
+//  3. A node that has saved changes tells their sender, which then sends the next page, if any.
+//
+// Any message may be lost, since the next exchange repairs that. Announce adds a wait until all
+// nodes have a version, and Refresh a wait until this node has the latest.
+type Gossip struct {
+	GossipConfig
+	// versions has the latest version that each node has said it has on disk.
+	versions map[uint64]uint64
+	// sources are the nodes that have sent changes. They are told when those are saved.
+	sources []uint64
+	waits   []*versionWait
+
+	// refreshing says that a query to the catalog is in flight. next has the callers of Refresh
+	// that came after it was sent, and so need another.
+	refreshing bool
+	next       []func(ok bool)
+
+	verification verification
+}
+
+// A versionWait lasts until some nodes have a version.
+type versionWait struct {
+	version  uint64
+	nodes    []uint64
+	deadline time.Duration
+	done     func(lacking []uint64)
+}
+
+// NewGossip starts the gossip.
+func NewGossip(config GossipConfig) *Gossip {
+	g := &Gossip{GossipConfig: config, versions: map[uint64]uint64{}}
+	mesh.Handle(g.Mesh, mesh.Gossip, g.receive)
+	g.Cache.Watch(g.saved)
+	loop.Every(g.Loop, gossipEvery, g.tick)
+	return g
+}
+
+func (g *Gossip) sendVersion(node uint64, priority mesh.Priority, wantReply bool) {
+	if node != g.Self {
+		gossip := g.Cache.versionMessage()
+		gossip.WantReply = wantReply
+		g.Mesh.Send(node, mesh.Gossip, priority, gossip)
+	}
+}
+
+// Ask makes a node send the changes that it has and this one lacks.
+func (g *Gossip) Ask(node uint64) { g.sendVersion(node, mesh.Batched, false) }
+
+// tick tells the neighbours this node's version, and invites members that may have been wiped.
+func (g *Gossip) tick() {
+	m := g.Cache.Map()
+	for _, node := range m.Neighbours(g.Self) {
+		g.sendVersion(node, mesh.Piggyback, false)
+		if g.Mesh.Suspect(node) {
+			g.Bootstrap.Invite(m.Member(node).PeerAddress)
+		}
+	}
+	for _, member := range m.goneBefore(g.Self) {
+		if !member.Draining {
+			g.Bootstrap.Invite(member.PeerAddress)
+		}
+	}
+}
+
+func (g *Gossip) receive(from uint64, gossip *wire.Gossip) {
+	if !g.Bootstrap.mayAccept(g.Cache.Map().Member(from).GetPeerAddress(), gossip) {
+		return
+	}
+	g.versions[from] = gossip.Version
+	g.handleNonce(from, gossip)
+	switch mine := g.Cache.Map().Version(); {
+	case len(gossip.Changes) > 0:
+		if gossip.After+uint64(len(gossip.Changes)) > mine && !slices.Contains(g.sources, from) {
+			g.sources = append(g.sources, from)
+		}
+		g.Cache.addGossip(gossip)
+	case gossip.Version < mine:
+		g.Mesh.Send(from, mesh.Gossip, mesh.Immediate, g.Cache.changesAfter(gossip.Version))
+	case gossip.Version > mine || gossip.WantReply:
+		g.sendVersion(from, mesh.Immediate, false)
+	}
+	g.checkWaits()
+}
+
+func (g *Gossip) saved() {
+	for _, node := range append(g.sources, g.Cache.Map().Neighbours(g.Self)...) {
+		g.sendVersion(node, mesh.Immediate, false)
+	}
+	g.sources = nil
+	g.checkWaits()
+}
+
+// await calls done once the nodes have a version, or with those that lack it at the deadline.
+func (g *Gossip) await(version uint64, nodes []uint64, timeout time.Duration, done func(lacking []uint64)) {
+	w := &versionWait{version, nodes, g.Runtime.Now() + timeout, done}
+	g.waits = append(g.waits, w)
+	var ask func()
+	ask = func() {
+		g.checkWaits()
+		if !slices.Contains(g.waits, w) {
+			return
+		}
+		asked := w.nodes
+		if m := g.Cache.Map(); m.Version() < version {
+			asked = append(m.Neighbours(g.Self), m.Catalog.Replicas...)
+		}
+		for _, node := range asked {
+			g.sendVersion(node, mesh.Immediate, true)
+		}
+		g.Loop.After(askEvery, ask)
+	}
+	ask()
+}
+
+// checkWaits ends the waits that are satisfied or have timed out.
+func (g *Gossip) checkWaits() {
+	g.versions[g.Self] = g.Cache.Map().Version()
+	var ended []*versionWait
+	g.waits = slices.DeleteFunc(g.waits, func(w *versionWait) bool {
+		// Gossip that arrives after the deadline does not count, even if this node was paused.
+		// Settle relies on that.
+		if g.Runtime.Now() < w.deadline {
+			w.nodes = slices.DeleteFunc(w.nodes, func(node uint64) bool { return g.versions[node] >= w.version })
+			if len(w.nodes) > 0 {
+				return false
+			}
+		}
+		ended = append(ended, w)
+		return true
+	})
+	for _, w := range ended {
+		w.done(w.nodes)
+	}
+}
+
+// Announce spreads a version to every node. It calls done with the nodes that were not reached in
+// time, or that have no witness (see verification.go). It does not wait for members that are gone,
+// nor for those in members that this node's cache does not list.
+func (g *Gossip) Announce(version uint64, members []uint64, done func(unreached []uint64)) {
+	began := g.Runtime.Now()
+	g.await(version, []uint64{g.Self}, AnnounceFor, func([]uint64) {
+		m := g.Cache.Map()
+		var everyone []uint64
+		away := slices.DeleteFunc(members, func(id uint64) bool { return m.Member(id) != nil })
+		for _, member := range m.Members {
+			if member.Gone {
+				away = append(away, member.Id)
+				continue
+			}
+			everyone = append(everyone, member.Id)
+			// A node that had the version may since have lost its disk, so it is asked again.
+			delete(g.versions, member.Id)
+		}
+		g.await(version, everyone, began+AnnounceFor-g.Runtime.Now(), func(lacking []uint64) {
+			done(m.withUnwitnessed(append(lacking, away...)))
+		})
+	})
+}
+
+// PollMembers lets a group's only replica check its disk, which may date from before the group
+// moved to more nodes. It asks the members that may have a later version than this node, and
+// returns them. The replica must wait while there are any, and also while the cache may date from
+// before any other node joined.
+func (g *Gossip) PollMembers() (unsure []uint64, mustWait bool) {
+	m := g.Cache.Map()
+	for _, member := range m.Members {
+		version, heard := g.versions[member.Id]
+		if member.Id != g.Self && (version > m.Version() || !heard && !member.Gone) {
+			unsure = append(unsure, member.Id)
+			g.sendVersion(member.Id, mesh.Batched, true)
+		}
+	}
+	mayHaveMembers := len(m.Members) == 1 && g.Bootstrap.Listening()
+	return unsure, len(unsure) > 0 || g.Bootstrap.latestCatalog > m.Catalog.Id || mayHaveMembers
+}
+
+// Refresh brings the cache up to the catalog's current version, and tells done whether it could.
+func (g *Gossip) Refresh(done func(ok bool)) {
+	g.next = append(g.next, done)
+	if g.refreshing {
+		return
+	}
+	g.refresh()
+}
+
+func (g *Gossip) refresh() {
+	waiting := g.next
+	g.refreshing = true
+	g.next = nil
+	finish := func(ok bool) {
+		for _, done := range waiting {
+			done(ok)
+		}
+		g.refreshing = false
+		if len(g.next) > 0 {
+			g.refresh()
+		}
+	}
+	g.Router.Send(&router.Request{
+		To: router.Catalog, Kind: wire.Call_READ, Deadline: g.Runtime.Now() + catalogTimeout,
+		Done: func(reply *wire.Reply) {
+			if reply.GetResponse() == nil || reply.Response.Code != api.Code_OK {
+				finish(false)
+				return
+			}
+			g.await(reply.Response.Key, []uint64{g.Self}, AnnounceFor, func(lacking []uint64) { finish(len(lacking) == 0) })
+		},
+	})
+}
