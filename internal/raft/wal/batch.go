@@ -2,10 +2,11 @@ package wal
 
 import "fmt"
 
-// keptBufferBytes keeps one huge batch from holding its buffer for ever.
+// keptBufferBytes is the largest buffer that is reused, so that one huge batch does not hold on to
+// its memory for ever.
 const keptBufferBytes = 4 << 20
 
-// A Batch is what was staged between two calls of Take: one record in a segment.
+// A Batch is what was staged between two calls of Take. It is stored as one record in a segment.
 type Batch struct {
 	log     *Log
 	changes []*change
@@ -14,30 +15,31 @@ type Batch struct {
 	opensSegment bool
 	start        int64
 	previous     uint64
-	// oldest is the first segment needed once this batch is durable; dropped are
-	// the ones before it that still have to be deleted.
+	// oldest is the first segment that is needed once this batch is durable. dropped has the
+	// segments before it that are still to be deleted.
 	oldest  uint64
 	dropped []*segment
 
-	// proven lists the groups proven after the batch, stillProven those proven
-	// both before and after. Both are sorted.
-	proven, stillProven []uint64
-	revokes             bool
+	// verified lists the groups that are verified after the batch, and stillVerified those that are
+	// verified both before and after. Both are sorted. revokes says that some group stops being
+	// verified.
+	verified, stillVerified []uint64
+	revokes                 bool
 
-	// Set by Write.
+	// These are set by Write.
 	written bool
 	end     int64
 	chain   uint64
 }
 
-func (b *Batch) addProof(g *Group) {
-	if g.staged.proven {
-		b.proven = append(b.proven, g.id)
+func (b *Batch) addVerification(g *Group) {
+	if g.staged.verified {
+		b.verified = append(b.verified, g.id)
 	}
-	if g.proven && g.staged.proven {
-		b.stillProven = append(b.stillProven, g.id)
+	if g.verified && g.staged.verified {
+		b.stillVerified = append(b.stillVerified, g.id)
 	}
-	b.revokes = b.revokes || g.proven && !g.staged.proven
+	b.revokes = b.revokes || g.verified && !g.staged.verified
 }
 
 // Write makes the batch durable, and may run on any goroutine.
@@ -45,10 +47,10 @@ func (b *Batch) addProof(g *Group) {
 // After an error it can be called again. Every attempt writes all the bytes anew,
 // because a failed fsync leaves pages that look clean and are not on the disk.
 func (b *Batch) Write() error {
-	// The old mark goes on matching until the new one is written, so it must not
-	// vouch for a group of which this batch may erase entries.
+	// The old mark keeps matching the log until the new one is written. So a group whose entries
+	// this batch may erase must be taken out of it first.
 	if b.revokes {
-		if err := b.log.mark.write(b.previous, b.stillProven); err != nil {
+		if err := b.log.mark.write(b.previous, b.stillVerified); err != nil {
 			return err
 		}
 	}
@@ -57,10 +59,10 @@ func (b *Batch) Write() error {
 	}
 	for _, c := range b.changes {
 		if c.promises {
-			b.log.mark.noteMovedOn(c.group)
+			b.log.mark.recordMovedOn(c.group)
 		}
 	}
-	if err := b.log.mark.write(b.chain, b.proven); err != nil {
+	if err := b.log.mark.write(b.chain, b.verified); err != nil {
 		return err
 	}
 	for _, s := range b.dropped {
@@ -85,8 +87,8 @@ func (b *Batch) store() error {
 	return b.segment.writeSynced(data, b.start-b.segment.start)
 }
 
-// encode returns the bytes that belong at b.start, and notes the chain value and
-// where each entry lies.
+// encode returns the bytes that belong at b.start. It records the batch's chain value and the
+// position of each entry.
 func (b *Batch) encode(data []byte) []byte {
 	if b.opensSegment {
 		data = appendSegmentHeader(data, b.segment.salt)

@@ -2,16 +2,17 @@ package wal
 
 import "math"
 
-// A group can be stuck with entries that it cannot release: it has no majority to commit
-// them, or it is sealed and its move cannot end. They would keep every later segment,
-// which the node's other groups go on filling. So they are written again at the log's end.
+// A group can be stuck with entries that it cannot release: it has no quorum to commit them, or it
+// is sealed and its move cannot end. Segments are deleted oldest first, so those entries would keep
+// every later segment, while the node's other groups keep adding more. To prevent that, they are
+// written again at the end of the log.
 
-// stuckFactor is how many times SpareBytes must follow a group's newest entry. One that is
-// merely idle has checkpointed long before.
+// A group counts as stuck once stuckFactor times SpareBytes have been written after its newest
+// entry. A group that is merely idle has checkpointed long before that.
 const stuckFactor = 3
 
-// carryForward stages the entries of stuck groups. It adds at most half to what is written,
-// and a quarter of SpareBytes to one batch.
+// carryForward stages the entries of stuck groups again. It increases what is written by half at
+// most, and adds at most a quarter of SpareBytes to one batch.
 func (l *Log) carryForward() {
 	longAgo := l.end - stuckFactor*l.options.SpareBytes
 	for _, g := range l.groups {

@@ -73,11 +73,11 @@ func parseSegmentHeader(data []byte) (salt uint64, err error) {
 
 // A record is a batch as stored.
 type record struct {
-	// oldest is the first segment that the log needs, so that a missing one shows.
+	// oldest is the first segment that the log needs, so that a missing segment is detected.
 	oldest uint64
-	// chain sums up the log's whole history to this record, and previous to the one
-	// before. With the nonce in it, two copies of a log part ways at their next
-	// batch even if they write the same bytes. It is never zero.
+	// chain is a hash of the log's whole history up to this record, and previous is that of the
+	// record before. It includes the nonce, so two copies of a log differ from their next batch on,
+	// even if they write the same bytes. It is never zero.
 	previous, chain uint64
 	length, bodySum uint64
 }
@@ -88,8 +88,8 @@ func newRecord(body []byte, oldest, previous, nonce uint64) record {
 	return r
 }
 
-// headerSum ties a header to its place, so that neither a record from a recycled
-// file's past nor bytes that a client put in an entry can pass for a record.
+// headerSum ties a header to its file and offset. Neither an old record in a recycled file nor
+// bytes that a client put in an entry can then be taken for a record.
 func (s *segment) headerSum(offset int64, r record) uint64 {
 	return hashWords(s.salt, s.number, uint64(offset), r.length, r.oldest, r.previous, r.chain, r.bodySum)
 }
@@ -161,9 +161,8 @@ func (s *segment) parse(file []byte) (records []storedRecord, err error) {
 	return records, nil
 }
 
-// A change is one group's part of a batch: its hard state, and that its log goes
-// on with these entries after a given one. With no entries it merely restates the
-// group.
+// A change is one group's part of a batch: its hard state, and the entries that follow the entry
+// named by after. A change without entries only restates the group.
 type change struct {
 	group uint64
 	hard  hardState
@@ -173,9 +172,10 @@ type change struct {
 	// reset also drops the entries up to after.
 	reset bool
 	slots []slot
-	// promises says that the change is more than a restatement. It is not stored.
+	// promises says that the change has entries, a reset, a new term or a new vote, on which a peer
+	// may come to rely. It is not stored.
 	promises bool
-	// entries is nil in replay, which leaves them on disk.
+	// entries is nil during replay, which leaves them on disk.
 	entries []*raftpb.Entry
 }
 
@@ -230,7 +230,7 @@ func (c *change) decode(data []byte, position int64) (size int, ok bool) {
 	return size, c.after.index <= math.MaxInt64
 }
 
-// entrySum starts from the index, so that the right bytes in the wrong place fail.
+// entrySum is seeded with the index, so that an intact entry in the wrong place fails the check.
 func entrySum(encoded []byte, index uint64) uint32 {
 	return crc32.Update(uint32(index), castagnoli, encoded[4:])
 }

@@ -9,21 +9,22 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A Group is one Raft group's part of the log. Its readers, which include four of
-// raft.Storage's methods, see only finished batches.
+// A Group is one Raft group's part of the log. Its reading methods, which include four of
+// raft.Storage's, see only finished batches.
 type Group struct {
 	log *Log
 	id  uint64
 
 	hard     hardState
 	recovery uint64
-	// base is the entry before the first; slots[i] is entry base.index+1+i.
+	// base is the entry before the first one held. slots[i] locates entry base.index+1+i.
 	base  entryID
 	slots []slot
 	// cached holds the entries of the last len(cached) slots.
-	cached     []*raftpb.Entry
+	cached []*raftpb.Entry
+	// released is the index up to which entries may be deleted.
 	released   uint64
-	proven     bool
+	verified   bool
 	rolledBack bool
 	err        error
 
@@ -34,18 +35,19 @@ type hardState struct{ term, vote, commit uint64 }
 
 type entryID struct{ index, term uint64 }
 
-// A slot locates an entry. It has no pointers, for there can be millions.
+// A slot locates an entry on disk. It has no pointers, because there can be millions of slots for
+// the garbage collector to scan.
 type slot struct {
 	term     uint64
 	position int64
 	size     uint32
 }
 
-// staged is what a group will be after its next batch.
+// staged is the state that a group will have after its next batch.
 type staged struct {
 	hard     hardState
 	recovery uint64
-	proven   bool
+	verified bool
 
 	hardChanged bool
 	reset       *entryID
@@ -78,10 +80,10 @@ func (g *Group) idAt(index uint64) entryID {
 	return entryID{index, g.slots[index-g.base.index-1].term}
 }
 
-// Entries returns those from lo up to hi that fit in maxSize, and at least one.
+// Entries returns the entries in [lo, hi), as many as fit in maxSize but at least one.
 //
-// If an entry cannot be read back, the log gives up on it and those before it and
-// returns raft.ErrCompacted, so that a follower gets a snapshot instead. See Err.
+// If an entry cannot be read back, the log drops it and those before it and returns
+// raft.ErrCompacted, so that a follower gets a snapshot instead. See Err.
 func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if lo <= g.base.index {
 		return nil, raft.ErrCompacted
@@ -138,9 +140,10 @@ func (g *Group) HardState() *raftpb.HardState {
 
 // Verified reports whether the group is known to have forgotten nothing: SetVerified
 // said so, and the mark has matched at every Open since.
-func (g *Group) Verified() bool { return g.proven }
+func (g *Group) Verified() bool { return g.verified }
 
-// RolledBack reports whether the mark showed, at Open, that the group may have promised more than this log holds.
+// RolledBack reports whether the mark showed, at Open, that the group may have acknowledged entries
+// or cast votes which this log does not hold.
 func (g *Group) RolledBack() bool { return g.rolledBack }
 
 // Append stages consecutive entries, which replace any from the same index on.
@@ -184,7 +187,8 @@ func (g *Group) Reset(index, term uint64) {
 	g.log.pending = true
 }
 
-// Blank stages the loss of everything: entries, term, vote and proof.
+// Blank stages the removal of everything: the entries, the term, the vote, the recovery word and
+// the verification.
 func (g *Group) Blank() {
 	g.Reset(0, 0)
 	g.SetHardState(0, 0, 0)
@@ -195,7 +199,8 @@ func (g *Group) Blank() {
 // Recovery returns what SetRecovery last staged, durable or not, or zero in a blank log.
 func (g *Group) Recovery() uint64 { return g.staged.recovery }
 
-// SetRecovery stages a word of the caller's, which is stored together with the hard state.
+// SetRecovery stages a word of the caller's recovery state, which is stored together with the hard
+// state.
 func (g *Group) SetRecovery(word uint64) {
 	if word != g.staged.recovery {
 		g.staged.recovery = word
@@ -214,10 +219,10 @@ func (g *Group) Replacing() bool {
 	})
 }
 
-// SetVerified stages what Proven will report.
-func (g *Group) SetVerified(proven bool) {
-	if proven != g.staged.proven {
-		g.staged.proven = proven
+// SetVerified stages what Verified will report.
+func (g *Group) SetVerified(verified bool) {
+	if verified != g.staged.verified {
+		g.staged.verified = verified
 		g.log.pending = true
 	}
 }
@@ -226,14 +231,16 @@ func (g *Group) SetVerified(proven bool) {
 // durable that far. It is not remembered across Open.
 func (g *Group) Release(index uint64) {
 	g.released = max(g.released, index)
-	// Only a batch frees the space, and on a disk so full that starts are refused none may come.
+	// Only a batch frees the space, and no other reason for one may arise on a disk that is so full
+	// that starts are refused.
 	g.log.pending = g.log.pending || g.log.canDropOldest()
 }
 
-// Keep takes back the release of the entries after index, for a state machine that has gone back that far.
+// Keep takes back the release of the entries after index. It is for a state machine that has gone
+// back to that index.
 func (g *Group) Keep(index uint64) { g.released = min(g.released, index) }
 
-// Pins reports whether the group's unreleased entries keep the log above SpareBytes.
+// Pins reports whether the group's unreleased entries keep the log larger than SpareBytes.
 func (g *Group) Pins() bool { return g.needsBefore(g.log.excessEnd()) }
 
 func (g *Group) needsBefore(position int64) bool {
@@ -247,6 +254,10 @@ func (g *Group) countBefore(position int64) int {
 
 // forget drops the oldest count entries.
 func (g *Group) forget(count int) {
+	if count > len(g.slots) {
+		panic(fmt.Sprintf("wal: group %d: dropping %d entries after index %d, but only %d are held",
+			g.id, count, g.base.index, len(g.slots)))
+	}
 	g.base = g.idAt(g.base.index + uint64(count))
 	g.slots = g.slots[count:]
 	g.keepCached(len(g.slots))
@@ -271,11 +282,11 @@ func (g *Group) changed() bool {
 	return g.staged.hardChanged || g.staged.reset != nil || len(g.staged.entries) > 0
 }
 
-// takeChange empties the stage. No batch is outstanding, so what was staged
+// takeChange returns what is staged, and empties the stage. No batch is outstanding, so the change
 // follows directly on what the group holds.
 func (g *Group) takeChange() *change {
 	s := g.staged
-	g.staged = staged{hard: s.hard, recovery: s.recovery, proven: s.proven}
+	g.staged = staged{hard: s.hard, recovery: s.recovery, verified: s.verified}
 
 	c := &change{group: g.id, hard: s.hard, recovery: s.recovery, after: g.idAt(g.last()), entries: s.entries}
 	c.promises = len(s.entries) > 0 || s.reset != nil || s.hard.term != g.hard.term || s.hard.vote != g.hard.vote
@@ -299,10 +310,10 @@ func (g *Group) takeChange() *change {
 	return c
 }
 
-// apply is the one way in which a durable change reaches a group, live or in replay.
+// apply makes a durable change visible. Finish and replay both use it, so they cannot disagree.
 func (g *Group) apply(c *change) {
-	// A change can follow an entry that is not held when that entry's segment was
-	// deleted. It names the entry's term for that reason.
+	// A change can follow an entry that is no longer held because its segment was deleted. That is
+	// why it names the entry's term.
 	if c.reset || c.after.index < g.base.index || c.after.index > g.last() {
 		g.base = c.after
 		g.slots = nil

@@ -1,15 +1,20 @@
-// Package wal keeps the Raft logs of all of a node's groups in shared,
-// append-only segment files, so that one fdatasync serves them all.
+// Package wal keeps the Raft logs of all of a node's groups in shared, append-only segment files,
+// so that one fdatasync serves them all. A write has four steps:
 //
-// Groups stage changes. Take gathers them into a Batch, Batch.Write makes it
-// durable, and Finish lets the groups' readers see it. A crash keeps a batch
-// whole or not at all. Everything but Batch.Write belongs to one goroutine. The
-// package has no goroutine, clock or randomness of its own.
+//  1. Groups stage changes, with Group.Append and the like.
+//  2. Log.Take gathers everything staged into a Batch.
+//  3. Batch.Write makes the batch durable, and updates the high-water mark (see mark.go).
+//  4. Log.Finish makes it visible to the groups' readers.
+//
+// At most one batch is outstanding, and a crash keeps a batch wholly or not at all. Everything but
+// Batch.Write must be called on one goroutine. The package has no goroutine, clock or randomness of
+// its own.
 package wal
 
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sort"
@@ -23,8 +28,8 @@ const (
 
 	// cachedSegments is how much of the log's end stays in memory, in segments.
 	cachedSegments = 2
-	// cachedEntries bounds each group's share of that when entries are so small
-	// that their Go objects outweigh their bytes on disk.
+	// cachedEntries bounds each group's share of that cache, for entries so small that their Go
+	// objects are larger than their bytes on disk.
 	cachedEntries = 4096
 )
 
@@ -49,10 +54,10 @@ type Options struct {
 
 // A Log holds the entries and hard states of a node's Raft groups.
 type Log struct {
-	options Options
-	damaged bool
-	intact  bool
-	belied  bool
+	options    Options
+	damaged    bool
+	intact     bool
+	rolledBack bool
 
 	groups   []*Group   // by id
 	segments []*segment // oldest first; batches go to the last
@@ -61,7 +66,7 @@ type Log struct {
 	end int64
 	// chain is the last finished batch's chain value, or zero in a blank log.
 	chain uint64
-	// carriedTo is about where the entries end that were last carried forward.
+	// carriedTo is roughly the position at which the entries that were last carried forward end.
 	carriedTo int64
 	// damagedSegment is the number of the newest segment in which a check has found damage, or zero.
 	damagedSegment uint64
@@ -76,13 +81,13 @@ type Log struct {
 // Damaged reports whether Open set a damaged log aside and started blank.
 func (l *Log) Damaged() bool { return l.damaged }
 
-// Intact reports whether the mark showed, at Open, that this log is the one that
-// was last open here. Only Group.Proven says that no earlier Open found otherwise.
+// Intact reports whether the mark showed, at Open, that this log is the one that was last open
+// here. Only Group.Verified says that no earlier Open found otherwise.
 func (l *Log) Intact() bool { return l.intact }
 
 // RolledBack reports whether the mark showed, at Open, that this log is not the one
 // that was last open here: it is an older copy, or has lost its end.
-func (l *Log) RolledBack() bool { return l.belied }
+func (l *Log) RolledBack() bool { return l.rolledBack }
 
 // Group returns a group's log, which is blank if the id is new.
 func (l *Log) Group(id uint64) *Group {
@@ -103,7 +108,7 @@ func (l *Log) Groups() (ids []uint64) {
 	return ids
 }
 
-// Forget stops restating a group that has durably been made Blank.
+// Forget removes a group that has durably been made Blank, so that new segments do not restate it.
 func (l *Log) Forget(id uint64) {
 	l.groups = slices.DeleteFunc(l.groups, func(g *Group) bool { return g.id == id })
 }
@@ -123,7 +128,7 @@ func (l *Log) Bytes() int64 {
 // taken; staging may go on meanwhile.
 func (l *Log) Take() *Batch {
 	if l.outstanding != nil {
-		panic("wal: Take called before the previous batch was finished")
+		panic(fmt.Sprintf("wal: Take called before the batch at position %d was finished", l.outstanding.start))
 	}
 	b := &Batch{log: l, previous: l.chain, start: l.end}
 	b.segment, b.opensSegment = l.segmentFor(l.stagedBytes())
@@ -135,7 +140,7 @@ func (l *Log) Take() *Batch {
 		if b.opensSegment || g.changed() {
 			b.changes = append(b.changes, g.takeChange())
 		}
-		b.addProof(g)
+		b.addVerification(g)
 	}
 	b.dropped = l.dropReleased()
 	b.oldest = b.segment.number
@@ -162,14 +167,15 @@ func (l *Log) segmentFor(size int64) (s *segment, isNew bool) {
 		return newSegment(1, l.end, l.options.Nonce), true
 	}
 	last := l.segments[len(l.segments)-1]
-	if l.end-last.start+size > l.options.SegmentBytes || l.condemned(last) {
+	if l.end-last.start+size > l.options.SegmentBytes || l.mustDelete(last) {
 		return newSegment(last.number+1, l.end, l.options.Nonce), true
 	}
 	return last, false
 }
 
-// dropReleased forgets the oldest segments that nobody needs. Doing so before the
-// batch deletes them keeps readers away from files that another goroutine owns.
+// dropReleased forgets the oldest segments, as far as no group needs them, and returns them. This
+// happens before the batch deletes them, so that readers never touch files which another goroutine
+// owns.
 func (l *Log) dropReleased() []*segment {
 	var dropped []*segment
 	for l.canDropOldest() {
@@ -187,11 +193,11 @@ func (l *Log) canDropOldest() bool {
 		!slices.ContainsFunc(l.groups, func(g *Group) bool { return g.needsBefore(l.segments[1].start) })
 }
 
-// excessEnd is the position before which dropReleased would drop everything, were
-// it all released.
+// excessEnd returns the position before which dropReleased would drop everything, if it were all
+// released.
 func (l *Log) excessEnd() int64 {
 	for i, s := range l.segments {
-		if l.end-s.start <= l.options.SpareBytes && !l.condemned(s) || i == len(l.segments)-1 {
+		if l.end-s.start <= l.options.SpareBytes && !l.mustDelete(s) || i == len(l.segments)-1 {
 			return s.start
 		}
 	}
@@ -206,7 +212,12 @@ func (l *Log) segmentAt(position int64) *segment {
 // Finish makes a batch visible once its Write has succeeded.
 func (l *Log) Finish(b *Batch) {
 	if b != l.outstanding || !b.written {
-		panic("wal: Finish needs the outstanding batch, after a successful Write")
+		panic(fmt.Sprintf("wal: finishing the batch at position %d: outstanding %t, written %t",
+			b.start, b == l.outstanding, b.written))
+	}
+	if b.start != l.end || b.previous != l.chain {
+		panic(fmt.Sprintf("wal: a batch follows position %d and chain %x, but the log ends at %d with chain %x",
+			b.start, b.previous, l.end, l.chain))
 	}
 	if b.opensSegment {
 		l.segments = append(l.segments, b.segment)
@@ -218,7 +229,7 @@ func (l *Log) Finish(b *Batch) {
 		l.Group(c.group).apply(c)
 	}
 	for _, g := range l.groups {
-		_, g.proven = slices.BinarySearch(b.proven, g.id)
+		_, g.verified = slices.BinarySearch(b.verified, g.id)
 		g.evictBefore(b.start - cachedSegments*l.options.SegmentBytes)
 	}
 }

@@ -12,25 +12,37 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// The mark's file is as follows, and then whatever is left of a longer mark. The magic's
-// last byte is the version.
+// The mark's file has the following layout, followed by whatever is left of a longer mark. The last
+// byte of the magic is the version.
 //
 //	mark       magic:8 chain:8 groups count:8 displaced... sum:8
 //	displaced  chain:8 groups
 //	groups     count:8 group:8...
 const (
 	markMagic = "millmrk2"
-	// The mark remembers so many displaced logs, each until so many groups have gone on without it.
+	// The mark remembers up to maxDisplaced displaced logs. It forgets one once more than
+	// maxMovedOn groups have moved on without it.
 	maxDisplaced, maxMovedOn = 4, 256
 )
 
-// A mark is the log's high-water mark: the chain value of the last durable batch,
-// and the groups that were proven then.
+// A mark is the log's high-water mark: the chain value of the last durable batch, and the groups
+// that were verified then.
 //
-// An older copy of a log looks valid from within, and a replica that voted from it
-// could undo commits. So the mark is kept apart from the log, in memory that
-// outlives the process. It is never synced. Losing it is safe, as it only ever
-// vouches; a stale one is not, as it would vouch for an older copy.
+// Raft assumes that a disk never forgets. But a data folder can be restored from an older copy,
+// which looks perfectly valid, and a replica that voted from it could undo commits. So the mark is
+// kept apart from the log, in a file system in memory that outlives the process. The invariant is
+// that a mark which matches a log lists only groups of which that log holds everything that they
+// have acknowledged.
+//
+//  1. After each batch is durable, and before anybody is told of it, the mark is overwritten.
+//  2. Open compares the mark with the end of the log. If they match, the groups that it lists are
+//     verified, and may vote at once.
+//  3. If they differ, the log was rolled back or replaced. No group is verified.
+//  4. If there is no mark, as after a reboot, nothing is known, and no group is verified either.
+//
+// The mark is never synced. Losing it is safe, since unverified replicas check with their peers
+// before they vote. A stale mark is not safe, since it would match an older copy, so a mark that
+// cannot be written is removed.
 type mark struct {
 	fs     vfs.FS
 	path   string
@@ -41,7 +53,7 @@ type mark struct {
 	// exists is set once a valid mark has been read or written.
 	exists    bool
 	abandoned bool
-	// displaced are the latest logs whose place another has taken, oldest first.
+	// displaced has the latest logs that were replaced by another, oldest first.
 	displaced []displacedLog
 }
 
@@ -52,14 +64,14 @@ type displacedLog struct {
 	movedOn []uint64
 }
 
-// displace notes that the log which ended at a chain value is no longer the one in use.
+// displace records that the log which ended at a chain value is no longer the one in use.
 func (m *mark) displace(chain uint64) {
 	m.displaced = append(m.displaced, displacedLog{chain: chain})
 	m.displaced = m.displaced[max(0, len(m.displaced)-maxDisplaced):]
 }
 
-// noteMovedOn records that a group has promised something which no displaced log holds.
-func (m *mark) noteMovedOn(group uint64) {
+// recordMovedOn records that a group has promised something which no displaced log holds.
+func (m *mark) recordMovedOn(group uint64) {
 	for i, d := range m.displaced {
 		if !slices.Contains(d.movedOn, group) {
 			m.displaced[i].movedOn = append(d.movedOn, group)
@@ -68,8 +80,8 @@ func (m *mark) noteMovedOn(group uint64) {
 	m.displaced = slices.DeleteFunc(m.displaced, func(d displacedLog) bool { return len(d.movedOn) > maxMovedOn })
 }
 
-// read returns a zero chain value if there is no valid mark.
-func (m *mark) read() (chain uint64, proven []uint64) {
+// read loads the mark. It returns a zero chain value if there is no valid one.
+func (m *mark) read() (chain uint64, verified []uint64) {
 	file, err := m.fs.Open(m.path)
 	if err != nil {
 		return 0, nil
@@ -79,16 +91,16 @@ func (m *mark) read() (chain uint64, proven []uint64) {
 	if err != nil {
 		return 0, nil
 	}
-	chain, proven, m.displaced = decodeMark(data)
+	chain, verified, m.displaced = decodeMark(data)
 	m.exists = chain != 0
-	return chain, proven
+	return chain, verified
 }
 
 func appendGroups(data []byte, groups []uint64) []byte {
 	return appendWords(appendWords(data, uint64(len(groups))), groups...)
 }
 
-// A wordReader yields zeros once it has run out, and then says that it has.
+// A wordReader reads 64-bit words. Once the data runs out, it returns zeros and sets short.
 type wordReader struct {
 	rest  []byte
 	short bool
@@ -111,11 +123,11 @@ func (r *wordReader) groups() (groups []uint64) {
 	return groups
 }
 
-func decodeMark(data []byte) (chain uint64, proven []uint64, displaced []displacedLog) {
+func decodeMark(data []byte) (chain uint64, verified []uint64, displaced []displacedLog) {
 	body, ok := bytes.CutPrefix(data, []byte(markMagic))
 	r := wordReader{rest: body, short: !ok}
 	chain = r.word()
-	proven = r.groups()
+	verified = r.groups()
 	for left := r.word(); left > 0 && !r.short; left-- {
 		displaced = append(displaced, displacedLog{r.word(), r.groups()})
 	}
@@ -123,17 +135,17 @@ func decodeMark(data []byte) (chain uint64, proven []uint64, displaced []displac
 	if r.word() != sum || r.short {
 		return 0, nil, nil
 	}
-	return chain, proven, displaced
+	return chain, verified, displaced
 }
 
-// write replaces the mark, or else does without one from now on. It fails only if
-// the old mark can be neither replaced nor removed.
-func (m *mark) write(chain uint64, proven []uint64) error {
+// write replaces the mark. If it cannot, it removes the mark and keeps none from then on. It fails
+// only if the old mark can be neither replaced nor removed.
+func (m *mark) write(chain uint64, verified []uint64) error {
 	if m.abandoned {
 		return nil
 	}
 	m.buffer = appendWords(append(m.buffer[:0], markMagic...), chain)
-	m.buffer = appendGroups(m.buffer, proven)
+	m.buffer = appendGroups(m.buffer, verified)
 	m.buffer = appendWords(m.buffer, uint64(len(m.displaced)))
 	for _, d := range m.displaced {
 		m.buffer = appendGroups(appendWords(m.buffer, d.chain), d.movedOn)

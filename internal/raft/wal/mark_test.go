@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func provenRig(t *testing.T) *rig {
+func verifiedRig(t *testing.T) *rig {
 	r := newRig(t)
 	require.False(t, r.Intact(), "a blank log matched")
 	r.Group(1).SetVerified(true)
@@ -31,8 +31,8 @@ func (r *rig) killBeforeMark() {
 	r.onMemory = nil
 }
 
-func TestMarkVouchesForTheSameDisk(t *testing.T) {
-	r := provenRig(t)
+func TestMarkVerifiesTheSameDisk(t *testing.T) {
+	r := verifiedRig(t)
 	for range 2 {
 		r.restart()
 		require.True(t, r.Intact() && r.Group(1).Verified())
@@ -41,7 +41,7 @@ func TestMarkVouchesForTheSameDisk(t *testing.T) {
 }
 
 func TestMarkCatchesUpAfterAKill(t *testing.T) {
-	r := provenRig(t)
+	r := verifiedRig(t)
 	older := r.backup()
 	r.Group(1).SetHardState(2, 1, 0)
 	r.killBeforeMark()
@@ -53,8 +53,8 @@ func TestMarkCatchesUpAfterAKill(t *testing.T) {
 	require.False(t, r.Group(1).Verified())
 }
 
-func TestProofIsRevokedBeforeEntriesAreErased(t *testing.T) {
-	r := provenRig(t)
+func TestVerificationIsRevokedBeforeEntriesAreErased(t *testing.T) {
+	r := verifiedRig(t)
 	r.Group(2).SetVerified(true)
 	r.commit()
 	r.Group(1).SetVerified(false)
@@ -67,7 +67,7 @@ func TestProofIsRevokedBeforeEntriesAreErased(t *testing.T) {
 	require.True(t, r.Group(2).Verified())
 }
 
-func TestMarkDoesNotVouchForAnotherDisk(t *testing.T) {
+func TestMarkDoesNotVerifyAnotherDisk(t *testing.T) {
 	mishaps := map[string]func(r *rig){
 		"wiped disk": func(r *rig) { r.disk = vfs.NewCrashableMem() },
 		"reboot":     func(r *rig) { r.memory = vfs.NewMem() },
@@ -92,20 +92,20 @@ func TestMarkDoesNotVouchForAnotherDisk(t *testing.T) {
 	}
 	for name, mishap := range mishaps {
 		t.Run(name, func(t *testing.T) {
-			r := provenRig(t)
+			r := verifiedRig(t)
 			mishap(r)
 			r.restart()
 			require.False(t, r.Intact() || r.Group(1).Verified())
 
 			r.grow(1, 1)
 			r.restart()
-			require.False(t, r.Group(1).Verified(), "a restart restored the proof")
+			require.False(t, r.Group(1).Verified(), "a restart restored the verification")
 		})
 	}
 }
 
 func TestUnwritableMarkIsRemoved(t *testing.T) {
-	r := provenRig(t)
+	r := verifiedRig(t)
 	var warnings strings.Builder
 	r.settings.Logger = slog.New(slog.NewTextHandler(&warnings, nil))
 	r.restart()

@@ -18,10 +18,10 @@ const modelGroups = 4
 
 // A groupModel is a group that never deletes anything.
 type groupModel struct {
-	hard    hardState
-	base    entryID
-	entries []*raftpb.Entry
-	proven  bool
+	hard     hardState
+	base     entryID
+	entries  []*raftpb.Entry
+	verified bool
 	// released is the most that was ever released since the last reset.
 	released uint64
 }
@@ -124,8 +124,8 @@ func (tr *trial) stage(g *Group, m *groupModel) {
 			g.Release(m.released)
 		}
 	case step < 97:
-		m.proven = !tr.oneIn(3)
-		g.SetVerified(m.proven)
+		m.verified = !tr.oneIn(3)
+		g.SetVerified(m.verified)
 	default:
 		m.base = entryID{}
 		if !tr.oneIn(3) {
@@ -168,7 +168,7 @@ func (tr *trial) runBatch() {
 	tr.Finish(b)
 	tr.finished = taken
 	require.NoError(tr.t, tr.finished.differsFrom(tr.t, tr.Log), "after Finish")
-	tr.checkProofs()
+	tr.checkVerifications()
 }
 
 // interrupt runs f on a machine whose files all stop working at some point.
@@ -207,8 +207,8 @@ func (tr *trial) crash(taken logModel, written bool) {
 		require.NoError(tr.t, before.differsFrom(tr.t, tr.Log))
 	}
 	for id := range tr.finished {
-		was := before[id].proven
-		asked := taken[id].proven
+		was := before[id].verified
+		asked := taken[id].verified
 		is := tr.Group(uint64(id)).Verified()
 		switch {
 		case rebooted:
@@ -216,9 +216,9 @@ func (tr *trial) crash(taken logModel, written bool) {
 		case written || was == asked:
 			require.Equal(tr.t, asked, is)
 		case is && !asked:
-			require.NoError(tr.t, before.differsFrom(tr.t, tr.Log), "a proof outlived the batch that revoked it")
+			require.NoError(tr.t, before.differsFrom(tr.t, tr.Log), "a verification outlived the batch that revoked it")
 		}
-		tr.finished[id].proven = is
+		tr.finished[id].verified = is
 	}
 	if tr.oneIn(3) {
 		tr.survivesPowerLoss()
@@ -241,8 +241,8 @@ func (tr *trial) survivesPowerLoss() {
 	require.NoError(tr.t, tr.finished.differsFrom(tr.t, copied.Log))
 }
 
-func (tr *trial) checkProofs() {
+func (tr *trial) checkVerifications() {
 	for id, m := range tr.finished {
-		require.Equal(tr.t, m.proven, tr.Group(uint64(id)).Verified())
+		require.Equal(tr.t, m.verified, tr.Group(uint64(id)).Verified())
 	}
 }

@@ -11,11 +11,11 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
-// Open replays the log in o.Dir, or starts a blank one, and makes what it found
-// durable. It cuts off a torn last batch. Any other damage is no error: see Damaged.
+// Open replays the log in o.Dir, or starts a blank one, and makes what it found durable. It
+// discards a torn last batch. Other damage is not an error either: see Damaged.
 //
-// The loss of the newest batches or segments looks just like a torn write or an
-// earlier moment. Only the mark reveals it: see Group.Proven.
+// The loss of the newest batches or segments looks just like a torn write, or like the log at an
+// earlier moment. Only the mark reveals it: see Group.Verified.
 func Open(o Options) (*Log, error) {
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes)
 	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)
@@ -45,7 +45,7 @@ func open(o Options) (*Log, error) {
 		return nil, errors.Join(err, l.Close())
 	}
 	for _, g := range l.groups {
-		g.staged = staged{hard: g.hard, recovery: g.recovery, proven: g.proven}
+		g.staged = staged{hard: g.hard, recovery: g.recovery, verified: g.verified}
 	}
 	return l, nil
 }
@@ -66,25 +66,27 @@ func startOver(o Options, damage error) (*Log, error) {
 	return l, err
 }
 
-// checkMark also accepts the chain value before the last: the process died between
-// a batch's fsync and its mark, so nobody was told of that batch.
+// checkMark compares the mark with the end of the log. It also accepts the chain value before the
+// last, because the process may have died between a batch's fsync and its mark. Nobody was told of
+// such a batch.
 func (l *Log) checkMark(previous uint64) error {
-	chain, proven := l.mark.read()
+	chain, verified := l.mark.read()
 	l.intact = chain != 0 && (chain == l.chain || chain == previous)
-	l.belied = chain != 0 && !l.intact
-	if l.belied {
+	l.rolledBack = chain != 0 && !l.intact
+	if l.rolledBack {
 		l.findRolledBack(previous)
 		l.mark.displace(chain)
-		// The mark stays until the first batch, in which the caller records what it has shown.
+		// The old mark stays until the first batch, in which the caller records the rollback.
 		return nil
 	}
-	for _, id := range proven {
-		l.Group(id).proven = true
+	for _, id := range verified {
+		l.Group(id).verified = true
 	}
-	return l.mark.write(l.chain, proven)
+	return l.mark.write(l.chain, verified)
 }
 
-// findRolledBack marks the groups of which this log, which is not the last one used here, may lack something.
+// findRolledBack flags the groups of which this log may lack something, given that it is not the
+// last one used here.
 func (l *Log) findRolledBack(previous uint64) {
 	at := slices.IndexFunc(l.mark.displaced, func(d displacedLog) bool { return d.chain == l.chain || d.chain == previous })
 	for _, g := range l.groups {
@@ -123,14 +125,14 @@ func (r *replay) run() error {
 			return err
 		}
 	}
-	// The last batch may be in the page cache only, even marked clean if its fsync
-	// failed. Writing it again is the one way to be sure of it.
+	// The last batch may be only in the page cache, and even marked clean there if its fsync
+	// failed. Writing it again is the only way to be sure that it is durable.
 	newest := r.segments[len(r.segments)-1]
 	return newest.writeSynced(r.file[r.last.offset:r.last.end()], int64(r.last.offset))
 }
 
-// oldestNeeded asks the newest segment where the log begins, after checking that
-// its records end in at most one torn batch.
+// oldestNeeded reads from the newest segment where the log begins. It first checks that the
+// segment's records end in at most one torn batch.
 func (r *replay) oldestNeeded(newest uint64) (oldest uint64, err error) {
 	s := &segment{number: newest}
 	defer func() { err = errors.Join(err, s.close()) }()
@@ -139,7 +141,7 @@ func (r *replay) oldestNeeded(newest uint64) (oldest uint64, err error) {
 		return 0, err
 	}
 	last := records[len(records)-1]
-	// A batch is begun only once the one before is durable.
+	// A batch is begun only once the one before is durable, so a later header proves damage.
 	if s.hasHeaderAfter(r.file, last.end()) {
 		return 0, fmt.Errorf("%w: segment %d has a bad record at byte %d, and more after it", errDamaged, newest, last.end())
 	}

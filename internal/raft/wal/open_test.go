@@ -14,7 +14,7 @@ import (
 )
 
 // Every byte is spoiled in turn. In the last batch that is a torn write, and
-// anywhere else damage. Either way the mark stops vouching.
+// anywhere else damage. Either way the mark no longer verifies the log.
 func TestEveryBadByteIsNoticed(t *testing.T) {
 	r := newRig(t)
 	r.settings.SegmentBytes = 450

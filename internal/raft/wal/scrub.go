@@ -15,7 +15,7 @@ import (
 // entries. The stores have those entries by then, and each segment begins by restating the
 // terms and votes, so nothing is lost.
 
-// A SegmentCheck verifies what one segment held when the check was made.
+// A SegmentCheck verifies the part of a segment that had been written when the check was created.
 type SegmentCheck struct {
 	options      Options
 	number, salt uint64
@@ -74,8 +74,8 @@ func (c SegmentCheck) Run(pace func()) error {
 	return nil
 }
 
-// Report takes the result of a check, and says whether it has found new damage. If so, the log
-// is Ailing until it has deleted that segment.
+// Report takes the result of a check, and returns whether it has found new damage. If so, Ailing is
+// true until the log has deleted that segment.
 func (l *Log) Report(c SegmentCheck, result error) (damaged bool) {
 	if result == nil || c.number < l.segments[0].number || c.number <= l.damagedSegment {
 		return false
@@ -93,8 +93,8 @@ func (l *Log) Report(c SegmentCheck, result error) (damaged bool) {
 
 // Ailing reports whether the log still has a segment that is known to be damaged. The groups
 // should then release all that they can.
-func (l *Log) Ailing() bool { return len(l.segments) > 0 && l.condemned(l.segments[0]) }
+func (l *Log) Ailing() bool { return len(l.segments) > 0 && l.mustDelete(l.segments[0]) }
 
-// condemned reports whether a segment must go regardless of SpareBytes. Segments go oldest
-// first, so that holds for all up to the damaged one.
-func (l *Log) condemned(s *segment) bool { return s.number <= l.damagedSegment }
+// mustDelete reports whether a segment must be deleted regardless of SpareBytes. Segments are
+// deleted oldest first, so that holds for all up to the damaged one.
+func (l *Log) mustDelete(s *segment) bool { return s.number <= l.damagedSegment }

@@ -16,9 +16,9 @@ import (
 
 const (
 	segmentSuffix = ".log"
-	// spareName is the file that becomes the next segment. It is a deleted segment
-	// when there has been one: overwriting needs no free space, and leaves
-	// fdatasync no metadata to commit.
+	// spareName is the file that becomes the next segment. A deleted segment is recycled for it
+	// when there is one, because overwriting needs no free space and leaves fdatasync no metadata
+	// to commit.
 	spareName = "spare"
 )
 
@@ -71,8 +71,8 @@ func (s *segment) create(o Options, data []byte) error {
 	return folder.Sync(o.FS, o.Dir)
 }
 
-// reserveSpare claims the next segment's space early, so that the log outlasts a
-// disk that fills. If it cannot, the writes may still fit, and will say so if not.
+// reserveSpare claims the next segment's space early, so that the log keeps working for a while on
+// a full disk. Errors are ignored: the writes may still fit, and will report it if they do not.
 func (o Options) reserveSpare() {
 	if file, err := o.FS.OpenReadWrite(o.sparePath(), vfs.WriteCategoryUnspecified); err == nil {
 		_ = file.Preallocate(0, o.SegmentBytes)
@@ -106,8 +106,8 @@ func (s *segment) readEntry(at slot, index uint64) (*raftpb.Entry, error) {
 	return decodeEntry(encoded, index)
 }
 
-// retire makes the file the spare, in place of any other. The folder needs no
-// sync: should a crash bring the name back, the last record says that it is stale.
+// retire makes the file the spare, in place of any other. The folder needs no sync: if a crash
+// brings the old name back, the last record shows that the segment is stale.
 func (s *segment) retire(o Options) error {
 	return errors.Join(s.close(), o.FS.Rename(o.segmentPath(s.number), o.sparePath()))
 }

@@ -1,8 +1,9 @@
-// Package backup is how a backup lies on a disk: a folder with one file for the
-// catalog, and one part for each shard. There is no list of the parts, which somebody
-// would have to write last. A backup is whole if they cover every slot.
+// Package backup defines the layout of a backup on disk: a folder with one file for the catalog,
+// and one file, called a part, for each shard. There is no list of the parts, because some node
+// would have to write it last. A backup is complete if its parts cover every slot.
 //
-// replica/cut.go says why the parts fit together.
+// Each part is taken at its shard's backup barrier, which makes the parts consistent with each
+// other.
 package backup
 
 import (
@@ -38,7 +39,7 @@ func In(fs vfs.FS, root string, cluster, id uint64) Folder {
 
 func partName(slots keys.Range) string { return fmt.Sprintf(partLayout, slots.First, slots.Last) }
 
-// WriteCatalog saves the catalog's history, on behalf of a node.
+// WriteCatalog saves the catalog's history. node is the id of the node that writes it.
 func (f Folder) WriteCatalog(changes []*record.Change, node uint64) error {
 	w, err := create(f.FS, f.Dir, catalogName, f.Name, node)
 	if err != nil {
@@ -69,7 +70,7 @@ func (f Folder) OpenPart(slots keys.Range) (*Reader, error) {
 	return r, err
 }
 
-// A Backup is a Folder that has all its files.
+// A Backup is a Folder that is known to have all its files.
 type Backup struct {
 	Folder
 	Changes []*record.Change
@@ -113,7 +114,7 @@ func (b *Backup) findParts() error {
 	return nil
 }
 
-// Verify reads every part to its end.
+// Verify reads every part to its end, and checks its checksums.
 func (b *Backup) Verify() error {
 	var all error
 	for _, slots := range b.Parts {

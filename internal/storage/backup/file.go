@@ -22,7 +22,7 @@ import (
 const (
 	magic  = "millrace backup\n"
 	format = 1
-	// trailer is not all zeros, as the end of a file may be after a crash.
+	// trailer is not all zeros, because the end of a file may be after a crash.
 	trailer = "\x00\x00\x00\x00end\n"
 
 	recordHeaderBytes = 8
@@ -32,22 +32,23 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A Writer makes one file, which has its name only once it is whole and durable.
+// A Writer writes one file. The file gets its name only once it is complete and durable.
 type Writer struct {
-	fs          vfs.FS
-	file        vfs.File
-	draft, path string
+	fs             vfs.FS
+	file           vfs.File
+	tempPath, path string
 	// Bytes is the size of the file so far.
 	Bytes uint64
 }
 
-// create takes the writer's node, since two replicas may write one part to a shared folder.
+// create begins a file. The temporary name includes the writer's node id, since two replicas may
+// write the same part to a shared folder.
 func create(fs vfs.FS, dir, name, label string, node uint64) (w *Writer, err error) {
-	w = &Writer{fs: fs, path: fs.PathJoin(dir, name), draft: fs.PathJoin(dir, fmt.Sprintf(".%s.node-%d", name, node))}
+	w = &Writer{fs: fs, path: fs.PathJoin(dir, name), tempPath: fs.PathJoin(dir, fmt.Sprintf(".%s.node-%d", name, node))}
 	if err := folder.Make(fs, dir); err != nil {
 		return nil, err
 	}
-	w.file, err = fs.Create(w.draft, vfs.WriteCategoryUnspecified)
+	w.file, err = fs.Create(w.tempPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -72,14 +73,14 @@ func (w *Writer) write(data []byte) error {
 	return err
 }
 
-// Finish ends the file and names it. After an error nothing is left of it.
+// Finish ends the file and gives it its name. If it cannot, it removes the file.
 func (w *Writer) Finish() error {
 	err := errors.Join(w.write([]byte(trailer)), w.file.Sync(), w.file.Close())
 	if err == nil {
-		err = w.fs.Rename(w.draft, w.path)
+		err = w.fs.Rename(w.tempPath, w.path)
 	}
 	if err != nil {
-		_ = w.fs.Remove(w.draft) // A draft that stays is never read.
+		_ = w.fs.Remove(w.tempPath) // A temporary file that stays is never read.
 		return err
 	}
 	return folder.Sync(w.fs, w.fs.PathDir(w.path))
@@ -88,7 +89,7 @@ func (w *Writer) Finish() error {
 // Abort removes what was written, if it can.
 func (w *Writer) Abort() {
 	_ = w.file.Close()
-	_ = w.fs.Remove(w.draft)
+	_ = w.fs.Remove(w.tempPath)
 }
 
 // A Reader gives back the records of a file.
@@ -149,7 +150,7 @@ func (r *Reader) Next() ([]byte, error) {
 	return s2.Decode(nil, packed)
 }
 
-// damaged does not wrap its cause, which may be io.EOF.
+// damaged returns the error for a bad record. It does not wrap the cause, which may be io.EOF.
 func (r *Reader) damaged(cause error) error {
 	return fmt.Errorf("%s is damaged or cut short (%v): copy it again, or use another backup", r.path, cause)
 }

@@ -27,8 +27,8 @@ func Make(fs vfs.FS, path string) error {
 	if err := errors.Join(Sync(fs, path), Sync(fs, fs.PathDir(path))); err != nil {
 		return err
 	}
-	// Folders further up may be somebody else's, unreadable or on a read-only
-	// file system, in which case they were not made here.
+	// Folders further up may be unreadable or on a read-only file system. In that case they were
+	// not created here, and need no sync.
 	for path = fs.PathDir(path); path != fs.PathDir(path); path = fs.PathDir(path) {
 		if err := Sync(fs, fs.PathDir(path)); err != nil && !isForeign(err) {
 			return err

@@ -8,22 +8,22 @@ import (
 	"slices"
 )
 
-// An arena holds a layer's rows in a few large arrays. The garbage collector has
-// nothing to follow in them, which matters because marking a million small rows
-// would take a fifth of a second from requests on every cycle.
+// An arena holds a layer's rows in a few large arrays. They have no pointers for the garbage
+// collector to follow. Marking a million small rows would otherwise take a fifth of a second from
+// requests in every cycle.
 //
-// A row is a header, its key and its value, in a cell of one of a few sizes. A cell
-// that is given up goes to the next row of its size.
+// A row is a header, its key and its value, in a cell of one of a few sizes. A cell that is freed
+// is reused for the next row of its size.
 type arena struct {
 	chunks [][]byte
-	// open is the chunk that cells are being cut from.
+	// open is the number of the chunk from which new cells are allocated.
 	open int
-	// free has the cells that have been given up, by the classes of their sizes.
+	// free has the freed cells, by size class.
 	free  [][]rowID
 	bytes int
 }
 
-// A rowID is a chunk's number and a place in it. Zero is no row.
+// A rowID is a chunk's number and an offset in it. Zero means no row.
 type rowID uint32
 
 const (
@@ -40,7 +40,7 @@ const (
 	tombstone = 1 << 0
 	// fresh says that nothing below this layer has the row.
 	fresh = 1 << 1
-	// unlisted says that the row waits for its place in its table's order.
+	// unlisted says that the row has yet to be inserted in its table's order.
 	unlisted = 1 << 2
 )
 
@@ -51,7 +51,7 @@ func cellSize(key, value []byte) int {
 	return (need + step - 1) &^ (step - 1)
 }
 
-// classOf numbers the sizes of cells, of which there are eight to each doubling.
+// classOf returns the size class of a cell. There are eight classes for each doubling.
 func classOf(size int) int {
 	shift := max(0, bits.Len(uint(size/cellAlign))-4)
 	return 8*shift + size/cellAlign>>shift
@@ -64,11 +64,12 @@ func (a *arena) cell(id rowID) cell {
 	return a.chunks[id>>placeBits-1][int(id&(1<<placeBits-1))*cellAlign:]
 }
 
-// fetchedRows is how many rows are worth fetching from memory at once.
-const fetchedRows = 32
+// prefetchRows is how many rows are prefetched at once.
+const prefetchRows = 32
 
-// fetch has the processor load the starts of some rows together. One by one, each would keep it waiting.
-func (a *arena) fetch(rows []entry) {
+// prefetch makes the processor load the starts of some rows into its cache together. Read one by
+// one, each would be a cache miss to wait for.
+func (a *arena) prefetch(rows []entry) {
 	sum := byte(0)
 	for _, e := range rows {
 		sum += a.cell(e.row)[0]
@@ -147,8 +148,8 @@ func (a *arena) release(id rowID) {
 	a.free[class] = append(a.free[class], id)
 }
 
-// snapshot returns a copy for reading, which later writes leave alone.
-func (a *arena) snapshot() arena {
+// clone returns a read-only copy, which later writes do not affect.
+func (a *arena) clone() arena {
 	chunks := make([][]byte, len(a.chunks))
 	for i, chunk := range a.chunks {
 		chunks[i] = slices.Clone(chunk)

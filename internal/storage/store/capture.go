@@ -5,29 +5,29 @@ import (
 	"slices"
 )
 
-// Capture is Export for the rows as they are now, in memory too, and without the
-// Local ones. It costs a copy of the memory, and never waits for the disk.
+// Capture is like Export, but includes the rows that are only in memory, and leaves out the Local
+// tables. It costs a copy of the rows in memory, and never waits for the disk.
 //
-// edit is given each row, on the export's goroutine, and returns the value to export
-// or nil for none. It must not change its arguments.
+// edit is called with each row, on the export's goroutine. It returns the value to export, or nil
+// to leave the row out. It must not change its arguments.
 func (s *Store) Capture(at Position, edit func(key, value []byte) []byte) (*Export, error) {
-	v, err := s.disk.view()
+	v, err := s.disk.snapshot()
 	if err != nil {
 		return nil, err
 	}
 	v.it.First()
-	rows := &merger{disk: v, layers: []*layer{s.active.snapshot(Local), s.frozen}, confined: s.confined, edit: edit}
-	return &Export{view: v, rows: rows, at: at}, nil
+	rows := &merger{disk: v, layers: []*layer{s.active.clone(Local), s.frozen}, confined: s.confined, edit: edit}
+	return &Export{snapshot: v, rows: rows, at: at}, nil
 }
 
 // A merger reads layers and the disk below them as one sequence.
 type merger struct {
-	disk     *view
+	disk     *diskSnapshot
 	layers   []*layer
 	confined confinement
 	edit     func(key, value []byte) []byte
 
-	// memory has the layers' rows that are yet to come, of the tables below sortedTables.
+	// memory has the layers' rows that are still to be returned, for the tables below sortedTables.
 	memory       []cell
 	sortedTables int
 	// fromMemory says where the current row is.

@@ -8,28 +8,46 @@ import (
 	"sync"
 )
 
-// ownFileBytes is the least data that deserves a file to itself. Pebble never
-// merges files that overlap nothing, so smaller ones would pile up.
+// ownFileBytes is the least data that gets a file to itself. Pebble never merges files that overlap
+// nothing, so smaller ones would pile up.
 const ownFileBytes = 1 << 20
 
-// manyTombstones in one table would slow its scans, were they to wait for the next compaction.
+// manyTombstones is how many tombstones in one table would slow its scans if they had to wait for
+// the next regular compaction.
 const manyTombstones = 1 << 15
 
-// A Checkpoint is a frozen overlay on its way to the disk.
+// A Checkpoint writes a store's recent changes from memory to its files.
+//
+// Writes stay in memory, because the Raft log has made them durable already. But memory is limited,
+// and the log can be released only as far as the files have caught up. The invariant is that the
+// files always hold the exact state at one log position, which is stored with them. After a crash
+// the replica replays the log from that position.
+//
+//  1. Store.Freeze sets the active layer aside as the frozen one, and begins an empty layer for new
+//     writes. Reads consult both.
+//  2. Checkpoint.Write, on any goroutine, sorts the frozen rows into files. Pebble ingests those
+//     files and the new position in one atomic and durable step.
+//  3. Store.Finish, on the store's goroutine, retires the frozen layer and advances Durable. Only
+//     now may the log be released up to that position.
+//
+// At most one checkpoint is outstanding, and the frozen layer never changes.
 type Checkpoint struct {
 	disk *disk
 	rows *layer
 	at   Position
-	// writing lets Fork write a checkpoint that another goroutine has been given.
+	// writing lets Fork write a checkpoint that has been handed to another goroutine.
 	writing sync.Mutex
 	written bool
 }
 
-// Freeze sets aside the writes so far, which must be the state at the given
-// position. Reads go on seeing them. The previous checkpoint must be finished.
+// Freeze begins a checkpoint of the writes so far, which must be the state at the given position.
+// Reads still see them. The previous checkpoint must be finished.
 func (s *Store) Freeze(at Position) *Checkpoint {
 	if s.checkpoint != nil {
 		panic(fmt.Sprintf("store: freezing at %v before finishing %v", at, s.checkpoint.at))
+	}
+	if s.scans > 0 {
+		panic(fmt.Sprintf("store: freezing at %v during %d scans", at, s.scans))
 	}
 	s.checkpoint = &Checkpoint{disk: s.disk, rows: s.active, at: at}
 	s.frozen = s.active
@@ -42,7 +60,7 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 		}
 		s.lastRows[number] = t.rows
 		if t.order != nil {
-			t.order.settle() // Nothing may change once another goroutine reads it.
+			t.order.insertWaiting() // Nothing may change once another goroutine reads it.
 		}
 	}
 	clear(s.frozenGaps)
@@ -57,8 +75,8 @@ func (s *Store) Finish(c *Checkpoint) {
 	if c != s.checkpoint || !c.written {
 		panic(fmt.Sprintf("store: finishing checkpoint %v, which is unwritten or not the outstanding one", c.at))
 	}
-	s.closeReaders() // The readers see the disk as it was before.
-	s.sieve.expire()
+	s.closeReaders() // They still see the disk as it was before the checkpoint.
+	s.filters.expire()
 	clear(s.diskGaps)
 	s.recent = s.frozen
 	s.recentFor = recentCalls
@@ -78,10 +96,10 @@ func (c *Checkpoint) Write() error {
 		return nil
 	}
 	err := c.disk.use(func() error {
-		parts := newParts(c.disk.fs, c.disk.dir, c.disk.beginWork())
+		parts := newIngestWriter(c.disk.fs, c.disk.dir, c.disk.beginWork())
 		defer parts.remove()
 		if !slices.ContainsFunc(c.rows.tables[:], func(t *table) bool { return t != nil && t.tombstones >= manyTombstones }) {
-			parts.options = unhurried(parts.options)
+			parts.options = withoutTombstoneCompactions(parts.options)
 		}
 		if err := c.fill(parts); err != nil {
 			return err
@@ -95,7 +113,7 @@ func (c *Checkpoint) Write() error {
 	return nil
 }
 
-func (c *Checkpoint) fill(parts *parts) error {
+func (c *Checkpoint) fill(parts *ingestWriter) error {
 	for number, t := range &c.rows.tables {
 		if t != nil {
 			if err := c.fillTable(parts, byte(number), t); err != nil {
@@ -106,12 +124,12 @@ func (c *Checkpoint) fill(parts *parts) error {
 	return nil
 }
 
-// fillTable gives the rows beyond all that the disk has of the table a file of
-// their own, if they are many. It overlaps nothing, so Pebble puts it straight
-// in the bottom level and has no reason to rewrite it.
-func (c *Checkpoint) fillTable(parts *parts, number byte, t *table) error {
+// fillTable writes one table's rows. If many of them sort after all that the disk has of the table,
+// those get a file of their own. That file overlaps nothing, so Pebble puts it straight in the
+// bottom level and has no reason to rewrite it.
+func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error {
 	rows := t.sorted(func(cell) bool { return true }, parts.pace)
-	if !t.deserveFile(rows) {
+	if !t.needOwnFile(rows) {
 		parts.addRows(t, rows)
 		return nil
 	}
@@ -120,19 +138,19 @@ func (c *Checkpoint) fillTable(parts *parts, number byte, t *table) error {
 		return err
 	}
 	old := sort.Search(len(rows), func(i int) bool { return bytes.Compare(t.cell(rows[i].row).key(), last) > 0 })
-	if !t.deserveFile(rows[old:]) {
+	if !t.needOwnFile(rows[old:]) {
 		old = len(rows)
 	}
 	for _, piece := range [][]entry{rows[:old], rows[old:]} {
-		parts.cut()
+		parts.endFile()
 		parts.addRows(t, piece)
 	}
-	parts.cut()
+	parts.endFile()
 	return nil
 }
 
-// deserveFile reports whether the rows come to ownFileBytes.
-func (t *table) deserveFile(rows []entry) bool {
+// needOwnFile reports whether the rows add up to ownFileBytes.
+func (t *table) needOwnFile(rows []entry) bool {
 	size := 0
 	for _, e := range rows {
 		c := t.cell(e.row)

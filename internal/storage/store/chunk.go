@@ -22,8 +22,8 @@ type chunkHeader struct {
 
 const chunkHeaderBytes = 10 + positionBytes
 
-// seal writes the header into the room left for it before the rows.
-func (h chunkHeader) seal(chunk []byte) {
+// put writes the header into the space left for it before the rows.
+func (h chunkHeader) put(chunk []byte) {
 	chunk[4] = formatVersion
 	chunk[5] = 0
 	if h.last {
@@ -49,7 +49,8 @@ func openChunk(chunk []byte) (h chunkHeader, rows []byte, err error) {
 	return h, chunk[chunkHeaderBytes:], nil
 }
 
-// eachRow visits rows, whose keys must be in tables and ascend from previous.
+// eachRow visits the rows of a chunk. It fails unless their keys are in valid tables and ascend
+// from previous.
 func eachRow(rows, previous []byte, visit func(key, value []byte)) (lastKey []byte, err error) {
 	for len(rows) > 0 {
 		var key, value []byte
@@ -71,7 +72,8 @@ func eachRow(rows, previous []byte, visit func(key, value []byte)) (lastKey []by
 	return previous, nil
 }
 
-// cutField returns a nil field if b does not begin with a whole one.
+// cutField splits a field and its length off b. The field is nil if b does not begin with a whole
+// one.
 func cutField(b []byte) (field, rest []byte) {
 	size, n := binary.Uvarint(b)
 	if n <= 0 || size > uint64(len(b)-n) {

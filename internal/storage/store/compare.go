@@ -51,14 +51,14 @@ type SpanDigest struct{ Sum, Bytes uint64 }
 // rowsPerPace is how many rows are visited between two calls of a pacing function.
 const rowsPerPace = 2048
 
-// DigestSpan is Digest for a part of Replicated. It copies no rows: it hashes those of the active
-// layer at once, calling breathe now and then, and leaves the rest to the function that it returns.
-// That must be called once, on any goroutine.
-func (s *Store) DigestSpan(span Span, breathe func()) func(pace func()) (SpanDigest, error) {
-	v, err := s.disk.view()
+// DigestSpan is Digest for a part of Replicated. It copies no rows. It hashes those of the active
+// layer at once, calling yield now and then, and leaves the rest to the function that it returns.
+// That function must be called once, on any goroutine.
+func (s *Store) DigestSpan(span Span, yield func()) func(pace func()) (SpanDigest, error) {
+	v, err := s.disk.snapshot()
 	s.check(err)
 	d := &spanDigester{span: span, confined: s.confined, hidden: map[string]struct{}{}}
-	d.addLayer(s.active, breathe)
+	d.addLayer(s.active, yield)
 	frozen := s.frozen
 	return func(pace func()) (SpanDigest, error) {
 		defer v.close()
@@ -124,7 +124,7 @@ func (d *spanDigester) addLayer(l *layer, pace func()) {
 	}
 }
 
-func (d *spanDigester) addDisk(v *view, pace func()) error {
+func (d *spanDigester) addDisk(v *diskSnapshot, pace func()) error {
 	v.it.SetBounds(d.span.From, d.span.To)
 	v.it.First()
 	for rows := 1; ; rows++ {

@@ -6,16 +6,16 @@ import (
 	"fmt"
 )
 
-// purgeKey's row has the owner that was last confined, and then the key at which its
-// purge goes on, if that is not over.
+// The row at purgeKey holds the owner that was last passed to Confine. If the purge is not over,
+// the key at which it continues follows.
 var purgeKey = []byte{lastTable}
 
-// A confinement hides the rows that a fork brought along and its owner has no use for.
-// They are all on the disk, since a fork begins with nothing in memory.
+// A confinement hides the rows that a store has inherited from a fork, but which belong to another
+// successor of a split. They are all on the disk, since a fork begins with nothing in memory.
 type confinement struct {
 	keeps func(key, value []byte) bool
 	owner uint64
-	// purgeFrom is nil once no such row is left, and reads then ask nothing.
+	// purgeFrom is nil once no such row is left. Reads then no longer call keeps.
 	purgeFrom []byte
 }
 
@@ -23,10 +23,11 @@ func (c *confinement) hides(key, value []byte) bool {
 	return c.purgeFrom != nil && key[0] < Local && !c.keeps(key, value)
 }
 
-// Confine makes the store act as if it had only the rows that keeps accepts, and the
-// Local ones. keeps must be safe on any goroutine. Call Confine after Open and before all
-// else, with a number that differs whenever keeps does, or zero if the store never had
-// other rows. Only exports still carry them, until Purge has done its work.
+// Confine makes the store act as if it had only the rows that keeps accepts, and the Local ones.
+// Exports still carry the other rows, until Purge has deleted them.
+//
+// Call Confine right after Open. keeps must be safe on any goroutine. owner must differ whenever
+// keeps does, and is zero if the store never had other rows.
 func (s *Store) Confine(owner uint64, keeps func(key, value []byte) bool) {
 	row := s.Get(purgeKey)
 	s.confined = confinement{keeps: keeps, owner: owner}
@@ -58,7 +59,7 @@ func (s *Store) Purge(rows int) (more bool) {
 		value, err := it.ValueAndErr()
 		s.check(err)
 		if c.hides(it.Key(), value) {
-			s.set(it.Key(), nil, 0) // Not for a patch, since each replica purges by itself.
+			s.set(it.Key(), nil, 0) // It is left out of the write set, since each replica purges by itself.
 		}
 	}
 	s.check(it.Error())
@@ -67,7 +68,7 @@ func (s *Store) Purge(rows int) (more bool) {
 	return next != nil
 }
 
-// mustKeep catches a row that would vanish at the next split.
+// mustKeep panics on a write of a row that would be lost at the next split.
 func (c *confinement) mustKeep(key, value []byte) {
 	if c.keeps != nil && value != nil && key[0] < Local && !c.keeps(key, value) {
 		panic(fmt.Sprintf("store: writing %q, which belongs to another", string(key)))

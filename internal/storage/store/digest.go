@@ -7,14 +7,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// Digest captures the rows of all tables but the Local ones. The function that
-// it returns hashes them, on any goroutine; until it is called it keeps the
-// files of that moment on the disk. Equal rows give equal digests, wherever the
-// checkpoints fell.
+// Digest captures the rows of all tables but the Local ones, and returns a function that hashes
+// them on any goroutine. Until that is called, the files of this moment are kept on the disk. Equal
+// rows give equal digests, no matter when the checkpoints were taken.
 func (s *Store) Digest() func() (uint64, error) {
-	layers := []*layer{s.active.snapshot(Local), s.frozen}
+	layers := []*layer{s.active.clone(Local), s.frozen}
 	confined := s.confined
-	v, err := s.disk.view()
+	v, err := s.disk.snapshot()
 	return sync.OnceValues(func() (uint64, error) {
 		if err != nil {
 			return 0, err
@@ -47,7 +46,7 @@ func (s *rowSum) add(key, value []byte) {
 	s.total += s.hash.Sum64()
 }
 
-func (s *rowSum) addDisk(v *view, above []*layer, confined *confinement) error {
+func (s *rowSum) addDisk(v *diskSnapshot, above []*layer, confined *confinement) error {
 	for v.it.First(); ; v.it.Next() {
 		key, value, err := v.row(Local - 1)
 		if key == nil || err != nil {

@@ -30,14 +30,14 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// formatText has a checksum so that a flipped bit cannot pass for a newer format.
+// formatText includes a checksum, so that a flipped bit is not taken for a newer format.
 func formatText(version int) string {
 	return fmt.Sprintf(formatLayout, version, crc32.Checksum(fmt.Append(nil, version), castagnoli))
 }
 
-// checkFormat reports whether dir holds a store. The format file is the last
-// step of creating one and comes before any row, so without it dir is either
-// half created, and is emptied, or damaged.
+// checkFormat reports whether dir holds a store. Writing the format file is the last step of
+// creating a store, and comes before any row. So a folder without it is either half created, and is
+// then emptied, or damaged.
 func checkFormat(files vfs.FS, dir string) (exists bool, err error) {
 	file, err := files.Open(files.PathJoin(dir, formatFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -103,9 +103,9 @@ func writeFormat(files vfs.FS, dir string) error {
 	return rename(files, path+".new", path)
 }
 
-// settle undoes or completes an Install that was interrupted, and removes what
-// imports have left behind.
-func settle(files vfs.FS, dir string) error {
+// recoverInstall undoes or completes an Install that was interrupted, and removes what imports have
+// left behind.
+func recoverInstall(files vfs.FS, dir string) error {
 	_, err := files.Stat(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = rename(files, dir+replacedSuffix, dir)
@@ -130,7 +130,7 @@ func settle(files vfs.FS, dir string) error {
 // before it, so that Open starts blank.
 func Discard(dir string, opts Options) error {
 	files := opts.withDefaults().FS
-	err := settle(files, dir)
+	err := recoverInstall(files, dir)
 	if err == nil {
 		err = moveAside(files, dir, damagedSuffix)
 	}
@@ -148,7 +148,7 @@ func moveAside(files vfs.FS, dir, suffix string) error {
 	if err := files.RemoveAll(dir + suffix); err != nil {
 		return err
 	}
-	// Had an earlier removal beside dir not lasted, a crash could revive a store.
+	// If an earlier removal beside dir were not durable, a crash could revive an old store.
 	if err := folder.Sync(files, files.PathDir(dir)); err != nil {
 		return err
 	}

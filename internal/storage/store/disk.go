@@ -40,14 +40,14 @@ type disk struct {
 	lock        *pebble.Lock
 	db          *pebble.DB
 	compactions scheduler
-	// tornManifest is what was wrong with the manifest when Pebble opened it and went on from its
+	// tornManifest is what was wrong with the manifest when Pebble opened it and continued from its
 	// last whole record. A loss of power leaves such an end, which stays until the next checkpoint.
 	tornManifest string
 
 	failed atomic.Pointer[error] // the first failure, or ErrClosed
 	urgent atomic.Bool           // see Store.Fork
 	large  atomic.Bool           // see spanOf
-	fenced atomic.Bool           // see fencedFS
+	halted atomic.Bool           // see haltingFS
 
 	inUse  sync.RWMutex // held for reading by other goroutines' calls
 	closed bool
@@ -55,7 +55,7 @@ type disk struct {
 	// ingesting keeps an export from starting between the moment when new
 	// files can be compacted and the moment when they become visible.
 	ingesting sync.Mutex
-	views     sync.Map // the set of open *view
+	snapshots sync.Map // the set of open *diskSnapshot
 }
 
 func openDisk(dir string, opts Options) (*disk, error) {
@@ -81,8 +81,8 @@ func (d *disk) open(cache *Cache) error {
 	if err != nil {
 		return err
 	}
-	// Pebble makes an empty log even when told to keep none. Replaying it ends
-	// in a flush, which on a full disk it would retry for ever.
+	// Pebble creates an empty log even when told to keep none. Replaying it ends in a flush, which
+	// Pebble would retry for ever on a full disk.
 	if err := removeFiles(d.fs, d.dir, withSuffix(".log")); err != nil {
 		return err
 	}
@@ -116,9 +116,9 @@ func (d *disk) open(cache *Cache) error {
 	return writeFormat(d.fs, d.dir)
 }
 
-// checkSequence finds a manifest that has lost all after its first record. That one lists
-// the files, but not the last sequence number, so Pebble would count from the start again:
-// their rows would be invisible for now, and then come back over newer ones.
+// checkSequence detects a manifest that has lost everything after its first record. That record
+// lists the files, but not the last sequence number, so Pebble would count from the start again.
+// The files' rows would be invisible at first, and later reappear over newer ones.
 func (d *disk) checkSequence() error {
 	levels, err := d.db.SSTables()
 	if err != nil {
@@ -159,7 +159,7 @@ func syncManifests(fs vfs.FS, dir string) error {
 	return nil
 }
 
-// use runs work, which close waits for, unless the disk is closed or has failed.
+// use runs work unless the disk is closed or has failed. close waits for work that is running.
 func (d *disk) use(work func() error) error {
 	d.inUse.RLock()
 	defer d.inUse.RUnlock()
@@ -177,30 +177,30 @@ func (d *disk) close() error {
 		return nil
 	}
 	d.closed = true
-	for v := range d.views.Range {
-		v.(*view).release()
+	for v := range d.snapshots.Range {
+		v.(*diskSnapshot).release()
 	}
 	return errors.Join(d.db.Close(), d.lock.Close())
 }
 
 // ingest adds the parts and the position that they lead to in one durable step.
-func (d *disk) ingest(p *parts, at Position) error {
+func (d *disk) ingest(p *ingestWriter, at Position) error {
 	p.add(positionKey, appendPosition(nil, at))
-	p.cut()
+	p.endFile()
 	if p.err != nil {
 		return p.err
 	}
 	d.ingesting.Lock()
 	defer d.ingesting.Unlock()
 	err := d.db.Ingest(context.Background(), p.paths)
-	if d.fenced.Load() {
+	if d.halted.Load() {
 		return errors.Join(err, d.failure())
 	}
 	return err
 }
 
 func (d *disk) position() (Position, error) {
-	v, err := d.view()
+	v, err := d.snapshot()
 	if err != nil {
 		return Position{}, err
 	}
@@ -220,26 +220,26 @@ func (d *disk) lastKey(table byte) (key []byte, err error) {
 	return key, d.fail(it.Close())
 }
 
-// A view is the disk at one moment, for another goroutine to read inside use.
-// It keeps its files from being deleted until it or the disk is closed.
-type view struct {
+// A diskSnapshot is the disk at one moment, for another goroutine to read inside use. It keeps its
+// files from being deleted until it or the disk is closed.
+type diskSnapshot struct {
 	disk *disk
 	it   *pebble.Iterator
 }
 
-func (d *disk) view() (*view, error) {
-	v := &view{disk: d}
+func (d *disk) snapshot() (*diskSnapshot, error) {
+	v := &diskSnapshot{disk: d}
 	err := d.use(func() (err error) {
 		v.it, err = d.db.NewIter(nil)
 		if err == nil {
-			d.views.Store(v, nil)
+			d.snapshots.Store(v, nil)
 		}
 		return err
 	})
 	return v, err
 }
 
-func (v *view) position() (Position, error) {
+func (v *diskSnapshot) position() (Position, error) {
 	if !v.it.SeekGE(positionKey) {
 		return Position{}, v.disk.fail(v.it.Error())
 	}
@@ -255,7 +255,7 @@ func (v *view) position() (Position, error) {
 
 // row returns the row at the iterator, or a nil key if it is past the given
 // table. It fails once the disk is closing, which cuts long reads short.
-func (v *view) row(last byte) (key, value []byte, err error) {
+func (v *diskSnapshot) row(last byte) (key, value []byte, err error) {
 	err = v.it.Error()
 	if err == nil && v.it.Valid() && v.it.Key()[0] <= last {
 		key = v.it.Key()
@@ -267,16 +267,16 @@ func (v *view) row(last byte) (key, value []byte, err error) {
 	return key, value, v.disk.failure()
 }
 
-func (v *view) next() { v.it.Next() }
+func (v *diskSnapshot) next() { v.it.Next() }
 
-func (v *view) close() {
+func (v *diskSnapshot) close() {
 	v.disk.inUse.RLock()
 	defer v.disk.inUse.RUnlock()
 	v.release()
 }
 
-func (v *view) release() {
-	if _, open := v.disk.views.LoadAndDelete(v); open {
+func (v *diskSnapshot) release() {
+	if _, open := v.disk.snapshots.LoadAndDelete(v); open {
 		_ = v.it.Close() // It only repeats an error that a read has returned.
 	}
 }

@@ -5,11 +5,11 @@ import "errors"
 // An Export streams the durable rows of all tables to an Import. It may be used
 // from one other goroutine, and keeps its files on the disk until it is closed.
 type Export struct {
-	view   *view
-	rows   sequence
-	at     Position
-	chunks uint32
-	ended  bool
+	snapshot *diskSnapshot
+	rows     sequence
+	at       Position
+	chunks   uint32
+	ended    bool
 }
 
 // A sequence yields rows in order, and then a nil key.
@@ -18,15 +18,15 @@ type sequence interface {
 	next()
 }
 
-type wholeDisk struct{ *view }
+type wholeDisk struct{ *diskSnapshot }
 
-func (d wholeDisk) row() (key, value []byte, err error) { return d.view.row(lastTable) }
+func (d wholeDisk) row() (key, value []byte, err error) { return d.diskSnapshot.row(lastTable) }
 
-// Export captures what is durable. That is ahead of Durable if a checkpoint has
-// been written and not yet finished.
+// Export captures what is on the disk. That is ahead of Durable if a checkpoint has been written
+// but not yet finished.
 func (s *Store) Export() (*Export, error) {
 	s.disk.ingesting.Lock()
-	v, err := s.disk.view()
+	v, err := s.disk.snapshot()
 	s.disk.ingesting.Unlock()
 	if err != nil {
 		return nil, err
@@ -37,7 +37,7 @@ func (s *Store) Export() (*Export, error) {
 		return nil, err
 	}
 	v.it.First()
-	return &Export{view: v, rows: wholeDisk{v}, at: at}, nil
+	return &Export{snapshot: v, rows: wholeDisk{v}, at: at}, nil
 }
 
 // Position returns the position whose state the export holds.
@@ -48,14 +48,14 @@ func (e *Export) Next(maxBytes int) (chunk []byte, last bool, err error) {
 	if e.ended {
 		return nil, false, errors.New("the export has ended; begin another")
 	}
-	err = e.view.disk.use(func() error {
+	err = e.snapshot.disk.use(func() error {
 		chunk, last, err = e.gather(maxBytes)
 		return err
 	})
 	if err != nil {
 		return nil, false, err
 	}
-	chunkHeader{last: last, number: e.chunks, at: e.at}.seal(chunk)
+	chunkHeader{last: last, number: e.chunks, at: e.at}.put(chunk)
 	e.chunks++
 	e.ended = last
 	return chunk, last, nil
@@ -78,5 +78,5 @@ func (e *Export) gather(maxBytes int) (chunk []byte, last bool, err error) {
 // Close releases the export's files.
 func (e *Export) Close() {
 	e.ended = true
-	e.view.close()
+	e.snapshot.close()
 }

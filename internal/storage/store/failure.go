@@ -18,8 +18,8 @@ func corrupt(cause error) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, cause)
 }
 
-// environmental reports whether err is the machine's doing, like a full disk or
-// a lack of file handles, and so no reason to throw data away.
+// environmental reports whether err is caused by the machine's state, like a full disk or a lack of
+// file handles, and so is no reason to discard data.
 func environmental(err error) bool {
 	errno, ok := errors.AsType[syscall.Errno](err)
 	return ok && errno != syscall.ENOENT && errno != syscall.EIO
@@ -29,8 +29,8 @@ func damaged(err error) bool {
 	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }
 
-// fail takes the store out of service, unless err is nil, and returns err
-// marked as ErrCorrupt if it is that.
+// fail takes the store out of service, unless err is nil. It returns err, marked as ErrCorrupt if
+// it indicates damage.
 func (d *disk) fail(err error) error {
 	if err == nil {
 		return nil
@@ -57,7 +57,7 @@ func (d *disk) failure() error {
 // watch turns every way in which Pebble would end the process into a failure
 // of this one store.
 func (d *disk) watch(o *pebble.Options) {
-	o.FS = fencedFS{d.fs, d}
+	o.FS = haltingFS{d.fs, d}
 	o.Logger = pebbleLogger{d}
 	o.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -83,83 +83,83 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 	l.disk.logger.Error("store: "+fmt.Sprintf(format, args...), "dir", l.disk.dir)
 }
 
-// Fatalf returns, which Pebble does not expect; the fence makes that safe.
+// Fatalf returns, which Pebble does not expect. haltingFS makes that safe.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	if len(args) == 1 {
 		if cause, ok := args[0].(error); ok {
-			l.disk.fence(cause) // Callers may want to know that the disk is full.
+			l.disk.halt(cause) // Callers may want to know that the disk is full.
 			return
 		}
 	}
-	l.disk.fence(fmt.Errorf(format, args...))
+	l.disk.halt(fmt.Errorf(format, args...))
 }
 
-func (d *disk) fence(cause error) {
+func (d *disk) halt(cause error) {
 	d.stop(fmt.Errorf("store %s must be reopened: %w", d.dir, cause))
-	d.fenced.Store(true)
+	d.halted.Store(true)
 }
 
-var errFenced = errors.New("the store's files are left alone after a fatal error")
+var errHalted = errors.New("the store's files are left alone after a fatal error")
 
-// fencedFS leaves the files as a crash at Fatalf would have. When a write to
-// the manifest fails, nobody knows whether the edit is on the disk. Pebble
-// would go on as if it were not, deleting the files that it names and appending
-// edits that contradict it.
-type fencedFS struct {
+// haltingFS refuses all changes after a fatal error, and so leaves the files as a crash would have.
+// When a write to the manifest fails, nobody knows whether the edit is on the disk. Pebble would
+// continue as if it were not, deleting the files that it names and appending edits that contradict
+// it.
+type haltingFS struct {
 	vfs.FS
 	disk *disk
 }
 
-func (f fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if f.disk.fenced.Load() {
-		return nil, errFenced
+func (f haltingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.disk.halted.Load() {
+		return nil, errHalted
 	}
 	file, err := f.FS.Create(name, category)
 	if err == nil && strings.HasPrefix(f.PathBase(name), "MANIFEST") {
-		file = fencedFile{file, f.disk}
+		file = haltingFile{file, f.disk}
 	} else if err == nil && strings.HasSuffix(name, ".sst") {
 		file = &pacedFile{File: file, pace: f.disk.beginWork()}
 	}
 	return file, err
 }
 
-func (f fencedFS) OpenDir(name string) (vfs.File, error) {
+func (f haltingFS) OpenDir(name string) (vfs.File, error) {
 	dir, err := f.FS.OpenDir(name)
 	if err != nil {
 		return nil, err
 	}
-	return fencedDir{dir, f.disk}, nil
+	return haltingDir{dir, f.disk}, nil
 }
 
-func (f fencedFS) Remove(name string) error {
-	if f.disk.fenced.Load() {
-		return errFenced
+func (f haltingFS) Remove(name string) error {
+	if f.disk.halted.Load() {
+		return errHalted
 	}
 	return f.FS.Remove(name)
 }
 
-type fencedFile struct {
+type haltingFile struct {
 	vfs.File
 	disk *disk
 }
 
-func (f fencedFile) Write(p []byte) (int, error) {
-	if f.disk.fenced.Load() {
-		return 0, errFenced
+func (f haltingFile) Write(p []byte) (int, error) {
+	if f.disk.halted.Load() {
+		return 0, errHalted
 	}
 	return f.File.Write(p)
 }
 
-type fencedDir struct {
+type haltingDir struct {
 	vfs.File
 	disk *disk
 }
 
-// Sync keeps its error from Pebble, which would panic with it, perhaps on a
-// goroutine of its own. So no success counts until failure has been checked.
-func (f fencedDir) Sync() error {
+// Sync hides its error from Pebble, which would panic with it, perhaps on a goroutine of its own.
+// It halts the disk instead, so callers must check disk.failure before they trust a success.
+func (f haltingDir) Sync() error {
 	if err := f.File.Sync(); err != nil {
-		f.disk.fence(err)
+		f.disk.halt(err)
 	}
 	return nil
 }

@@ -16,24 +16,24 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A filter is a Bloom filter of a file's keys. A key sets one bit in each of the eight
-// words of one cache line. Unlike Pebble's own it is asked with a hash, so a key is hashed
-// once for all files, and their filters are asked together.
+// A filter is a Bloom filter of a file's keys. A key sets one bit in each of the eight words of one
+// cache line. Unlike Pebble's own filter it is queried with a hash, so a key is hashed once for all
+// files, and their filters are queried together.
 type filter []byte
 
 const (
 	lineBytes = 64
-	// keysPerLine gives a key 16 bits, and lets one absent key in a thousand pass. A
-	// look-up asks a dozen filters, and each wrong answer may be a read from the disk.
+	// keysPerLine gives each key 16 bits, for one false positive in a thousand. A look-up queries a
+	// dozen filters, and each false positive may cost a read from the disk.
 	keysPerLine = 32
 )
 
-// A fingerprint is what filters know of a key. It is stored, so it must never change.
+// A fingerprint is the hash of a key. Stored filters depend on it, so it must never change.
 type fingerprint uint64
 
 func fingerprintOf(key []byte) fingerprint { return fingerprint(xxhash.Sum64(key)) }
 
-// places has six bits for each word of the key's line.
+// places returns six bits for each word of the key's line, which select a bit in that word.
 func (p fingerprint) places() uint64 { return uint64(p) * 0x9E3779B97F4A7C15 >> 16 }
 
 type line [lineBytes]byte
@@ -52,7 +52,8 @@ func (l *line) add(p fingerprint) {
 // maxLines is more than there are levels and sublevels before starts are refused.
 const maxLines = 32
 
-// anyHas goes through up to maxLines word by word, so that the processor fetches them all at once.
+// anyHas reports whether any of up to maxLines lines may have a key. It goes through them word by
+// word, so that the processor fetches them all at once.
 func anyHas(lines []*line, p fingerprint) bool {
 	left := ^uint32(0)
 	for word, places := 0, p.places(); word < lineBytes && left != 0; word, places = word+8, places>>6 {
@@ -65,7 +66,7 @@ func anyHas(lines []*line, p fingerprint) bool {
 	return left != 0
 }
 
-// filterPolicy has Pebble put a filter in each file, and ask it.
+// filterPolicy makes Pebble write a filter into each file, and query it.
 type filterPolicy struct{}
 
 func (filterPolicy) Name() string { return "millrace.lines1" }

@@ -5,15 +5,15 @@ import (
 	"fmt"
 )
 
-// Fork returns a sealed Import that makes dir a copy of this store, whose rows must be
-// the state at the given position. The two share their files, so the cost is that of
-// writing what is still in memory. The copy is staged beside this store, with a suffix.
+// Fork returns a finished Import that makes dir a copy of this store, whose rows must be the state
+// at the given position. The two share their files, so the cost is that of writing what is still in
+// memory. The copy is staged beside this store, with a suffix.
 //
-// Somebody is waiting, so from here on the store's checkpoints give way to nobody.
+// A move is waiting for it, so from here on the store's checkpoints are not paced.
 func (s *Store) Fork(at Position, suffix, dir string, opts Options) (*Import, error) {
 	s.disk.urgent.Store(true)
-	i := &Import{dir: dir, staging: s.disk.dir + suffix, opts: opts.withDefaults(), stage: sealed}
-	i.parts = newParts(s.disk.fs, i.staging, func() {})
+	i := &Import{dir: dir, staging: s.disk.dir + suffix, opts: opts.withDefaults(), stage: finished}
+	i.parts = newIngestWriter(s.disk.fs, i.staging, func() {})
 	err := s.flush(at)
 	if err == nil {
 		err = s.disk.use(func() error { return s.disk.copyTo(i.staging) })
@@ -24,9 +24,9 @@ func (s *Store) Fork(at Position, suffix, dir string, opts Options) (*Import, er
 	return i, nil
 }
 
-// flush writes the outstanding checkpoint, which may be waiting behind those of other
-// stores, and then another. That one is written even if it is empty: Pebble copies none of
-// the manifest of a database that has not changed since it was opened.
+// flush writes the outstanding checkpoint, which may be queued behind those of other stores, and
+// then another. The second is written even if it is empty, because Pebble copies none of the
+// manifest of a database that has not changed since it was opened.
 func (s *Store) flush(at Position) error {
 	for !s.flushed || s.checkpoint != nil || s.durable != at {
 		c := s.checkpoint

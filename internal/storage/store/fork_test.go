@@ -11,13 +11,13 @@ import (
 // fork returns an open copy of s, in the same file system.
 func fork(t *testing.T, s *Store, at Position) *Store {
 	opts := Options{FS: s.disk.fs}
-	copied, err := s.Fork(at, ".fork", "heir", opts)
+	copied, err := s.Fork(at, ".fork", "successor", opts)
 	require.NoError(t, err)
 	require.NoError(t, copied.Install())
-	heir, err := Open("heir", opts)
+	successor, err := Open("successor", opts)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, heir.Close()) })
-	return heir
+	t.Cleanup(func() { require.NoError(t, successor.Close()) })
+	return successor
 }
 
 func TestAForkHasTheRowsOnDiskInACheckpointAndInMemory(t *testing.T) {
@@ -33,9 +33,9 @@ func TestAForkHasTheRowsOnDiskInACheckpointAndInMemory(t *testing.T) {
 	queued := s.Freeze(Position{5, 1})
 	write(3)
 
-	heir := fork(t, s, Position{9, 2})
-	require.Equal(t, Position{9, 2}, heir.Durable())
-	require.Equal(t, want, contents(heir))
+	successor := fork(t, s, Position{9, 2})
+	require.Equal(t, Position{9, 2}, successor.Durable())
+	require.Equal(t, want, contents(successor))
 	require.NoError(t, queued.Write(), "its own goroutine gets to it at last")
 	s.Finish(queued)
 	require.Equal(t, Position{9, 2}, s.Durable())

@@ -9,13 +9,12 @@ import (
 // maxGaps allows for one table holding the queues of many job types.
 const maxGaps = 1024
 
-// gaps are ranges of one table in which a run is known to have no row. Queues
-// are scanned from their heads, which is where deleted rows pile up; without
-// gaps every scan would cross them all again.
+// gaps are ranges of one table in which a run is known to have no row. Queues are scanned from
+// their heads, which is where deleted rows pile up. Without gaps, every scan would step over them
+// all again.
 //
-// A gap holds until a checkpoint finishes: the source does not change, and a
-// row that is hidden stays so, because only entries that hide nothing can be
-// cancelled.
+// A gap stays valid until a checkpoint finishes. The run's source does not change, and a hidden row
+// stays hidden, because only writes that hide nothing can be cancelled.
 type gaps struct {
 	spans []span // sorted, and no two touch
 }

@@ -18,7 +18,7 @@ type Import struct {
 
 	mu      sync.Mutex
 	stage   importStage
-	parts   *parts
+	parts   *ingestWriter
 	chunks  uint32
 	at      Position // of the export that the chunks come from
 	lastKey []byte
@@ -29,14 +29,14 @@ type importStage string
 const (
 	receiving importStage = "still receiving"
 	received  importStage = "fully received"
-	sealed    importStage = "sealed"
+	finished  importStage = "finished"
 	ended     importStage = "over"
 )
 
 // NewImport begins an import, and clears what any earlier one has staged.
 func NewImport(dir string, opts Options) (*Import, error) {
 	i := &Import{dir: dir, staging: dir + importSuffix, opts: opts.withDefaults(), stage: receiving}
-	i.parts = newParts(i.opts.FS, i.staging, func() {}) // A replica that waits for its rows has nothing more urgent.
+	i.parts = newIngestWriter(i.opts.FS, i.staging, func() {}) // A replica that waits for a snapshot has nothing more urgent, so this is not paced.
 	if err := i.step("begin", receiving, i.clearStaging); err != nil {
 		return nil, err
 	}
@@ -64,7 +64,8 @@ func (i *Import) step(verb string, from importStage, work func() error) (err err
 	return nil
 }
 
-// Add takes the next chunk. One that is damaged or out of turn changes nothing.
+// Add takes the next chunk. A chunk that is damaged or out of order is refused, and changes
+// nothing.
 func (i *Import) Add(chunk []byte) error {
 	return i.step("add to", receiving, func() error {
 		h, rows, err := openChunk(chunk)
@@ -88,20 +89,20 @@ func (i *Import) Add(chunk []byte) error {
 	})
 }
 
-// addRow ends a file with a big table, so that the rows appended to the table
-// later do not fall within it.
+// addRow adds a row. It ends the file after a large table, so that rows which are later appended to
+// that table do not overlap the file.
 func (i *Import) addRow(key, value []byte) {
 	if i.parts.bytes >= ownFileBytes && key[0] != i.lastKey[0] {
-		i.parts.cut()
+		i.parts.endFile()
 	}
 	i.parts.add(key, value)
 	i.lastKey = key
 }
 
-// Finish makes the received rows durable, as the state at the given position.
-// After an error, Abort.
+// Finish makes the received rows durable, as the state at the given position. After an error the
+// caller must call Abort.
 func (i *Import) Finish(at Position) error {
-	return i.step("seal", received, func() error {
+	return i.step("finish", received, func() error {
 		d, err := openDisk(i.staging, i.opts)
 		if err != nil {
 			return err
@@ -111,15 +112,15 @@ func (i *Import) Finish(at Position) error {
 			i.parts.err = err // A second attempt could not know what the first did.
 			return err
 		}
-		i.stage = sealed
+		i.stage = finished
 		return nil
 	})
 }
 
-// Install replaces the store, which must be closed, by the sealed import. After
-// a crash or an error, Open finds either the whole old store or the whole new.
+// Install replaces the store, which must be closed, with the finished import. After a crash or an
+// error, Open finds either the whole old store or the whole new one.
 func (i *Import) Install() error {
-	return i.step("install", sealed, func() error {
+	return i.step("install", finished, func() error {
 		i.stage = ended
 		if err := moveAside(i.opts.FS, i.dir, replacedSuffix); err != nil {
 			return err
@@ -136,7 +137,7 @@ func (i *Import) Abort() {
 		return
 	}
 	i.stage = ended
-	i.parts.cut()
+	i.parts.endFile()
 	if err := i.opts.FS.RemoveAll(i.staging); err != nil {
 		i.opts.Logger.Warn("store: an aborted import stays until the next one", "dir", i.staging, "error", err)
 	}

@@ -25,7 +25,7 @@ func TestCrashDuringImportLeavesTheOldStoreOrTheNew(t *testing.T) {
 	var index uint64
 	for _, fs := range clones {
 		// Recovery must survive a crash as well.
-		for _, fs := range crashesDuring(fs, func(fs vfs.FS) { require.NoError(t, settle(fs, testDir)) }) {
+		for _, fs := range crashesDuring(fs, func(fs vfs.FS) { require.NoError(t, recoverInstall(fs, testDir)) }) {
 			index = requireWhole(t, fs, states...)
 			require.NotZero(t, index)
 		}
@@ -87,7 +87,7 @@ func TestImportRefusesBadChunksAndCarriesOn(t *testing.T) {
 		for _, field := range fields {
 			chunk = appendField(chunk, []byte(field))
 		}
-		h.seal(chunk)
+		h.put(chunk)
 		return chunk
 	}
 	flipped := bytes.Clone(chunks[1])
@@ -127,7 +127,7 @@ func FuzzImportOfRowsWithAGoodChecksum(f *testing.F) {
 	f.Add([]byte("\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		chunk := append(make([]byte, chunkHeaderBytes), body...)
-		chunkHeader{last: true}.seal(chunk)
+		chunkHeader{last: true}.put(chunk)
 		fs := vfs.NewMem()
 		if err := install(fs, [][]byte{chunk}, Position{}); err != nil {
 			require.ErrorContains(t, err, "add to the import")

@@ -8,7 +8,7 @@ import (
 	"sort"
 )
 
-// pageRows makes an insert move a kilobyte and a half at most.
+// pageRows is small enough that an insert moves at most a kilobyte and a half.
 const pageRows = 64
 
 // An order lists rows of a table by key. It is a B-tree of two levels, which
@@ -17,8 +17,8 @@ const pageRows = 64
 type order struct {
 	table *table
 	pages []page // none is empty
-	// waiting has the rows added since the order was last used, and the ids of some
-	// that have gone. Most rows of a table that is seldom scanned never need a place.
+	// waiting has the rows added since the order was last used, including some that have been
+	// deleted since. In a table that is seldom scanned, most rows never need to be inserted.
 	waiting []rowID
 }
 
@@ -80,10 +80,10 @@ func (o *order) add(id rowID) {
 	o.waiting = append(o.waiting, id)
 }
 
-// settle gives the waiting rows their places.
-func (o *order) settle() {
+// insertWaiting inserts the waiting rows in their places.
+func (o *order) insertWaiting() {
 	for _, id := range o.waiting {
-		// The cell may have passed to a row of another table.
+		// The cell may have been reused for a row of another table.
 		if c := o.table.cell(id); c[flagsAt]&unlisted != 0 && o.table.layer.tables[c.key()[0]] == o.table {
 			c[flagsAt] &^= unlisted
 			o.insert(id, c.key())
@@ -96,7 +96,7 @@ func (o *order) insert(id rowID, key []byte) {
 	e := entry{headOf(key), id}
 	at, place := o.locate(key)
 	if at == len(o.pages) {
-		// A queue grows at its end, and then leaves its pages full.
+		// A queue grows at its end, so full pages are not split there.
 		if at == 0 || len(o.pages[at-1].entries) == pageRows-1 {
 			o.pages = append(o.pages, pageOf(append(make([]entry, 0, pageRows), e)))
 			return
@@ -134,7 +134,7 @@ func orderOf(t *table, from, to []byte) *order {
 		return &order{}
 	}
 	if t.order != nil {
-		t.order.settle()
+		t.order.insertWaiting()
 		return t.order
 	}
 	entries := t.sorted(func(c cell) bool {

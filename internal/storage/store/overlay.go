@@ -21,7 +21,7 @@ const slotBytes = 24
 
 func (l *layer) bytes() int { return l.arena.bytes + l.rows*slotBytes }
 
-// find returns what the layer says about key, or nil if it says nothing.
+// find returns the layer's row or tombstone for key, or nil if it has neither.
 func (l *layer) find(key []byte, hash uint32) cell {
 	t := l.tables[key[0]]
 	if t == nil {
@@ -31,10 +31,9 @@ func (l *layer) find(key []byte, hash uint32) cell {
 	return c
 }
 
-// snapshot returns a copy of the tables below end that later writes leave alone,
-// without their order.
-func (l *layer) snapshot(end int) *layer {
-	copied := &layer{arena: l.arena.snapshot()}
+// clone returns a copy of the tables below end, without their order. Later writes do not affect it.
+func (l *layer) clone(end int) *layer {
+	copied := &layer{arena: l.arena.clone()}
 	for number, t := range l.tables[:end] {
 		if t != nil {
 			copied.tables[number] = &table{layer: copied, slots: slices.Clone(t.slots)}
@@ -115,8 +114,8 @@ func (t *table) probe(key []byte, hash uint32) (uint32, cell) {
 	return at, nil
 }
 
-// set stores a value, or a tombstone for nil. The fresh flag counts only if the
-// layer knew nothing of the key: after a tombstone the row may well exist below.
+// set stores a value, or a tombstone for nil. The fresh flag counts only if the layer has no entry
+// for the key, since after a tombstone the row may well exist below.
 func (t *table) set(key, value []byte, flags byte) {
 	hash := hashKey(key)
 	arena := &t.layer.arena
@@ -168,8 +167,8 @@ func (t *table) count(rows int) {
 	}
 }
 
-// vacate empties a slot and moves back those that had probed past it, so that
-// churn leaves no markers behind to lengthen later probes.
+// vacate empties a slot and shifts back the entries that had probed past it, so that deletions
+// leave no markers behind to lengthen later probes.
 func (t *table) vacate(hole uint32) {
 	mask := uint32(len(t.slots) - 1)
 	for at := (hole + 1) & mask; t.slots[at].row != 0; at = (at + 1) & mask {

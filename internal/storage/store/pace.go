@@ -8,11 +8,12 @@ import (
 
 // A Pacer keeps the checkpoints and compactions of a node's stores out of the way of requests.
 type Pacer interface {
-	// Begin returns the function for one piece of work to call as it goes, on any goroutine. That may wait.
+	// Begin returns the function that one piece of work calls as it goes, on any goroutine. The
+	// function may sleep.
 	Begin() (pace func())
 	// Press says how far a store is behind, from 0 to 1.
 	Press(pressure float64)
-	// YieldToLoops may wait for more urgent work. It is for those who have no need of rests.
+	// YieldToLoops may wait for more urgent work. It is for work that needs no pauses.
 	YieldToLoops()
 }
 
@@ -27,9 +28,9 @@ const (
 	stepsPerPace = 1 << 11
 	writeBytes   = 192 << 10
 
-	// A checkpoint is behind once so much has gathered after it, as a share of its own size.
+	// A checkpoint is behind once the writes made after it have reached this share of its size.
 	easyRefill, fullRefill = 0.35, 1
-	// smallCheckpointBytes are soon written at any pace.
+	// A checkpoint of up to smallCheckpointBytes is soon written at any pace.
 	smallCheckpointBytes = 16 << 20
 	// Compaction is behind once level 0 has grown past the depth at which it begins.
 	easySublevels, fullSublevels = compactedSublevels + 1, 2 * compactedSublevels
@@ -44,7 +45,8 @@ func (s *Store) pressure(sublevels int) float64 {
 	return min(1, max(0, pressure))
 }
 
-// beginWork returns what paces one piece of work, until somebody waits for this store.
+// beginWork returns the pacing function for one piece of work. It stops pacing once somebody waits
+// for this store.
 func (d *disk) beginWork() func() {
 	pace := d.pacer.Begin()
 	return func() {
@@ -54,8 +56,8 @@ func (d *disk) beginWork() func() {
 	}
 }
 
-// A pacedFile paces whoever writes a sorted file, which is the one place where
-// Pebble lets us into a compaction.
+// A pacedFile paces the writer of a sorted file. Those writes are the only place where Pebble calls
+// our code during a compaction.
 type pacedFile struct {
 	vfs.File
 	pace func()

@@ -40,7 +40,7 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	}
 	for r := lowest(runs[:]); r != nil; r = lowest(runs[:]) {
 		switch {
-		case r.unsought:
+		case r.seekPending:
 			r.arrive(r.key, r.seek(r.key), to, true)
 		case visit(r.key, r.value()):
 			r.advance(nil, to)
@@ -50,8 +50,8 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	}
 }
 
-// A source walks the rows that one layer, or the disk, holds for a table. The
-// moves return the key they arrive at, or nil at the end.
+// A source iterates over the rows that one layer, or the disk, holds for a table. seek and next
+// return the key that they arrive at, or nil at the end.
 type source interface {
 	seek(key []byte) []byte
 	next() []byte
@@ -67,13 +67,14 @@ type run struct {
 	above []*layer
 	gaps  *gaps  // nil if nothing is to be remembered
 	key   []byte // nil at the end
-	// unsought says that key is only where a gap ends. Most scans stop before that, as
-	// one for due timers does before those of next week, and then need not open the disk.
-	unsought bool
-	after    []byte // scratch for the least key above key
+	// seekPending says that key is only the end of a gap, and the source has not been moved there.
+	// Most scans stop before that, as a scan for due timers does before next week's, and then need
+	// not read the disk.
+	seekPending bool
+	after       []byte // scratch for the least key above key
 }
 
-// gapWorthKeeping is how many dead entries cost more to cross than a seek.
+// gapWorthKeeping is the number of dead entries that cost more to step over than a seek does.
 const gapWorthKeeping = 8
 
 // advance moves to the first row at or after from, or to the next row if from
@@ -89,7 +90,7 @@ func (r *run) advance(from, to []byte) {
 		r.key = nil
 	case end != nil:
 		r.key = end
-		r.unsought = true
+		r.seekPending = true
 	case from != nil:
 		r.arrive(start, r.seek(from), to, true)
 	default:
@@ -97,10 +98,11 @@ func (r *run) advance(from, to []byte) {
 	}
 }
 
-// arrive goes on from the key that the source has found after start, to one that is not hidden.
+// arrive continues from the key that the source has found after start to the first that is not
+// hidden, and remembers the gap before it.
 func (r *run) arrive(start, found, to []byte, sought bool) {
 	hidden := 0
-	for r.key, r.unsought = found, false; r.key != nil && len(r.above) > 0 && hides(r.above, r.key); hidden++ {
+	for r.key, r.seekPending = found, false; r.key != nil && len(r.above) > 0 && hides(r.above, r.key); hidden++ {
 		r.key = r.next()
 	}
 	if r.gaps != nil && (hidden+r.tombstones() >= gapWorthKeeping || sought) {

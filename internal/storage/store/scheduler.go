@@ -6,17 +6,17 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// A scheduler lets Pebble run one compaction at a time, and none from an error
-// until resume. Pebble's own retries a failed compaction at once, which on a
-// full disk takes a core and every byte that is freed.
+// A scheduler lets Pebble run one compaction at a time, and none between an error and resume.
+// Pebble's own scheduler retries a failed compaction at once, which on a full disk takes a core and
+// every byte that is freed.
 //
-// It is also the grant that it hands to the compaction.
+// It also serves as the grant that is handed to the compaction.
 type scheduler struct {
 	mu      sync.Mutex
 	db      pebble.DBForCompaction // nil once closed
 	running bool
 	paused  bool
-	// refused means that Pebble will not ask again but waits to be called.
+	// refused says that Pebble has been refused a compaction, and now waits to be offered one.
 	refused bool
 	offers  sync.WaitGroup
 }
@@ -60,7 +60,7 @@ func (s *scheduler) Register(_ int, db pebble.DBForCompaction) {
 	s.db = db
 }
 
-// Unregister waits because an offer would start a compaction even on a closed
+// Unregister waits for running offers, because one would start a compaction even on a closed
 // database.
 func (s *scheduler) Unregister() {
 	s.Register(0, nil)
@@ -85,7 +85,7 @@ func (s *scheduler) Done() {
 	s.offer()
 }
 
-// The rest of Pebble's interfaces serves schedulers that ration CPU and I/O.
+// The rest of Pebble's interfaces is for schedulers that limit CPU and I/O.
 
 func (*scheduler) UpdateGetAllowedWithoutPermission()                {}
 func (*scheduler) Started()                                          {}

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// fewEntries are sorted by comparing them, and more are first dealt into piles.
+	// Up to fewEntries are sorted by comparison. More are first distributed into buckets.
 	fewEntries = 24
-	pileBits   = 8
+	bucketBits = 8
 )
 
 // sorted returns the rows and tombstones that keep accepts, by key.
@@ -22,8 +22,8 @@ func (t *table) sorted(keep func(cell) bool, pace func()) []entry {
 	}
 	s := sorter{table: t, pace: pace}
 	kept := 0
-	for some := range slices.Chunk(entries, fetchedRows) {
-		t.layer.arena.fetch(some)
+	for some := range slices.Chunk(entries, prefetchRows) {
+		t.layer.arena.prefetch(some)
 		for _, e := range some {
 			if c := t.cell(e.row); keep(c) {
 				entries[kept] = entry{headOf(c.key()), e.row}
@@ -53,7 +53,7 @@ func (s *sorter) step(steps int) {
 	}
 }
 
-// sort is given entries whose heads are alike before that word.
+// sort sorts entries whose heads are equal before the given word.
 func (s *sorter) sort(entries []entry, word int) {
 	if len(entries) <= fewEntries || word == len(head{}) {
 		slices.SortFunc(entries, s.compare)
@@ -68,7 +68,7 @@ func (s *sorter) sort(entries []entry, word int) {
 		return
 	}
 	from := 0
-	for _, end := range s.deal(entries, word, max(0, bits.Len64(differing)-pileBits)) {
+	for _, end := range s.distribute(entries, word, max(0, bits.Len64(differing)-bucketBits)) {
 		if end > from+1 {
 			s.sort(entries[from:end], word)
 		}
@@ -76,11 +76,11 @@ func (s *sorter) sort(entries []entry, word int) {
 	}
 }
 
-// deal orders entries by some bits of one word, and returns where each pile ends.
-func (s *sorter) deal(entries []entry, word, shift int) (ends [1 << pileBits]int) {
-	pile := func(e *entry) uint64 { return e.head[word] >> shift % (1 << pileBits) }
+// distribute orders entries by some bits of one word, and returns where each bucket ends.
+func (s *sorter) distribute(entries []entry, word, shift int) (ends [1 << bucketBits]int) {
+	bucket := func(e *entry) uint64 { return e.head[word] >> shift % (1 << bucketBits) }
 	for i := range entries {
-		ends[pile(&entries[i])]++
+		ends[bucket(&entries[i])]++
 	}
 	at := 0
 	for p, count := range ends {
@@ -88,7 +88,7 @@ func (s *sorter) deal(entries []entry, word, shift int) (ends [1 << pileBits]int
 		at = at + count
 	}
 	for i := range entries {
-		p := pile(&entries[i])
+		p := bucket(&entries[i])
 		s.spare[ends[p]] = entries[i]
 		ends[p]++
 	}

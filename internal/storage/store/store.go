@@ -1,13 +1,11 @@
-// Package store holds the rows of one shard replica: a write-back overlay in
-// memory over a Pebble database of its own.
+// Package store holds the rows of one replica: a write-back overlay in memory, over a Pebble
+// database of its own.
 //
-// Writes go only to the overlay, because the Raft log already makes them
-// durable. A checkpoint freezes the overlay, sorts it into files and ingests
-// them in one step together with the log position they reflect, so the disk
-// always holds the exact state at some position. A row that is inserted and
-// deleted between two checkpoints never reaches the disk.
+// Writes go only to the overlay, because the Raft log already makes them durable. A Checkpoint
+// moves them to the disk, together with the log position that they reflect. A row that is inserted
+// and deleted between two checkpoints never reaches the disk.
 //
-// A key's first byte, from 1 to 0xFE, is its table. The last is the store's own.
+// A key's first byte, from 1 to 0xFE, is its table. The last table is reserved for the store.
 package store
 
 import (
@@ -22,8 +20,7 @@ import (
 
 // Bits of a table's number.
 const (
-	// Ordered tables keep their overlay sorted, which makes Scan cheap and
-	// inserts a little dearer.
+	// Ordered tables keep their overlay sorted, which makes Scan cheap and inserts a little slower.
 	Ordered = 0x40
 	// Local tables may differ between replicas, so Digest leaves them out.
 	Local = 0x80
@@ -43,7 +40,7 @@ var (
 	ErrCorrupt = errors.New("the store is damaged")
 	// ErrFormat marks a store that this release cannot read.
 	ErrFormat = errors.New("the store was written by a newer release; upgrade this node")
-	// ErrClosed is the answer to work that outlived its store.
+	// ErrClosed is returned to work that outlives its store.
 	ErrClosed = errors.New("the store is closed")
 )
 
@@ -63,8 +60,8 @@ type Options struct {
 	Cache  *Cache       // default: a small one of its own
 	Logger *slog.Logger // default: none
 	Pacer  Pacer        // default: none
-	// Strict, for tests, makes an Insert of a row that exists panic. Otherwise that
-	// goes wrong only later, and only on some replicas.
+	// Strict is for tests. It makes an Insert of an existing row panic. Without it, that mistake
+	// shows only later, and only on some replicas.
 	Strict bool
 }
 
@@ -92,8 +89,8 @@ type Store struct {
 	checkpoint *Checkpoint
 	// lastRows lets a table start as large as it was at the last checkpoint.
 	lastRows [tableCount]int
-	// recent is the last checkpoint's layer, kept for recentFor more calls of Idle.
-	// The disk says the same, but the rows last written are the next to be read.
+	// recent is the last checkpoint's layer, kept as a cache for recentFor more calls of Idle. The
+	// disk has the same rows, but those last written are the likeliest to be read next.
 	recent    *layer
 	recentFor int
 
@@ -101,16 +98,16 @@ type Store struct {
 	// flushed says that Fork has begun a checkpoint.
 	flushed bool
 
-	// recorder is nil unless writes are recorded for patches.
+	// recorder is nil unless writes are recorded for write sets.
 	recorder *recorder
-	// fetched is never read; see layer.fetch.
-	fetched byte
+	// prefetched is never read; see layer.prefetch.
+	prefetched byte
 
 	strict bool
 	scans  int
 	seek   []byte
 
-	sieve *sieve
+	filters *filterCache
 	// readers serve Get. Each table has its own because an iterator is only
 	// cheap to reuse while it stays in the same files.
 	readers    [tableCount]*pebble.Iterator
@@ -121,7 +118,7 @@ type Store struct {
 // Open opens the store in dir, or creates it. It drops any unfinished Import.
 func Open(dir string, opts Options) (*Store, error) {
 	opts = opts.withDefaults()
-	if err := settle(opts.FS, dir); err != nil {
+	if err := recoverInstall(opts.FS, dir); err != nil {
 		return nil, err
 	}
 	d, err := openDisk(dir, opts)
@@ -130,7 +127,7 @@ func Open(dir string, opts Options) (*Store, error) {
 	}
 	s := &Store{
 		disk:       d,
-		sieve:      newSieve(d, opts.Cache),
+		filters:    newFilterCache(d, opts.Cache),
 		active:     new(layer),
 		frozen:     new(layer),
 		recent:     new(layer),
@@ -158,7 +155,7 @@ func (s *Store) Get(key []byte) []byte {
 	return s.read(key)
 }
 
-// inMemory is Get, if the disk is not needed for it.
+// inMemory is Get for the layers in memory. It returns false if only the disk can tell.
 func (s *Store) inMemory(key []byte) (value []byte, ok bool) {
 	hash := hashKey(key)
 	for _, l := range [...]*layer{s.active, s.frozen, s.recent} {
@@ -169,9 +166,10 @@ func (s *Store) inMemory(key []byte) (value []byte, ok bool) {
 	return nil, false
 }
 
-// read goes through an iterator because Pebble's Get skips the filters of the bottom level.
+// read reads a row from the disk. It uses an iterator, because Pebble's Get skips the filters of
+// the bottom level.
 func (s *Store) read(key []byte) []byte {
-	if !s.sieve.mayHave(key) {
+	if !s.filters.mayHave(key) {
 		return nil
 	}
 	it := s.readers[key[0]]
@@ -179,11 +177,12 @@ func (s *Store) read(key []byte) []byte {
 		it = s.iterate(tableBounds(key[0]))
 		s.readers[key[0]] = it
 	}
-	// Pebble would keep the key, and so move every caller's to the heap.
+	// The key is copied because it escapes in Pebble, which would move every caller's key to the
+	// heap.
 	s.seek = append(s.seek[:0], key...)
 	if !it.SeekPrefixGE(s.seek) {
 		s.check(it.Error())
-		s.sieve.missed(key)
+		s.filters.missed(key)
 		return nil
 	}
 	stored, err := it.ValueAndErr()
@@ -196,7 +195,8 @@ func (s *Store) read(key []byte) []byte {
 	return value
 }
 
-// iterate does not look for a failure of other work, since a panic would leave the iterator open.
+// iterate opens an iterator. It does not check for a failure of other work, since a panic would
+// leave the iterator open.
 func (s *Store) iterate(bounds *pebble.IterOptions) *pebble.Iterator {
 	it, err := s.disk.db.NewIter(bounds)
 	if err != nil {
@@ -232,7 +232,7 @@ func (s *Store) Delete(key []byte) { s.write(key, nil, 0) }
 
 func (s *Store) write(key, value []byte, flags byte) {
 	if s.scans > 0 {
-		panic("store: writing during a scan")
+		panic(fmt.Sprintf("store: writing to table %#x during %d scans", key[0], s.scans))
 	}
 	if s.strict {
 		s.confined.mustKeep(bytes.Clone(key), bytes.Clone(value))
@@ -249,7 +249,7 @@ func (s *Store) set(key, value []byte, flags byte) {
 	t.set(key, value, flags)
 }
 
-// present keeps an empty value apart from nil, which stands for no row.
+// present turns nil into an empty value, because nil stands for no row.
 func present(value []byte) []byte {
 	if value == nil {
 		return []byte{}
@@ -263,8 +263,8 @@ func (s *Store) Durable() Position { return s.durable }
 // DirtyBytes estimates the memory held by rows that await a checkpoint.
 func (s *Store) DirtyBytes() int { return s.active.bytes() + s.frozen.bytes() }
 
-// Idle lets go of the files that Get holds open, so that those which a
-// compaction has replaced can be deleted. Call it about once a second.
+// Idle releases the files that Get holds open, so that those which a compaction has replaced can be
+// deleted. Call it about once a second.
 func (s *Store) Idle() {
 	s.recentFor--
 	if s.recentFor == 0 {
@@ -289,8 +289,8 @@ type Health struct {
 	Err                       error // what Get and Scan would panic with
 }
 
-// Health also retries compaction after an error such as a full disk, and tells
-// the pacer, so call it about once a second.
+// Health returns the store's health. It also resumes compaction after an error such as a full disk,
+// and reports the backlog to the pacer, so call it about once a second.
 func (s *Store) Health() Health {
 	if err := s.disk.failure(); err != nil {
 		return Health{Err: err}
@@ -310,7 +310,7 @@ func (s *Store) Health() Health {
 // Checkpoint.Write, Export.Next and digests that are running; later ones fail.
 func (s *Store) Close() error {
 	s.closeReaders()
-	s.sieve.empty()
+	s.filters.empty()
 	s.active = new(layer)
 	s.frozen = new(layer)
 	s.recent = new(layer)

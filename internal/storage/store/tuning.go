@@ -14,7 +14,8 @@ const (
 	pebbleFormat = pebble.FormatTableFormatV6
 
 	bytesPerSync = 1 << 20
-	// compactedSublevels is how many checkpoints are merged at once. The sieve makes that depth cheap.
+	// compactedSublevels is how many checkpoints are merged at once. The filter cache makes reads
+	// cheap at that depth.
 	compactedSublevels = 8
 	// largeBytes is the size from which a store can afford a file for each table and level.
 	largeBytes = 32 << 20
@@ -25,15 +26,15 @@ const (
 
 // A Cache holds the blocks, filters and open files of all of a node's stores.
 type Cache struct {
-	blocks     *pebble.Cache
-	files      *pebble.FileCache
-	filterRoom atomic.Int64
+	blocks       *pebble.Cache
+	files        *pebble.FileCache
+	filterBudget atomic.Int64
 }
 
 // NewCache returns a cache for that many bytes of blocks, and half as many of filters.
 func NewCache(bytes int64) *Cache {
 	c := &Cache{blocks: pebble.NewCache(bytes), files: pebble.NewFileCache(openFileShards, openFiles)}
-	c.filterRoom.Store(bytes / 2)
+	c.filterBudget.Store(bytes / 2)
 	return c
 }
 
@@ -55,11 +56,12 @@ func tuning() *pebble.Options {
 		// Pebble compacts at half the first figure, and wants the second to be no less.
 		L0CompactionThreshold: 2 * compactedSublevels,
 		L0StopWritesThreshold: 2 * compactedSublevels,
-		// In a table keyed by age each checkpoint overlaps only the last few, so its
-		// files form a long shallow chain that never reaches that depth. Their number
-		// has to tell, or deleted rows would keep their room for 500 files.
+		// In a table keyed by age, each checkpoint overlaps only the last few, so its files form a
+		// long shallow chain that never reaches that depth. Their number must trigger the
+		// compaction, or deleted rows would keep their space for 500 files.
 		L0CompactionFileThreshold: 32,
-		// About what level 0 holds when it is compacted, which rewrites all of this.
+		// This is about what level 0 holds when it is compacted, which rewrites the whole base
+		// level.
 		LBaseMaxBytes:       64 << 20,
 		MaxManifestFileSize: 4 << 20,
 	}
@@ -83,15 +85,15 @@ var partOptions = sync.OnceValue(func() sstable.WriterOptions {
 	return o.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
 })
 
-// unhurried keeps Pebble from noticing a file's tombstones. It would carry them to the
-// bottom level at once, and rewrite up to forty times their bytes there.
-func unhurried(o sstable.WriterOptions) sstable.WriterOptions {
+// withoutTombstoneCompactions keeps Pebble from noticing a file's tombstones. It would compact them
+// down to the bottom level at once, and rewrite up to forty times their size there.
+func withoutTombstoneCompactions(o sstable.WriterOptions) sstable.WriterOptions {
 	o.NumDeletionsThreshold = math.MaxInt
 	o.DeletionSizeRatioThreshold = math.MaxFloat32
 	return o
 }
 
-// spanOf has the compactions of a large store end a file with each table. Otherwise a
+// spanOf makes the compactions of a large store end a file at the end of each table. Otherwise a
 // few new rows in one table would have its neighbours rewritten too.
 func (d *disk) spanOf(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	if d.large.Load() && key[0] <= lastTable {

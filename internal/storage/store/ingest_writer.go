@@ -15,9 +15,9 @@ const (
 	maxPartBytes = 16 << 20
 )
 
-// parts writes rows, given in order, to the sorted files of one ingestion.
-// After its first error it does nothing more.
-type parts struct {
+// An ingestWriter writes rows, given in order, to the sorted files of one ingestion. After its
+// first error it does nothing more.
+type ingestWriter struct {
 	fs      vfs.FS
 	dir     string
 	pace    func()
@@ -28,14 +28,14 @@ type parts struct {
 	err     error
 }
 
-func newParts(fs vfs.FS, dir string, pace func()) *parts {
-	return &parts{fs: fs, dir: dir, pace: pace, options: partOptions()}
+func newIngestWriter(fs vfs.FS, dir string, pace func()) *ingestWriter {
+	return &ingestWriter{fs: fs, dir: dir, pace: pace, options: partOptions()}
 }
 
 // add writes a row, or a tombstone if value is nil.
-func (p *parts) add(key, value []byte) {
+func (p *ingestWriter) add(key, value []byte) {
 	if p.bytes >= maxPartBytes {
-		p.cut()
+		p.endFile()
 	}
 	if p.err == nil && p.writer == nil {
 		p.err = p.begin()
@@ -50,9 +50,9 @@ func (p *parts) add(key, value []byte) {
 	p.bytes += len(key) + len(value)
 }
 
-func (p *parts) addRows(t *table, rows []entry) {
-	for some := range slices.Chunk(rows, fetchedRows) {
-		t.layer.arena.fetch(some)
+func (p *ingestWriter) addRows(t *table, rows []entry) {
+	for some := range slices.Chunk(rows, prefetchRows) {
+		t.layer.arena.prefetch(some)
 		for _, e := range some {
 			c := t.cell(e.row)
 			p.add(c.key(), c.value())
@@ -60,7 +60,7 @@ func (p *parts) addRows(t *table, rows []entry) {
 	}
 }
 
-func (p *parts) begin() error {
+func (p *ingestWriter) begin() error {
 	path := p.fs.PathJoin(p.dir, fmt.Sprint(len(p.paths), partSuffix))
 	p.paths = append(p.paths, path)
 	file, err := p.fs.Create(path, vfs.WriteCategoryUnspecified)
@@ -73,8 +73,8 @@ func (p *parts) begin() error {
 	return nil
 }
 
-// cut ends and syncs the current file, if there is one.
-func (p *parts) cut() {
+// endFile ends and syncs the current file, if there is one.
+func (p *ingestWriter) endFile() {
 	if p.writer == nil {
 		return
 	}
@@ -87,8 +87,8 @@ func (p *parts) cut() {
 
 // remove deletes whatever Pebble has not taken. If even that fails, the next
 // attempt overwrites the files or the next Open removes them.
-func (p *parts) remove() {
-	p.cut()
+func (p *ingestWriter) remove() {
+	p.endFile()
 	for _, path := range p.paths {
 		_ = p.fs.Remove(path)
 	}

@@ -8,14 +8,15 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// A patch is the net writes of a stretch of time, for another store that has the rows
-// which this one had at its beginning. It leaves out the Local tables, and is a series of
+// A write set is the net effect of some writes. A follower whose store has the rows that the
+// leader's had before them can apply it instead of running the commands. It leaves out the Local
+// tables, and is a series of
 //
 //	| action: 1 | kept: uvarint | checksum: 4 | key | the value after its first kept bytes |
 //
-// where the last two are preceded by their lengths. A journal only grows, so its row is
-// sent whole once and then step by step. The checksum is that of the whole value, and is there
-// only if bytes are kept: it shows whether the other store's row began with the same ones.
+// where the last two are preceded by their lengths. A journal only grows, so its row is sent whole
+// once, and after that only its new end is sent. The checksum is that of the whole value, and is
+// present only if bytes are kept. It shows whether the other store's row began with the same bytes.
 const (
 	actionPut = iota
 	actionInsert
@@ -25,27 +26,28 @@ const (
 )
 
 const (
-	// minKept is the least value that is worth comparing with the one before.
+	// minKept is the size of the smallest value that is worth comparing with its predecessor.
 	minKept = 64
-	// fetchedTogether is how many of a patch's rows are brought into the processor's cache at once.
-	fetchedTogether = 32
+	// prefetchWrites is how many rows of a write set are prefetched at once.
+	prefetchWrites = 32
 	// maxRecorded bounds a recorder's memory.
 	maxRecorded = 4 << 20
-	// maxBytesPerWrite is the mean beyond which sending the rows costs more than working them out again.
+	// maxBytesPerWrite is the mean size beyond which sending the rows costs more than computing
+	// them again.
 	maxBytesPerWrite = 160
 )
 
 type recorder struct {
-	// data is laid out as a patch.
+	// data is laid out as a write set.
 	data []byte
-	// latest finds the last write of a key by its hash: one more than its place in data.
-	// A collision only costs a write that could have been left out.
+	// latest finds the last write of a key by its hash, as its offset in data plus one. A collision
+	// only costs a write that could have been left out.
 	latest [8 << 10]uint32
-	// size is that of the writes that still count, and calls how many there were in all.
+	// size is that of the writes that have not been replaced, and calls counts all writes.
 	size, calls int
 }
 
-type patchRow struct {
+type rowWrite struct {
 	action    byte
 	kept      int
 	checksum  uint32
@@ -55,7 +57,7 @@ type patchRow struct {
 func checksumOf(value []byte) uint32 { return uint32(xxhash.Sum64(value)) }
 
 // produces reports whether the write leaves its row with a given value, or for nil without one.
-func (row patchRow) produces(value []byte) bool {
+func (row rowWrite) produces(value []byte) bool {
 	switch {
 	case row.action == actionDelete || value == nil:
 		return row.action == actionDelete && value == nil
@@ -74,23 +76,23 @@ func (s *Store) Record(on bool) {
 	}
 }
 
-// RecordedBytes returns how much has been recorded since the last patch was taken.
+// RecordedBytes returns how much has been recorded since the last write set was taken.
 func (s *Store) RecordedBytes() int { return len(s.recorder.data) }
 
-// record is called before the write is made.
+// record adds a write to the write set. It must be called before the write is made.
 func (s *Store) record(key, value []byte, flags byte) {
 	r := s.recorder
 	if r == nil || key[0] >= Local || len(r.data) > maxRecorded {
 		return
 	}
-	row := patchRow{key: key}
+	row := rowWrite{key: key}
 	switch {
 	case value == nil:
 		row.action = actionDelete
 	case flags&fresh != 0:
 		row.action = actionInsert
 	case len(value) >= minKept:
-		// A row that is only on the disk is sent whole, which spares the others reading it.
+		// A row that is only on the disk is sent whole, which saves the followers from reading it.
 		old, _ := s.inMemory(key)
 		row.kept = sharedPrefix(old, value)
 	}
@@ -109,11 +111,11 @@ func sharedPrefix(a, b []byte) int {
 	return n
 }
 
-func (r *recorder) add(row patchRow, value []byte) {
+func (r *recorder) add(row rowWrite, value []byte) {
 	r.calls++
 	latest := &r.latest[xxhash.Sum64(row.key)%uint64(len(r.latest))]
 	if at := int(*latest) - 1; at >= 0 {
-		if before, size := readRow(r.data[at:]); bytes.Equal(before.key, row.key) {
+		if before, size := decodeWrite(r.data[at:]); bytes.Equal(before.key, row.key) {
 			r.data[at] = actionNone
 			r.size = r.size - size
 			row = row.after(before)
@@ -133,8 +135,8 @@ func (r *recorder) add(row patchRow, value []byte) {
 	r.size = r.size + len(r.data) - from
 }
 
-// after returns the one write that stands for an earlier one and this.
-func (row patchRow) after(before patchRow) patchRow {
+// after merges this write with an earlier write of the same key.
+func (row rowWrite) after(before rowWrite) rowWrite {
 	row.kept = min(row.kept, before.kept)
 	switch {
 	case before.action == actionInsert && row.action == actionDelete:
@@ -147,16 +149,17 @@ func (row patchRow) after(before patchRow) patchRow {
 	return row
 }
 
-// TakeWriteSet returns the writes since it or Record was last called, unless they are too large to be worth sending.
-func (s *Store) TakeWriteSet() (patch []byte, ok bool) {
+// TakeWriteSet returns the writes since it or Record was last called. It returns false if they are
+// too large to be worth sending.
+func (s *Store) TakeWriteSet() (writeSet []byte, ok bool) {
 	r := s.recorder
 	ok = len(r.data) <= maxRecorded && r.size <= r.calls*maxBytesPerWrite
 	if ok {
-		patch = make([]byte, 0, r.size)
+		writeSet = make([]byte, 0, r.size)
 		for data := r.data; len(data) > 0; {
-			row, size := readRow(data)
+			row, size := decodeWrite(data)
 			if row.action != actionNone {
-				patch = append(patch, data[:size]...)
+				writeSet = append(writeSet, data[:size]...)
 			}
 			data = data[size:]
 		}
@@ -165,23 +168,23 @@ func (s *Store) TakeWriteSet() (patch []byte, ok bool) {
 	r.data = r.data[:0]
 	r.size = 0
 	r.calls = 0
-	return patch, ok
+	return writeSet, ok
 }
 
-// ApplyWriteSet makes the writes of another store's patch. If a row does not come out as it did there,
-// the two stores differed before. Patch then stops and returns the row's key. The writes made until
-// then are not the state at any position, so the store must be closed without a checkpoint.
-func (s *Store) ApplyWriteSet(patch []byte) (differs []byte) {
+// ApplyWriteSet makes the writes in another store's write set. If a row does not come out as it did
+// there, the two stores differed before. It then stops, and returns that row's key. The writes made
+// until then are not the state at any position, so the store must be closed without a checkpoint.
+func (s *Store) ApplyWriteSet(writeSet []byte) (differs []byte) {
 	var value []byte
-	for rows := make([]patchRow, 0, fetchedTogether); len(patch) > 0; rows = rows[:0] {
-		for len(patch) > 0 && len(rows) < fetchedTogether {
-			row, size := readRow(patch)
+	for rows := make([]rowWrite, 0, prefetchWrites); len(writeSet) > 0; rows = rows[:0] {
+		for len(writeSet) > 0 && len(rows) < prefetchWrites {
+			row, size := decodeWrite(writeSet)
 			rows = append(rows, row)
-			patch = patch[size:]
+			writeSet = writeSet[size:]
 		}
-		s.fetched += s.active.fetch(rows)
+		s.prefetched += s.active.prefetch(rows)
 		for _, row := range rows {
-			if !s.patchRow(row, &value) {
+			if !s.applyWrite(row, &value) {
 				return row.key
 			}
 		}
@@ -189,14 +192,14 @@ func (s *Store) ApplyWriteSet(patch []byte) (differs []byte) {
 	return nil
 }
 
-// CheckWriteSet is for a store that has worked out by itself the writes which a patch describes. It
-// returns the first key whose row is not as the patch would have left it, or nil.
-func (s *Store) CheckWriteSet(patch []byte) (differs []byte) {
-	var rows []patchRow
-	for len(patch) > 0 {
-		row, size := readRow(patch)
+// CheckWriteSet is for a store that has computed the same writes by itself. It returns the first
+// key whose row is not as the write set would have left it, or nil.
+func (s *Store) CheckWriteSet(writeSet []byte) (differs []byte) {
+	var rows []rowWrite
+	for len(writeSet) > 0 {
+		row, size := decodeWrite(writeSet)
 		rows = append(rows, row)
-		patch = patch[size:]
+		writeSet = writeSet[size:]
 	}
 	// A key may be written more than once, and only its last write counts.
 	checked := make(map[string]bool, len(rows))
@@ -209,12 +212,13 @@ func (s *Store) CheckWriteSet(patch []byte) (differs []byte) {
 	return differs
 }
 
-// fetch has the processor load the slots and cells of some rows all at once, instead of
-// waiting for each in its turn. The result only keeps the compiler from dropping the loads.
-func (l *layer) fetch(rows []patchRow) (sum byte) {
-	var places [fetchedTogether]*slot
-	var found [fetchedTogether]slot
-	var hashes [fetchedTogether]uint32
+// prefetch makes the processor load the slots and cells of some rows all at once, instead of
+// waiting for one cache miss after another. The result only keeps the compiler from dropping the
+// loads.
+func (l *layer) prefetch(rows []rowWrite) (sum byte) {
+	var places [prefetchWrites]*slot
+	var found [prefetchWrites]slot
+	var hashes [prefetchWrites]uint32
 	for i, row := range rows {
 		places[i] = &found[i]
 		hashes[i] = hashKey(row.key)
@@ -237,8 +241,8 @@ func (l *layer) fetch(rows []patchRow) (sum byte) {
 	return sum
 }
 
-// patchRow makes one write, unless its result would be wrong.
-func (s *Store) patchRow(row patchRow, scratch *[]byte) (ok bool) {
+// applyWrite makes one write, unless its result would be wrong.
+func (s *Store) applyWrite(row rowWrite, scratch *[]byte) (ok bool) {
 	switch {
 	case row.action == actionDelete:
 		s.Delete(row.key)
@@ -260,10 +264,10 @@ func (s *Store) patchRow(row patchRow, scratch *[]byte) (ok bool) {
 	return true
 }
 
-// readRow returns the first write in b, and how many bytes it has there.
-func readRow(b []byte) (row patchRow, size int) {
+// decodeWrite decodes the first write in b, and returns its encoded size.
+func decodeWrite(b []byte) (row rowWrite, size int) {
 	kept, n := binary.Uvarint(b[1:])
-	row = patchRow{action: b[0], kept: int(kept)}
+	row = rowWrite{action: b[0], kept: int(kept)}
 	more := b[1+n:]
 	if kept > 0 {
 		row.checksum = binary.LittleEndian.Uint32(more)

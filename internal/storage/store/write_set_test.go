@@ -15,11 +15,11 @@ func recording(t *testing.T) *Store {
 	return s
 }
 
-func patchOf(t *testing.T, s *Store) []byte {
+func writeSetOf(t *testing.T, s *Store) []byte {
 	t.Helper()
-	patch, ok := s.TakeWriteSet()
+	writeSet, ok := s.TakeWriteSet()
 	require.True(t, ok)
-	return patch
+	return writeSet
 }
 
 // writeAtRandom mostly keeps some beginning of the row that is there.
@@ -37,7 +37,7 @@ func writeAtRandom(s *Store, rng *rand.Rand, keys int) {
 	}
 }
 
-func TestPatchesGiveAnotherStoreTheSameRows(t *testing.T) {
+func TestWriteSetsGiveAnotherStoreTheSameRows(t *testing.T) {
 	// The many keys share places in the recorder's table.
 	for _, keys := range []int{3, 50, 2000} {
 		rng := rand.New(rand.NewPCG(uint64(keys), 0))
@@ -48,7 +48,7 @@ func TestPatchesGiveAnotherStoreTheSameRows(t *testing.T) {
 			for range rng.IntN(4 * keys) {
 				writeAtRandom(leader, rng, keys)
 			}
-			require.Nil(t, follower.ApplyWriteSet(patchOf(t, leader)))
+			require.Nil(t, follower.ApplyWriteSet(writeSetOf(t, leader)))
 			require.Equal(t, contents(leader), contents(follower))
 			if rng.IntN(2) == 0 {
 				checkpoint(t, []*Store{leader, follower}[rng.IntN(2)])
@@ -57,7 +57,7 @@ func TestPatchesGiveAnotherStoreTheSameRows(t *testing.T) {
 	}
 }
 
-func TestAPatchHasOnlyWhatChanged(t *testing.T) {
+func TestAWriteSetHasOnlyWhatChanged(t *testing.T) {
 	s := open(t, vfs.NewMem())
 	journal := make([]byte, 1000)
 	s.Put(numbered(plain, 1), journal)
@@ -65,17 +65,17 @@ func TestAPatchHasOnlyWhatChanged(t *testing.T) {
 	s.Insert(numbered(queue, 1), journal[:100])
 	s.Delete(numbered(queue, 1))
 	s.Put(numbered(3|Local, 1), journal)
-	require.Empty(t, patchOf(t, s))
+	require.Empty(t, writeSetOf(t, s))
 
 	s.Put(numbered(plain, 1), append(journal, "a step"...))
 	s.Put(numbered(plain, 1), append(journal, "a step, and another"...))
-	patch := patchOf(t, s)
-	row, size := readRow(patch)
-	require.Len(t, patch, size)
+	writeSet := writeSetOf(t, s)
+	row, size := decodeWrite(writeSet)
+	require.Len(t, writeSet, size)
 	require.Equal(t, "a step, and another", string(row.rest))
 }
 
-func TestLargeRowsMakeNoPatch(t *testing.T) {
+func TestLargeRowsMakeNoWriteSet(t *testing.T) {
 	s := recording(t)
 	s.Put(numbered(plain, 1), make([]byte, 10<<10))
 	_, ok := s.TakeWriteSet()
@@ -89,44 +89,44 @@ func TestLargeRowsMakeNoPatch(t *testing.T) {
 	require.False(t, ok)
 
 	s.Delete(numbered(plain, 1))
-	require.NotEmpty(t, patchOf(t, s))
+	require.NotEmpty(t, writeSetOf(t, s))
 }
 
-func TestAPatchIsRefusedByAStoreWhoseRowDiffers(t *testing.T) {
+func TestAWriteSetIsRefusedByAStoreWhoseRowDiffers(t *testing.T) {
 	key := numbered(plain, 1)
 	journal := bytes.Repeat([]byte("step"), 100)
 	leader := open(t, vfs.NewMem())
 	leader.Put(key, journal)
 	leader.Record(true)
 	leader.Put(key, append(journal, "one more"...))
-	patch := patchOf(t, leader)
+	writeSet := writeSetOf(t, leader)
 
 	for _, base := range [][]byte{bytes.Replace(journal, []byte("step"), []byte("stop"), 1), journal[:100], nil} {
 		follower := open(t, vfs.NewMem())
 		if base != nil {
 			follower.Put(key, base)
 		}
-		require.Equal(t, key, follower.ApplyWriteSet(patch))
+		require.Equal(t, key, follower.ApplyWriteSet(writeSet))
 		require.Equal(t, base, follower.Get(key))
 	}
 }
 
-func TestCheckPatchNamesARowThatCameOutDifferently(t *testing.T) {
+func TestCheckWriteSetNamesARowThatCameOutDifferently(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	leader := recording(t)
 	for range 100 {
-		// With this many keys, the patch has some of them twice.
+		// With this many keys, the write set has some of them twice.
 		for range 2000 {
 			writeAtRandom(leader, rng, 500)
 		}
-		patch := patchOf(t, leader)
-		require.Nil(t, leader.CheckWriteSet(patch))
+		writeSet := writeSetOf(t, leader)
+		require.Nil(t, leader.CheckWriteSet(writeSet))
 
-		row, _ := readRow(patch)
+		row, _ := decodeWrite(writeSet)
 		wrong := append(bytes.Clone(leader.Get(row.key)), 0)
 		wrong[0] ^= 1
 		leader.Put(row.key, wrong[:max(1, len(wrong)-1)])
-		require.Equal(t, row.key, leader.CheckWriteSet(patch))
+		require.Equal(t, row.key, leader.CheckWriteSet(writeSet))
 		leader.TakeWriteSet()
 	}
 }

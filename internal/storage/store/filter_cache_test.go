@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const sievedRows = 20_000
+const filteredRows = 20_000
 
 // interleaved gives a store the even rows, in checkpoints that all overlap.
 func interleaved(t *testing.T, s *Store, checkpoints int) {
 	for c := range checkpoints {
-		for i := c; i < sievedRows; i += checkpoints {
+		for i := c; i < filteredRows; i += checkpoints {
 			s.Put(numbered(plain, 2*i), []byte("row"))
 		}
 		checkpoint(t, s)
@@ -27,8 +27,8 @@ func readAll(t *testing.T, s *Store) (asked int) {
 	for range recentCalls {
 		s.Idle()
 	}
-	for i := range sievedRows {
-		if s.sieve.mayHave(numbered(plain, 2*i+1)) {
+	for i := range filteredRows {
+		if s.filters.mayHave(numbered(plain, 2*i+1)) {
 			asked++
 		}
 		require.Nil(t, s.Get(numbered(plain, 2*i+1)))
@@ -41,7 +41,7 @@ func TestMissesSeldomReachPebble(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, vfs.NewMem())
 		interleaved(t, s, 4)
-		require.Less(t, readAll(t, s), sievedRows/100)
+		require.Less(t, readAll(t, s), filteredRows/100)
 	})
 }
 
@@ -50,32 +50,32 @@ func TestRowsThatAreFoundTakeNoRoomForFilters(t *testing.T) {
 		s := open(t, vfs.NewMem())
 		interleaved(t, s, 2)
 		require.NotNil(t, s.Get(numbered(plain, 100)))
-		require.EqualValues(t, ownFilterBytes, s.sieve.room.Load())
+		require.EqualValues(t, ownFilterBytes, s.filters.budget.Load())
 	})
 }
 
-func TestTheSieveFollowsACompaction(t *testing.T) {
+func TestTheFilterCacheFollowsACompaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, vfs.NewMem())
 		interleaved(t, s, 2)
-		require.NoError(t, s.sieve.list())
+		require.NoError(t, s.filters.list())
 		require.NoError(t, s.disk.db.Compact(t.Context(), []byte{plain}, []byte{plain + 1}, false))
 		synctest.Wait()
-		require.Less(t, readAll(t, s), sievedRows/100)
+		require.Less(t, readAll(t, s), filteredRows/100)
 	})
 }
 
-func TestFiltersKeepToTheirRoomAndGiveItBack(t *testing.T) {
+func TestFiltersKeepToTheirBudgetAndGiveItBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache := NewCache(2)
 		defer cache.Close()
 		s, err := Open(testDir, Options{FS: vfs.NewMem(), Cache: cache})
 		require.NoError(t, err)
 		interleaved(t, s, 2)
-		require.Greater(t, readAll(t, s), sievedRows*9/10, "the second filter has no room")
-		require.Negative(t, cache.filterRoom.Load())
+		require.Greater(t, readAll(t, s), filteredRows*9/10, "the second filter has no room")
+		require.Negative(t, cache.filterBudget.Load())
 		require.NoError(t, s.Close())
-		require.EqualValues(t, 1, cache.filterRoom.Load())
+		require.EqualValues(t, 1, cache.filterBudget.Load())
 	})
 }
 
