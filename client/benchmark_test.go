@@ -24,12 +24,12 @@ func sampleNode() (address string, stop func()) {
 	server := grpc.NewServer(stream.ServerOptions()...)
 	stream.Register(server, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
 		done(gatewaytest.Sample(req))
-	}), gatewaytest.Beat)
+	}), gatewaytest.BatchInterval)
 	go server.Serve(listener)
 	return listener.Addr().String(), server.Stop
 }
 
-// BenchmarkStart measures the client and the door together, with 1,000 callers.
+// BenchmarkStart measures the client and the gateway together, with 1,000 callers.
 func BenchmarkStart(b *testing.B) {
 	address, stop := sampleNode()
 	defer stop()

@@ -1,17 +1,16 @@
 // Package client is the Go client of Millrace.
 //
-// Every method blocks until it has an answer and may be called from any number
-// of goroutines. Concurrent calls travel in batches on one stream for each node,
-// so the way to go fast is to make many calls at once.
+// Every method blocks until it has an answer, and may be called from any number of goroutines.
+// Concurrent calls are batched on one stream for each node, so making many calls at once gives the
+// best throughput.
 //
-// A write gets one request id, the caller's or a random one, and is repeated
-// under it, on other nodes if need be, until it is answered or its context
-// ends. So it takes effect at most once; see [OutcomeOf] for whether it did.
-// Give your own id where your program may itself restart and send it again, and
-// then say so with [InDoubt].
+// Writes are idempotent. Each gets one request id, the caller's or a random one, and is retried
+// under that id, on other nodes if need be, until it is answered or its context ends. It therefore
+// takes effect at most once, and [OutcomeOf] says whether it did. If your program may restart and
+// send a write again, give your own id, and mark the repeat with [InDoubt].
 //
-// A Variables field takes nil, anything that encoding/json turns into an
-// object, or a [json.RawMessage] or []byte, which is sent as it is.
+// A Variables field takes nil, anything that encoding/json turns into an object, or a
+// [json.RawMessage] or []byte, which is sent as it is.
 package client
 
 import (
@@ -30,7 +29,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// The pause between attempts doubles from the first to the last.
+// The back-off between attempts doubles from the first of these values up to the last.
 const (
 	firstBackOff = 10 * time.Millisecond
 	lastBackOff  = time.Second
@@ -44,7 +43,7 @@ type Client struct {
 
 	idPrefix string
 	idCount  atomic.Uint64
-	doubts   doubts
+	doubts   inDoubtSet
 
 	open  context.Context
 	close context.CancelCauseFunc
@@ -127,10 +126,10 @@ func encodeRequest(req *api.Request, inDoubt bool) ([]byte, error) {
 	return req.MarshalVT()
 }
 
-// call repeats req until it has a final answer. wait is how long a healthy node
-// may hold it on purpose.
+// call retries req until it has a final answer. wait is how long a healthy node may take on
+// purpose, as in a long poll.
 func (c *Client) call(ctx context.Context, req *api.Request, wait time.Duration) (*api.Response, error) {
-	inDoubt := c.doubts.cover(ctx, req.RequestId)
+	inDoubt := c.doubts.contains(ctx, req.RequestId)
 	body, err := encodeRequest(req, inDoubt)
 	if err != nil {
 		return nil, invalid(err)
@@ -149,7 +148,7 @@ func (c *Client) call(ctx context.Context, req *api.Request, wait time.Duration)
 		if resp.Code == api.Code_UNKNOWN && !inDoubt && req.RequestId != "" {
 			inDoubt = true
 			c.doubts.add(req.RequestId)
-			body, _ = encodeRequest(req, inDoubt) // It has been encoded before.
+			body, _ = encodeRequest(req, inDoubt) // The same request encoded without an error before.
 		}
 		if !Code(resp.Code).transient() {
 			return nil, newError(req, resp, inDoubt, nil)
@@ -164,8 +163,8 @@ func (c *Client) call(ctx context.Context, req *api.Request, wait time.Duration)
 
 var neverSent = api.Failure(api.Code_UNAVAILABLE, "the request was not sent")
 
-// pick returns the node after previous. In place of one that is down it draws
-// among those that are up, so that no neighbour gets a double share.
+// pick returns the node after previous. If that one is down, it draws at random among those that
+// are up, so that no neighbour gets a double share of the load.
 func (c *Client) pick(previous int) int {
 	next := (previous + 1) % len(c.nodes)
 	if !c.nodes[next].down.Load() {

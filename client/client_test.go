@@ -37,7 +37,7 @@ func newCluster(t *testing.T, backends []api.Backend, opts ...client.Option) *te
 		address := string(rune('a' + i))
 		listener := bufconn.Listen(1 << 20)
 		server := grpc.NewServer(append(stream.ServerOptions(), grpc.StreamInterceptor(c.countBatches))...)
-		stream.Register(server, backend, gatewaytest.Beat)
+		stream.Register(server, backend, gatewaytest.BatchInterval)
 		go server.Serve(listener)
 		listeners[address] = listener
 		addresses = append(addresses, address)

@@ -6,7 +6,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// Cluster is one node's picture of the cluster.
+// Cluster is the state of the cluster as one node sees it.
 type Cluster struct {
 	ID string
 	// Self is the node that answered.

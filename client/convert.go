@@ -20,7 +20,7 @@ func signed(keys []uint64) []int64 {
 	return convert(keys, func(key uint64) int64 { return int64(key) })
 }
 
-// timeOf keeps an absent time zero.
+// timeOf converts milliseconds since the epoch, and maps zero to the zero time.
 func timeOf(millis int64) time.Time {
 	if millis == 0 {
 		return time.Time{}
@@ -28,7 +28,7 @@ func timeOf(millis int64) time.Time {
 	return time.UnixMilli(millis)
 }
 
-// object spells out an empty object, so that json.Unmarshal accepts it.
+// object returns {} for no variables, so that json.Unmarshal accepts the result.
 func object(raw []byte) json.RawMessage {
 	if len(raw) == 0 {
 		return json.RawMessage("{}")

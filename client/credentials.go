@@ -52,9 +52,9 @@ func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]strin
 // RequireTransportSecurity is false because a sidecar may add the TLS.
 func (bearer) RequireTransportSecurity() bool { return false }
 
-// turnedAway returns the refusal of a stream that failed for its credential, or
-// nil. A node says so only before it reads anything.
-func turnedAway(cause error) *api.Response {
+// authRefusal returns the refusal for a stream that failed because of its credential, or nil. A
+// node rejects a credential only before it has read any request, so the outcome is certain.
+func authRefusal(cause error) *api.Response {
 	switch s := status.Convert(cause); s.Code() {
 	case codes.Unauthenticated:
 		return api.Failure(api.Code_UNAUTHENTICATED, "%s", s.Message())

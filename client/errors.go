@@ -45,7 +45,7 @@ type Outcome string
 
 // The three outcomes of a write. A read that fails is always Refused.
 const (
-	// Acknowledged writes are durable on a majority of their replicas.
+	// Acknowledged writes are durable on a quorum of their shard's replicas.
 	Acknowledged Outcome = "acknowledged"
 	// Refused writes stored nothing and never will.
 	Refused Outcome = "refused"

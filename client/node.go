@@ -18,7 +18,7 @@ import (
 
 const probeInterval = 100 * time.Millisecond
 
-// A node is the way to one address. It outlives the streams that it opens.
+// A node is the connection to one address. It outlives the streams that it opens.
 type node struct {
 	options
 	address string
@@ -49,11 +49,12 @@ func newNode(open context.Context, address string, o options) (*node, error) {
 	return &node{options: o, address: address, conn: conn, open: open}, err
 }
 
-// attempt sends an encoded request once. If the node gives no answer it makes
-// one up: UNAVAILABLE if the request never left, or else UNKNOWN.
+// attempt sends an encoded request once. If the node does not answer, it returns UNAVAILABLE if the
+// request was never sent, and UNKNOWN otherwise.
 func (n *node) attempt(ctx context.Context, body exchange.Raw, timeout time.Duration) *api.Response {
 	resp, answered := n.stream().exchange(ctx, body, timeout)
-	// A deadline counts against the node, or callers with short ones would never leave it.
+	// An expired deadline marks the node as down too. Otherwise callers with short deadlines would
+	// never fail over.
 	if !answered && ctx.Err() != context.Canceled && n.down.CompareAndSwap(false, true) {
 		go n.probe()
 	}

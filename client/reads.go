@@ -18,7 +18,7 @@ const (
 	Terminated State = "TERMINATED"
 )
 
-// A View sums up an instance as of JournalVersion.
+// A View is a summary of an instance as of JournalVersion.
 type View struct {
 	InstanceKey    int64
 	JournalVersion int64

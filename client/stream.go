@@ -12,7 +12,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// firstLinger holds until a node asks for another, and maxLinger bounds that.
+// firstLinger applies until a node asks for another linger, and maxLinger bounds what it can ask
+// for.
 const firstLinger, maxLinger = time.Millisecond, 20 * time.Millisecond
 
 // A stream is one Exchange call and the attempts that wait on it.
@@ -30,10 +31,10 @@ type stream struct {
 	broken  bool
 }
 
-// An attempt belongs to whoever removes it from pending, and that one answers it.
+// An attempt is one request in flight. Whoever removes it from pending must answer it.
 type attempt struct {
 	body exchange.Raw
-	// sent is set before the first byte can leave, so without it the attempt is surely refused.
+	// sent is set before the first byte can leave, so an attempt without it certainly had no effect.
 	sent bool
 	// reply takes the response, or nil if the stream broke.
 	reply chan *api.Response
@@ -99,7 +100,7 @@ func (s *stream) broke(a *attempt) (resp *api.Response, answered bool) {
 	if context.Cause(s.alive) == io.EOF {
 		return api.Failure(api.Code_UNAVAILABLE, "%s is stopping, and did not take this", s.address), false
 	}
-	if refusal := turnedAway(context.Cause(s.alive)); refusal != nil {
+	if refusal := authRefusal(context.Cause(s.alive)); refusal != nil {
 		return refusal, true
 	}
 	return s.lost(a, context.Cause(s.alive)), false

@@ -19,7 +19,7 @@ import (
 // world should be safe to repeat. [Job.Key] is the same each time.
 type Handler func(ctx context.Context, job Job) (variables any, err error)
 
-// A BPMNError is a handler's way to take an error boundary event.
+// A BPMNError, returned by a handler, throws an error that the model can catch.
 type BPMNError struct {
 	Code      string
 	Message   string
@@ -38,17 +38,18 @@ type WorkOptions struct {
 	Lease time.Duration
 	// PollWait is the length of a long poll, and so of the wait to stop (default 2 s).
 	PollWait time.Duration
-	// RetryBackOff is how long a failed job rests.
+	// RetryBackOff is how long a failed job waits before it is offered again.
 	RetryBackOff time.Duration
 	// FetchVariables names the variables that the handler needs. Empty means all.
 	FetchVariables []string
-	// OnError hears of panics and of results that were not acknowledged, on any
-	// goroutine. The default logs them with log/slog.
+	// OnError is called for panics and for results that were not acknowledged, on any goroutine. The
+	// default logs them with log/slog.
 	OnError func(Job, error)
 }
 
 const (
-	// pollsAtOnce keeps a worker's rate from being one batch for each round trip.
+	// pollsAtOnce is the number of concurrent polls. With one, a worker would get only one batch for
+	// each round trip.
 	pollsAtOnce = 4
 	// reportTimeout bounds the retries of a result. The job is handed out again after that.
 	reportTimeout = 30 * time.Second
@@ -65,10 +66,10 @@ type worker struct {
 	running sync.WaitGroup
 }
 
-// Work hands jobs of a type to handler until ctx ends. It then lets its open
-// polls and running jobs finish, so that no job is left under a dead lease, and
-// returns nil. It returns an error if the client is closed or the cluster refuses
-// the options. Close the client to stop without waiting for the polls.
+// Work hands jobs of a type to handler until ctx ends. It then lets its open polls and running jobs
+// finish, so that no job is left leased to nobody, and returns nil. It returns an error if the
+// client is closed or the cluster refuses the options. Close the client to stop without waiting for
+// the polls.
 func (c *Client) Work(ctx context.Context, jobType string, handler Handler, opts WorkOptions) error {
 	opts.Concurrency = cmp.Or(max(opts.Concurrency, 0), 32)
 	opts.Lease = cmp.Or(opts.Lease, time.Minute)

@@ -21,7 +21,7 @@ import (
 // leap is how many blocks of keys the next release skips for each one that it uses.
 const leap = 1 << 20
 
-// buildNextRelease builds these sources with one more behaviour. That changes keys, so
+// buildNextRelease builds these sources with one more cluster version. That changes keys, so
 // replicas that did not switch at the same entry would differ in nearly every row.
 func buildNextRelease(t *testing.T) string {
 	dir := t.TempDir()
@@ -73,7 +73,7 @@ func TestARollingUpgradeSwitchesOnlyOnceEveryNodeKnowsHow(t *testing.T) {
 	replace(first, next)
 	replace(l.Nodes[1], next)
 	requireOld()
-	await(t, "the status shows the nodes that are ahead", func() bool { return strings.Count(l.door(2).run("status"), "knows behaviour") == 2 })
+	await(t, "the status shows the nodes that are ahead", func() bool { return strings.Count(l.door(2).run("status"), "knows cluster version") == 2 })
 
 	replace(last, next, "--max-cluster-version", fmt.Sprint(record.ClusterVersion))
 	requireOld()

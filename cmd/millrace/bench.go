@@ -56,10 +56,10 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	cfg.Login.Add(f)
 	f.IntVar(&cfg.ServerCores, "server-cores", 0, "how many cores run that cluster's nodes, for the score")
 	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start, without --address")
-	f.StringVar(&cfg.Dir, "data", "", "an empty folder in which to keep their data and logs (default: a temporary one)")
-	f.StringVar(&cfg.Binary, "binary", "", "the `file` of another build for them to run, to compare it")
-	f.BoolVar(&cfg.Secure, "secure", false, "give them TLS, mutual TLS and tokens")
-	f.BoolVar(&cfg.Unpinned, "unpinned", false, "let them share the cores, instead of giving each its own")
+	f.StringVar(&cfg.Dir, "data", "", "an empty folder in which to keep the nodes' data and logs (default: a temporary one)")
+	f.StringVar(&cfg.Binary, "binary", "", "the `file` of another build for the nodes to run, to compare it")
+	f.BoolVar(&cfg.Secure, "secure", false, "give the nodes TLS, mutual TLS and tokens")
+	f.BoolVar(&cfg.Unpinned, "unpinned", false, "let the nodes share the cores, instead of giving each its own")
 	f.Func("cpus", "a `list` of the cores that they and the generator may use, such as 0-7,12 (default: all)", func(list string) (err error) {
 		cfg.CPUs, err = localcluster.ParseCPUs(list)
 		return err

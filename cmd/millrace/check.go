@@ -69,7 +69,7 @@ func judge(files []string) (*verdict, error) {
 	return v, nil
 }
 
-// Submit stands in for the engine, so that the files pass a door's checks first.
+// Submit takes the place of the engine, so that the files pass the gateway's checks first.
 func (v *verdict) Submit(_ context.Context, req *api.Request, done func(*api.Response)) {
 	sources, err := deployment.Parse(req.GetDeploy().Resources)
 	if err != nil {

@@ -45,7 +45,7 @@ func TestCheckNamesEveryProblemAndFails(t *testing.T) {
 	require.Contains(t, out, `"b.dmn:1: `)
 }
 
-func TestCheckKnowsTheLimitsOfADoor(t *testing.T) {
+func TestCheckKnowsTheLimitsOfTheGateway(t *testing.T) {
 	out, err := check(t, map[string]string{"a.bpmn": string(models.Shipment) + strings.Repeat(" ", api.MaxDeployment)}, "a.bpmn")
 	require.Error(t, err)
 	require.Contains(t, out, "deploy fewer files at a time")

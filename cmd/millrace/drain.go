@@ -23,7 +23,7 @@ func drainCommand() *cobra.Command {
 The node goes on answering requests until you stop it. Draining a dead node replaces its
 replicas without waiting for --replace-after.
 
-The drain goes on if this command is interrupted. --cancel has the node take its share again.`,
+The drain goes on if this command is interrupted. --cancel gives the node its share of replicas again.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cancel := cmd.Flags().Bool("cancel", false, "have the node hold replicas again")

@@ -20,7 +20,7 @@ func init() {
 		Long: `Run one node of a cluster.
 
 Give every node the same --join list of a few peer addresses, and the same --expect.
-The same line founds the cluster, joins it, and restarts a node, even a wiped one.`,
+The same command line bootstraps the cluster, joins it, and restarts a node, even a wiped one.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node.ShareCores()
@@ -29,34 +29,34 @@ The same line founds the cluster, joins it, and restarts a node, even a wiped on
 		},
 	}
 	f := cmd.Flags()
-	f.StringVar(&c.Data, "data", "", "the node's own folder")
+	f.StringVar(&c.Data, "data", "", "the node's data folder")
 	f.StringVar(&c.Listen, "listen", "127.0.0.1:8080", "where to serve HTTP")
 	f.StringVar(&c.GRPCListen, "grpc-listen", "127.0.0.1:26500", "where to serve gRPC")
 	f.StringVar(&c.PeerListen, "peer-listen", "127.0.0.1:7400", "where to listen for other nodes")
 	f.StringVar(&c.Advertise, "advertise", "", "the peer address that other nodes dial, which identifies this node (default: --peer-listen, or the host's name)")
 	f.StringSliceVar(&c.Join, "join", nil, "a few peer addresses, the same on every node")
-	f.IntVar(&c.Expect, "expect", 1, "how many nodes must meet to found the cluster")
-	f.StringVar(&c.Machine, "machine", "", "nodes with the same machine fail together (default: the host's name)")
-	f.StringVar(&c.Zone, "zone", "", "the node's zone, to keep a shard's majority out of any one")
+	f.IntVar(&c.Expect, "expect", 1, "how many nodes must be up to bootstrap a new cluster")
+	f.StringVar(&c.Machine, "machine", "", "the failure domain: nodes that name the same machine are assumed to fail together (default: the host's name)")
+	f.StringVar(&c.Zone, "zone", "", "the node's zone, so that no single zone holds a quorum of a shard's replicas")
 	f.DurationVar(&c.DedupWindow, "dedup-window", 24*time.Hour, "how long request ids are remembered")
 	f.DurationVar(&c.Retention, "retention", 7*24*time.Hour, "how long ended instances are kept")
-	f.DurationVar(&c.FenceAfter, "fence-after", time.Minute, "how long a replica may be silent before the other two of its shard fence it off, so that either can reboot without it; 0 is for ever")
-	f.DurationVar(&c.ReplaceAfter, "replace-after", 5*time.Minute, "how long a node may be silent before its replicas are made again on others; 0 is for ever")
-	f.StringVar(&c.BackupDir, "backup-dir", "", "where this node writes its parts of backups; best one folder that all nodes share")
+	f.DurationVar(&c.FenceAfter, "fence-after", time.Minute, "how long a replica may be silent before the other two of its shard fence it off, so that either can reboot without it; 0 means never")
+	f.DurationVar(&c.ReplaceAfter, "replace-after", 5*time.Minute, "how long a node may be silent before its replicas are rebuilt on other nodes; 0 means never")
+	f.StringVar(&c.BackupDir, "backup-dir", "", "where this node writes its parts of backups; preferably one folder that all nodes share")
 	f.StringVar(&c.Restore, "restore", "", "the folder of a backup, from which a new cluster is to begin")
-	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", record.ClusterVersion, "keep the cluster from switching to a later behaviour, so that an upgrade can be undone")
+	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", record.ClusterVersion, "keep the cluster from switching to a cluster version above this, so that an upgrade can be undone")
 	f.StringVar(&c.Certs, "certs", "", "the node's folder from millrace certs: turns on TLS for clients and mutual TLS between nodes")
 	f.StringVar(&c.PublicCerts, "public-certs", "", "a folder with another tls.crt and tls.key to show to clients")
 	f.StringVar(&c.Auth.Tokens, "tokens", "", "the file from millrace token: callers then need a token")
-	f.StringVar(&c.Auth.Issuer, "oidc-issuer", "", "the URL of an OIDC provider: callers then need a token, and its tokens are good")
+	f.StringVar(&c.Auth.Issuer, "oidc-issuer", "", "the URL of an OIDC provider: callers then need a token, and its tokens are accepted")
 	f.StringVar(&c.Auth.Audience, "oidc-audience", "", "the audience that those tokens must have")
 	f.StringVar(&c.Auth.RolesClaim, "oidc-roles-claim", "roles", "the claim that lists millrace:read, millrace:write or millrace:admin")
 	f.IntVar(&c.MaxConnections, "max-connections", 10_000, "how many connections each of --listen and --grpc-listen holds at once")
 	f.StringVar(&c.Tracing.Endpoint, "trace-endpoint", "", "the URL of an OpenTelemetry collector (OTLP over HTTP): turns on traces")
 	f.Float64Var(&c.Tracing.Ratio, "trace-ratio", 0.001, "the share of requests to trace, where the caller's traceparent does not decide")
-	f.BoolVar(&c.Insecure, "insecure", false, "listen off loopback without credentials")
+	f.BoolVar(&c.Insecure, "insecure", false, "allow listening on addresses other than loopback without credentials")
 	f.BoolVar(&c.TrustDisks, "trust-disks", false, "declare that disks are never restored from older copies, so that a rebooted node need not hear from all the others")
-	f.StringVar(&c.MarkDir, "mark-dir", "/dev/shm/millrace", "a folder that outlives the process but not a reboot, and is never restored with --data")
+	f.StringVar(&c.MarkDir, "mark-dir", "/dev/shm/millrace", "the folder for high-water marks; it must outlive the process but not a reboot, and must never be restored with --data")
 	f.Int64Var(&c.LogSpare, "test-log-spare", engine.DefaultSizes.LogSpare, "for tests: bytes of log kept for replicas that lag")
 	f.StringVar(&c.TestClockFile, "test-clock-file", "", "for tests: a file with a duration to add to the clock")
 	_ = f.MarkHidden("test-log-spare")

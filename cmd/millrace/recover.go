@@ -46,7 +46,8 @@ Without --accept-data-loss it only says what may be lost.`,
 	return cmd
 }
 
-// explainLoss always fails, so that no script takes it for a recovery.
+// explainLoss prints what could be lost. It always returns an error, so that no script mistakes it
+// for a recovery.
 func explainLoss(ctx context.Context, r *remote, shard uint64) error {
 	var replica rest.Replica
 	if err := r.get(ctx, &replica, "/api/v1/shards/%d/replica", shard); err != nil {

@@ -13,15 +13,16 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 )
 
-// recheckAfter separates two looks at the cluster. A replica that waits at only one of them
-// was merely exchanging messages with its peers.
+// recheckAfter is the pause between two polls of the cluster. A replica that waits in only one of
+// them was merely exchanging messages with its peers.
 const recheckAfter = time.Second
 
 // A waitingShard is a shard, or the catalog, of which some replica waits.
 type waitingShard struct {
 	ID       uint64            `json:"id"`
 	Replicas []replicaEvidence `json:"replicas"`
-	// Recoverable says that a majority of the replicas is up. Without one, accepting a loss would not help.
+	// Recoverable says that a quorum of the replicas is up. Without one, accepting a loss would not
+	// help.
 	Recoverable bool `json:"recoverable"`
 }
 
@@ -56,7 +57,7 @@ then be wiped before it is started again`)
 	}
 	shards = slices.DeleteFunc(shards, func(s waitingShard) bool { return !s.Recoverable })
 	if len(shards) == 0 {
-		return errors.New("none of the waiting shards has a majority of its replicas up: start more of their nodes first")
+		return errors.New("none of the waiting shards has a quorum of its replicas up: start more of their nodes first")
 	}
 	if err := acceptAllLosses(ctx, r, cluster, shards); err != nil {
 		return err
@@ -67,7 +68,7 @@ then be wiped before it is started again`)
 	return nil
 }
 
-// allGroups returns the shards, those that a move is founding, and the catalog.
+// allGroups returns the shards, the successors of the moves under way, and the catalog.
 func allGroups(cluster rest.Cluster) []rest.Shard {
 	groups := append(slices.Clone(cluster.Shards), rest.Shard{ID: cluster.CatalogGroup, Replicas: cluster.CatalogReplicas})
 	for _, move := range cluster.Moves {
@@ -123,7 +124,7 @@ func describeWaiting(w io.Writer, cluster rest.Cluster, shards []waitingShard) {
 			fmt.Fprintf(w, "  The replica on %s %s.\n", describeNodes(cluster, []uint64{e.Node}), describeEvidence(e.Replica))
 		}
 		if !shard.Recoverable {
-			fmt.Fprint(w, "  Too few of its replicas are up for a majority, so it is left alone.\n\n")
+			fmt.Fprint(w, "  Too few of its replicas are up for a quorum, so it is left alone.\n\n")
 			continue
 		}
 		fmt.Fprintf(w, "  At stake are %s\n\n", strings.ReplaceAll(describeStake(cluster, shard.ID), "\n", "\n  "))
@@ -137,9 +138,9 @@ func describeEvidence(replica *rest.Replica) string {
 	case !replica.Waiting:
 		return fmt.Sprintf("trusts its disk, and has applied the log up to entry %d", replica.Applied)
 	case replica.NeededIndex > replica.LastIndex:
-		return fmt.Sprintf("%s. Its log ends at entry %d, and it has heard of one that reached %d", replica.Trouble, replica.LastIndex, replica.NeededIndex)
+		return fmt.Sprintf("%s. Its log ends at entry %d, and it has heard of one that reached %d", replica.WhyNotReady, replica.LastIndex, replica.NeededIndex)
 	default:
-		return fmt.Sprintf("%s. Its log ends at entry %d, and it has heard of none that is longer", replica.Trouble, replica.LastIndex)
+		return fmt.Sprintf("%s. Its log ends at entry %d, and it has heard of none that is longer", replica.WhyNotReady, replica.LastIndex)
 	}
 }
 

@@ -150,7 +150,7 @@ func judgeAttempt(err error) (again, unknown bool) {
 	return true, !neverConnected(err)
 }
 
-// explainLogin makes a final refusal of the failures that come before a request is sent.
+// explainLogin turns the failures that happen before a request is sent into final refusals.
 func explainLogin(err error) error {
 	if untrusted, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return &rest.Problem{Title: "--ca", Detail: untrusted.Error() + ": give the cluster's ca.crt, and an address that is in the node's certificate"}

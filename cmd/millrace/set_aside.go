@@ -20,12 +20,12 @@ func setAsideCommand() *cobra.Command {
 and the instance that it was working on. This sets one of them aside, on all replicas alike.
 
 A command that is set aside has no effect. If it is a client's request, it is refused from now on.
-If it is mail from another shard, it is dropped.
+If it is an envelope from another shard, it is dropped.
 
 An instance that is set aside never moves again, and reads no longer find it. Its rows stay
 on the disk. Its parent and its children are not told.
 
-Neither can be undone. A build in which the bug is mended needs neither, and loses nothing.`,
+Neither can be undone. A build in which the bug is fixed needs neither, and loses nothing.`,
 		Args: cobra.NoArgs,
 	}
 	shard := cmd.Flags().Uint64("shard", 0, "the shard's id")

@@ -70,7 +70,7 @@ func describeMember(c rest.Cluster, n rest.Node) string {
 		state += ", given up"
 	}
 	if n.ClusterVersion > c.ClusterVersion {
-		state += fmt.Sprintf(", knows behaviour %d and runs %d", n.ClusterVersion, c.ClusterVersion)
+		state += fmt.Sprintf(", knows cluster version %d and runs %d", n.ClusterVersion, c.ClusterVersion)
 	}
 	if n.Detail != "" {
 		state += ": " + n.Detail
@@ -87,9 +87,9 @@ func describeBalance(w io.Writer, c rest.Cluster, shares map[uint64]float64) {
 			sharing++
 		}
 	}
-	outlook := "More moves are to come"
+	outlook := "More moves will follow"
 	if c.Settled {
-		outlook = "No move is called for"
+		outlook = "No move is needed"
 	}
 	fmt.Fprintf(w, "\nThe busiest node leads %.2f times the mean share of keys. %s.\n", most*float64(sharing), outlook)
 	for _, move := range c.Moves {
@@ -97,10 +97,10 @@ func describeBalance(w io.Writer, c rest.Cluster, shares map[uint64]float64) {
 			fmt.Fprintf(w, "The catalog is moving from nodes %v to %v\n", move.From.Replicas, move.To[0].Replicas)
 			continue
 		}
-		var heirs []string
-		for _, heir := range move.To {
-			heirs = append(heirs, fmt.Sprintf("%d (%.1f%%) on %v", heir.ID, 100*keyShare(heir), heir.Replicas))
+		var successors []string
+		for _, successor := range move.To {
+			successors = append(successors, fmt.Sprintf("%d (%.1f%%) on %v", successor.ID, 100*keyShare(successor), successor.Replicas))
 		}
-		fmt.Fprintf(w, "Shard %d on nodes %v is becoming %s\n", move.From.ID, move.From.Replicas, strings.Join(heirs, ", "))
+		fmt.Fprintf(w, "Shard %d on nodes %v is becoming %s\n", move.From.ID, move.From.Replicas, strings.Join(successors, ", "))
 	}
 }

@@ -49,8 +49,8 @@ func runUp(cmd *cobra.Command, cfg localcluster.Config) (err error) {
 	return keepCluster(cmd.Context(), cluster, cmd.OutOrStdout())
 }
 
-// keepCluster shows where the nodes are, and stops them when ctx ends. It goes on
-// without a node that dies, since killing one is a fair thing to try.
+// keepCluster prints the nodes' addresses, and stops the nodes when ctx ends. It keeps running when
+// a node dies, because users kill nodes to try out failover.
 func keepCluster(ctx context.Context, cluster *localcluster.Cluster, out io.Writer) error {
 	ended := make(chan *localcluster.Node, len(cluster.Nodes))
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)

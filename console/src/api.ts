@@ -1,7 +1,7 @@
 import type { Definition, Found } from "./replies";
 
-/** patience is longer than a node takes to give up on a shard, so its own answer comes first. */
-const patience = 20_000;
+/** timeout is longer than a node takes to give up on a shard, so its own answer comes first. */
+const timeout = 20_000;
 
 /** A Problem is a call that failed. Its status is zero if no reply came. */
 export class Problem extends Error {
@@ -40,7 +40,7 @@ async function call(method: string, path: string, body?: object, requestId?: str
       method,
       headers,
       body: isForm ? body : JSON.stringify(body),
-      signal: AbortSignal.timeout(patience),
+      signal: AbortSignal.timeout(timeout),
     });
     text = await reply.text();
   } catch {

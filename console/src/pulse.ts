@@ -8,8 +8,8 @@ import type { Activity, Cluster } from "./replies";
 
 export type Counter = Exclude<keyof Activity, "uptime">;
 
-/** A Beat is what happened between two surveys. */
-export interface Beat {
+/** A Sample is what happened between two surveys. */
+export interface Sample {
   /** nodes has the reports of the nodes that ran throughout, by id. */
   nodes: Map<number, { before: Activity; after: Activity }>;
   lateness: number;
@@ -17,39 +17,39 @@ export interface Beat {
 
 export interface Pulse {
   cluster: Cluster;
-  beats: Beat[];
+  samples: Sample[];
 }
 
-/** keptBeats make about two minutes. */
-const keptBeats = 60;
+/** keptSamples make about two minutes. */
+const keptSamples = 60;
 
-function beatBetween(earlier: Cluster, later: Cluster): Beat {
+function sampleBetween(earlier: Cluster, later: Cluster): Sample {
   const reported = new Map(earlier.nodes.map((node) => [node.id, node.activity]));
-  const beat: Beat = { nodes: new Map(), lateness: Math.max(0, ...later.shards.map((shard) => shard.timerLateness)) };
+  const sample: Sample = { nodes: new Map(), lateness: Math.max(0, ...later.shards.map((shard) => shard.timerLateness)) };
   for (const { id, activity: after } of later.nodes) {
     const before = reported.get(id);
-    if (before && after && after.uptime > before.uptime) beat.nodes.set(id, { before, after });
+    if (before && after && after.uptime > before.uptime) sample.nodes.set(id, { before, after });
   }
-  return beat;
+  return sample;
 }
 
-export function nodeRate(beat: Beat | undefined, node: number, counter: Counter) {
-  const reports = beat?.nodes.get(node);
+export function nodeRate(sample: Sample | undefined, node: number, counter: Counter) {
+  const reports = sample?.nodes.get(node);
   if (!reports) return undefined;
   const { before, after } = reports;
   // A counter falls if the node was restarted while the tab was hidden.
   return (1000 * Math.max(0, after[counter] - before[counter])) / (after.uptime - before.uptime);
 }
 
-export const clusterRate = (beat: Beat, counter: Counter) =>
-  sum([...beat.nodes.keys()], (node) => nodeRate(beat, node, counter) ?? 0);
+export const clusterRate = (sample: Sample, counter: Counter) =>
+  sum([...sample.nodes.keys()], (node) => nodeRate(sample, node, counter) ?? 0);
 
 export function usePulse() {
   const last = useRef<Pulse | undefined>(undefined);
   async function survey() {
     const cluster = await get<Cluster>("api/v1/cluster");
-    const beats = last.current ? [...last.current.beats, beatBetween(last.current.cluster, cluster)] : [];
-    return (last.current = { cluster, beats: beats.slice(-keptBeats) });
+    const samples = last.current ? [...last.current.samples, sampleBetween(last.current.cluster, cluster)] : [];
+    return (last.current = { cluster, samples: samples.slice(-keptSamples) });
   }
   return useRead(survey, [], often);
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
-// A check goes through one request and keeps the first fault that it finds.
+// A check validates one request and keeps the first error that it finds.
 type check struct {
 	req          *api.Request
 	payloadLimit int
@@ -97,7 +97,8 @@ func (c *check) variables(field *[]byte) {
 	}
 }
 
-// truncate makes any text fit to be stored. Refusing it would leave a failed job unreported.
+// truncate makes any text short and valid enough to be stored. Refusing it would leave a failed job
+// unreported.
 func truncate(message string) string {
 	message = strings.ToValidUTF8(message, "\uFFFD")
 	if len(message) <= MaxErrorMessage {

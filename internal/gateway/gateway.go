@@ -1,5 +1,6 @@
-// Package gateway holds what all of a node's doors share: the checks that stand
-// between a client and the engine.
+// Package gateway validates and normalizes requests between a client and the engine. Its
+// subpackages serve the three protocols: rest, zeebe (Camunda's gRPC API) and stream (Millrace's
+// own). Each turns a call into an api.Request, and submits that through [Checked].
 package gateway
 
 import (
@@ -25,7 +26,8 @@ func Checked(engine api.Backend) api.Backend {
 	return checked{engine}
 }
 
-// Watched is Checked with something in front of it, which thus sees the refusals too.
+// Watched is like Checked, but puts the wrapper that watch returns in front of the checks, so that
+// the wrapper sees their refusals too.
 func Watched(engine api.Backend, watch func(api.Backend) api.Backend) api.Backend {
 	return watched{watch(Checked(engine))}
 }
@@ -73,7 +75,7 @@ func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 	c := check{req: req, payloadLimit: api.MaxRequestVariables}
 	c.op()
 	c.optional("request id", req.RequestId)
-	// Only protobuf fields that this version does not know can make up such a size.
+	// Only unknown protobuf fields can make a request this large.
 	if size := req.SizeVT(); size > c.payloadLimit+maxEnvelope {
 		c.refuse(api.Code_TOO_LARGE, "the request is %d bytes: send less", size)
 	}

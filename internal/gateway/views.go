@@ -56,7 +56,8 @@ func (c *check) condition(kind api.Search_Kind, condition *api.Condition) {
 	}
 }
 
-// states refuses a state that could never be found, lest an empty answer be believed.
+// states refuses a state that a search can never find, because an empty answer would mislead the
+// client.
 func (c *check) states(kind api.Search_Kind, condition *api.Condition) {
 	only, knowsNoPast := api.OnlyState[kind]
 	for _, operand := range condition.Operands {

@@ -59,14 +59,14 @@ func await[T any](ctx context.Context, begin func(done func(T, error))) (T, erro
 // self is an engine as a rest.Self.
 type self struct{ engine *engine.Engine }
 
-func (s self) Trouble(ctx context.Context) string { return health(ctx, s.engine).Trouble }
+func (s self) WhyNotReady(ctx context.Context) string { return health(ctx, s.engine).Trouble }
 
 func (s self) Replica(ctx context.Context, shard uint64) (rest.Replica, error) {
 	h := health(ctx, s.engine)
 	for _, r := range h.Replicas {
 		if r.Group == shard {
 			return rest.Replica{
-				Leading: r.Leading, Term: r.Term, Applied: r.Applied, Trouble: r.Trouble, WaitsFor: append([]uint64{}, r.Wait.Nodes...),
+				Leading: r.Leading, Term: r.Term, Applied: r.Applied, WhyNotReady: r.Trouble, WaitsFor: append([]uint64{}, r.Wait.Nodes...),
 				Waiting: r.Wait.Reason != "", Lost: r.Wait.Lost, LastIndex: r.Wait.Last.Index, NeededIndex: r.Wait.Needed.Index,
 			}, nil
 		}

@@ -56,7 +56,7 @@ func (c *Config) peerTLS(ctx context.Context) (func() *tls.Config, error) {
 }
 
 func (c *Config) clientRules(ctx context.Context) (rules serve.Rules, err error) {
-	rules = serve.Rules{Patience: serve.DefaultPatience, Logger: c.Logger}
+	rules = serve.Rules{Timeout: serve.DefaultTimeout, Logger: c.Logger}
 	if dir := cmp.Or(c.PublicCerts, c.Certs); dir != "" {
 		rules.TLS, err = certs.ForClients(ctx, dir, c.Logger)
 		if err != nil {

@@ -194,7 +194,7 @@ func (w *walk) compareCounts(kept []*api.Instance) {
 	for _, i := range kept {
 		id := i.Summary.Definition.ProcessId
 		want[fmt.Sprint(id, i.Summary.State)]++
-		want[id+" troubled"] += uint64(once(i.Summary.HasIncident))
+		want[id+" with incident"] += uint64(once(i.Summary.HasIncident))
 		for _, wait := range i.Waits {
 			want[id+" at "+wait.ElementId]++
 			want[id+" stuck at "+wait.ElementId] += uint64(once(wait.Kind == "INCIDENT"))
@@ -206,7 +206,7 @@ func (w *walk) compareCounts(kept []*api.Instance) {
 		got[id+"ACTIVE"] = d.Active
 		got[id+"COMPLETED"] = d.Completed
 		got[id+"TERMINATED"] = d.Terminated
-		got[id+" troubled"] = d.WithIncident
+		got[id+" with incident"] = d.WithIncident
 		for _, e := range d.Elements {
 			got[id+" at "+e.ElementId] = e.Active
 			got[id+" stuck at "+e.ElementId] = e.Incidents

@@ -36,7 +36,7 @@ export function InstanceActions({ of: { processInstanceKey: key, businessId, wai
               write("PUT", `v2/element-instances/${key}/variables`, { variables: e.variables() }, id).then(close)
             }
           >
-            <p>Those that you name are added or replaced. The others stay.</p>
+            <p>The variables that you name are added or replaced. The others are unchanged.</p>
             <VariablesField required />
           </Form>
         )}

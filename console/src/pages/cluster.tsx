@@ -5,7 +5,7 @@ import { Card, Page, Table, Tile, type Column, type Tone } from "../parts/layout
 import { atLeast, isWhole, Loaded, MissingShards, Notice } from "../parts/states";
 import { Nothing, Pill } from "../parts/values";
 import { link } from "../place";
-import { clusterRate, nodeRate, promisedLateness, type Beat, type Counter, type Pulse } from "../pulse";
+import { clusterRate, nodeRate, promisedLateness, type Sample, type Counter, type Pulse } from "../pulse";
 import type { Cluster, Counts, Move, Node, Shard } from "../replies";
 
 export function ClusterPage({ pulse }: { pulse: Reading<Pulse> }) {
@@ -16,17 +16,17 @@ export function ClusterPage({ pulse }: { pulse: Reading<Pulse> }) {
   return (
     <Page title="Cluster" lead={lead}>
       <Loaded reading={pulse}>
-        {({ cluster, beats }) => (
+        {({ cluster, samples }) => (
           <>
             <MissingShards of={counts.value} />
-            <Tiles cluster={cluster} beats={beats} counts={counts.error ? undefined : counts.value} />
+            <Tiles cluster={cluster} samples={samples} counts={counts.error ? undefined : counts.value} />
             {counts.value?.definitions.length === 0 && isWhole(counts.value) && (
               <Notice tone="live">
                 Nothing runs here yet. <a href={link("processes")}>Deploy a process and start an instance.</a>
               </Notice>
             )}
             {cluster.moves.length > 0 && <Moves moves={cluster.moves} />}
-            <Nodes cluster={cluster} beat={beats.at(-1)} />
+            <Nodes cluster={cluster} sample={samples.at(-1)} />
             <Shards shards={cluster.shards} />
           </>
         )}
@@ -37,13 +37,13 @@ export function ClusterPage({ pulse }: { pulse: Reading<Pulse> }) {
 
 const latenessTone = (ms: number): Tone => (ms > promisedLateness ? "bad" : ms > promisedLateness / 5 ? "warn" : "");
 
-function Tiles({ cluster, beats, counts }: Pulse & { counts?: Counts }) {
+function Tiles({ cluster, samples, counts }: Pulse & { counts?: Counts }) {
   const total = (member: "active" | "withIncident") => counts && sum(counts.definitions, (d) => d[member]);
   const [active, stuck] = [total("active"), total("withIncident")];
   // A shard without a leader fires no timers, and cannot say how late they are.
-  const lateness = cluster.shards.every((shard) => shard.leader !== null) ? beats.at(-1)?.lateness : undefined;
+  const lateness = cluster.shards.every((shard) => shard.leader !== null) ? samples.at(-1)?.lateness : undefined;
   const rateTile = (label: string, counter: Counter, alarming?: Tone) => {
-    const series = beats.map((beat) => clusterRate(beat, counter));
+    const series = samples.map((sample) => clusterRate(sample, counter));
     const now = series.at(-1);
     return (
       <Tile label={label} value={now === undefined ? "–" : rate(now)} unit="/s" tone={now ? alarming : ""}>
@@ -70,7 +70,7 @@ function Tiles({ cluster, beats, counts }: Pulse & { counts?: Counts }) {
       {rateTile("Jobs done", "jobsCompleted")}
       {rateTile("Timers fired", "timersFired")}
       <Tile label="Timer lateness" value={lateness === undefined ? "–" : duration(lateness)} tone={latenessTone(lateness ?? 0)}>
-        <Sparkline series={beats.map((beat) => beat.lateness)} />
+        <Sparkline series={samples.map((sample) => sample.lateness)} />
       </Tile>
       {rateTile("Refused", "refused", "warn")}
       {rateTile("Outcome unknown", "unknown", "warn")}
@@ -91,19 +91,19 @@ function Sparkline({ series }: { series: number[] }) {
 
 const nodeTones = { READY: "good", RECOVERING: "warn", UNREACHABLE: "bad" } as const;
 
-function Nodes({ cluster, beat }: { cluster: Cluster; beat?: Beat }) {
+function Nodes({ cluster, sample }: { cluster: Cluster; sample?: Sample }) {
   const rateColumn = (name: string, counter: Counter): Column<Node> => ({
     name,
     numeric: true,
     cell(node) {
-      const perSecond = nodeRate(beat, node.id, counter);
+      const perSecond = nodeRate(sample, node.id, counter);
       return perSecond === undefined ? <Nothing /> : rate(perSecond);
     },
   });
   const state = (node: Node) => (
     <>
       <Pill tone={nodeTones[node.state]}>{words(node.state)}</Pill> {node.draining && <Pill tone="warn">Draining</Pill>}
-      {node.gone && <small>Silent for so long that its replicas are made again on others.</small>}
+      {node.gone && <small>Silent for so long that its replicas are rebuilt on other nodes.</small>}
       {node.detail && <small>{node.detail}</small>}
     </>
   );
@@ -186,10 +186,10 @@ function Shards({ shards }: { shards: Shard[] }) {
 }
 
 function Moves({ moves }: { moves: Move[] }) {
-  const heirs = ({ to, catalog }: Move) =>
-    to.map((heir) => (
+  const successors = ({ to, catalog }: Move) =>
+    to.map((successor) => (
       <div class="row">
-        <Replicas of={heir} /> {!catalog && <span class="muted">as shard {heir.id}</span>}
+        <Replicas of={successor} /> {!catalog && <span class="muted">as shard {successor.id}</span>}
       </div>
     ));
   return (
@@ -201,7 +201,7 @@ function Moves({ moves }: { moves: Move[] }) {
           { name: "What", cell: (move) => <strong>{move.catalog ? "The catalog" : `Shard ${move.from.id}`}</strong> },
           { name: "Change", cell: (move) => <Pill tone="live">{move.to.length > 1 ? "Splitting" : "Moving"}</Pill> },
           { name: "From nodes", cell: (move) => <Replicas of={move.from} /> },
-          { name: "To nodes", cell: heirs },
+          { name: "To nodes", cell: successors },
         ]}
       />
     </Card>

@@ -37,7 +37,7 @@ export function IncidentsPage({ query }: { query: Query }) {
       <Empty title="No open incidents">A job that runs out of retries, or an expression that fails, shows up here.</Empty>
     );
   return (
-    <Page title="Incidents" lead="Mend the cause, then retry. One that fails again comes back as a new incident.">
+    <Page title="Incidents" lead="Fix the cause, then retry. If it fails again, a new incident is raised.">
       <Filters section="incidents" query={query}>
         <Field label="Error contains" name="message" defaultValue={query.message} />
       </Filters>

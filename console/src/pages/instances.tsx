@@ -47,7 +47,7 @@ const columns: Column<View>[] = [
 export function InstancesPage({ query }: { query: Query }) {
   const none =
     Object.keys(query).length > 0 ? (
-      <Empty title="No instance matches">Those that ended longer ago than the cluster's retention are no longer kept.</Empty>
+      <Empty title="No instance matches">Instances that ended longer ago than the cluster's retention are no longer kept.</Empty>
     ) : (
       <Empty title="No instances yet">
         Start one from its <a href={link("processes")}>process</a>.

@@ -35,7 +35,7 @@ export function TimersPage() {
   return (
     <Page
       title="Timers"
-      lead={`Those already set that fall due in the next seven days. Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`}
+      lead={`Timers that are already scheduled and due in the next seven days. Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`}
     >
       <MissingShards of={timers.value} />
       <Loaded reading={timers}>

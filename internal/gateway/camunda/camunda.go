@@ -1,5 +1,5 @@
-// Package camunda puts Millrace in Camunda 8's words, for the two doors that
-// speak its APIs.
+// Package camunda translates to Camunda 8's terms, for the REST and gRPC gateways that serve its
+// APIs.
 package camunda
 
 import "github.com/millrace-io/millrace/internal/schema/api"
@@ -8,8 +8,8 @@ import "github.com/millrace-io/millrace/internal/schema/api"
 // features by the versions in the topology, so it is not Millrace's own.
 const Version = "8.8.0"
 
-// DefaultTenant is the only tenant. Others are refused, lest they believe that
-// they are kept apart.
+// DefaultTenant is the only tenant. Others are refused, so that no client believes that its data is
+// isolated.
 const DefaultTenant = api.DefaultTenant
 
 // IsDefaultTenant reports whether a request that names this tenant can be served.

@@ -17,8 +17,9 @@ import (
 //go:embed dist
 var bundle embed.FS
 
-// policy keeps what a model or a variable holds from ever running or leaving, and other
-// sites from framing the console's buttons. bpmn-js styles its shapes inline.
+// policy is the Content-Security-Policy. It keeps the content of a model or a variable from running
+// as a script or being sent elsewhere, and other sites from framing the console. bpmn-js needs
+// inline styles.
 const policy = "default-src 'self'; style-src 'self' 'unsafe-inline'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Mount calls handle for each of the console's files, with a pattern of http.ServeMux.

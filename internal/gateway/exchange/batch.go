@@ -16,7 +16,7 @@ const (
 	// lingerField is in ResponseBatch alone.
 	lingerField = 2
 
-	// batchBytes is where a batch is cut. Its last item may overshoot.
+	// batchBytes is the size at which a batch is sent. Its last item may exceed it.
 	batchBytes = 256 << 10
 	// MaxItem is the largest item that is sure to fit a message.
 	MaxItem = MaxMessage - 2*batchBytes

@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// An Outbox gathers items from many goroutines for one sender, since a packet costs
-// a node far more than a request in it does. Its users bound it.
+// An Outbox gathers items from many goroutines for one sender, because a packet costs a node far
+// more than a request in it does. It has no bound of its own, so its users must apply
+// back-pressure.
 type Outbox[T any] struct {
 	mu    sync.Mutex
 	items []T

@@ -1,4 +1,4 @@
-// Package gatewaytest stands in for the engine in tests of the doors and their clients.
+// Package gatewaytest is a fake engine for tests of the gateways and their clients.
 package gatewaytest
 
 import (
@@ -165,5 +165,5 @@ func journalPage(from uint64, variables []byte) *api.Journal {
 	return page
 }
 
-// Beat stands in for that of a node.
-func Beat() time.Duration { return 5 * time.Millisecond }
+// BatchInterval returns a fixed value in place of a node's batch interval.
+func BatchInterval() time.Duration { return 5 * time.Millisecond }

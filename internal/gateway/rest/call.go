@@ -20,7 +20,7 @@ const (
 	maxMultipartBody = api.MaxDeployment + 1<<20
 )
 
-// A call reads one HTTP request and keeps the first fault that it finds.
+// A call decodes one HTTP request and keeps the first error that it finds.
 type call struct {
 	w       http.ResponseWriter
 	r       *http.Request

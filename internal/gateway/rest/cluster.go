@@ -7,27 +7,27 @@ func getCluster(*call) *api.Request {
 }
 
 type drainRequest struct {
-	Cancel bool `json:"cancel,omitempty" doc:"Has the node take its share again instead."`
+	Cancel bool `json:"cancel,omitempty" doc:"Cancels the drain, so that the node gets its share of replicas again."`
 }
 
 func drain(c *call, body *drainRequest) *api.Request {
 	return &api.Request{Op: &api.Request_Drain{Drain: &api.Drain{Node: c.path("id"), Cancel: body.Cancel}}}
 }
 
-// Cluster is one node's picture of the cluster.
+// Cluster is the state of the cluster as one node sees it.
 type Cluster struct {
 	ID              string   `json:"id"`
 	Self            uint64   `json:"self" doc:"The node that answered."`
 	Nodes           []Node   `json:"nodes"`
 	Shards          []Shard  `json:"shards"`
 	CatalogReplicas []uint64 `json:"catalogReplicas" doc:"The nodes that hold membership and deployments."`
-	CatalogGroup    uint64   `json:"catalogGroup" doc:"The id under which they hold them, as if it were a shard's."`
+	CatalogGroup    uint64   `json:"catalogGroup" doc:"The id of the Raft group of the catalog. Routes that take a shard id accept it."`
 	Moves           []Move   `json:"moves"`
-	Settled         bool     `json:"settled" doc:"No move is under way, and none is called for."`
-	ClusterVersion  uint32   `json:"clusterVersion,omitempty" doc:"The one that the shards switch to: the latest that all nodes know."`
+	Settled         bool     `json:"settled" doc:"No move is under way, and none is needed."`
+	ClusterVersion  uint32   `json:"clusterVersion,omitempty" doc:"The newest cluster version that all nodes know. The shards switch to it."`
 }
 
-// A Move is a shard's splitting or moving, after which the new shards have its keys.
+// A Move is the replacement of a shard by one or more successors, which take over its keys.
 type Move struct {
 	From    Shard   `json:"from"`
 	To      []Shard `json:"to"`
@@ -45,8 +45,8 @@ type Node struct {
 	Machine        string `json:"machine"`
 	Zone           string `json:"zone,omitempty"`
 	Draining       bool   `json:"draining,omitempty" doc:"An operator has said that it is to hold no replicas."`
-	Gone           bool   `json:"gone,omitempty" doc:"It has been silent for so long that its replicas are made again on others."`
-	ClusterVersion uint32 `json:"clusterVersion,omitempty" doc:"The latest that it can and may run."`
+	Gone           bool   `json:"gone,omitempty" doc:"It has been silent for so long that its replicas are rebuilt on other nodes."`
+	ClusterVersion uint32 `json:"clusterVersion,omitempty" doc:"The newest cluster version that the node knows and is allowed to run."`
 
 	Activity Activity `json:"activity,omitzero" doc:"Left out while it is unreachable."`
 }
@@ -59,7 +59,7 @@ type Activity struct {
 	JobsCompleted uint64 `json:"jobsCompleted"`
 	TimersFired   uint64 `json:"timersFired"`
 	Refused       uint64 `json:"refused" doc:"Requests of its clients that got RESOURCE_EXHAUSTED or UNAVAILABLE."`
-	Unknown       uint64 `json:"unknown" doc:"Those that got UNKNOWN."`
+	Unknown       uint64 `json:"unknown" doc:"Requests of its clients that got UNKNOWN."`
 }
 
 func activityOf(a *api.Activity) Activity {

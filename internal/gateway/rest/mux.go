@@ -16,7 +16,7 @@ type Mux struct {
 	paths     *http.ServeMux
 	methods   map[string]methods
 	endpoints []Endpoint
-	// origins keeps other sites from using a browser's token, or its way to a node on loopback.
+	// origins keeps other web sites from using a browser's token, or its access to a node on loopback.
 	origins http.CrossOriginProtection
 }
 

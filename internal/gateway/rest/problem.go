@@ -9,7 +9,7 @@ import (
 
 const problemType = "application/problem+json"
 
-// A Problem is an error as RFC 9457 has it.
+// A Problem is an error in the format of RFC 9457.
 type Problem struct {
 	Type     string `json:"type"`
 	Title    string `json:"title" doc:"The code, such as NOT_FOUND or RESOURCE_EXHAUSTED."`

@@ -1,5 +1,5 @@
-// Package rest is the HTTP door. /v2 follows Camunda 8's Orchestration Cluster
-// REST API, and /api/v1 is what that API lacks.
+// Package rest is the HTTP gateway. /v2 follows Camunda 8's Orchestration Cluster REST API, and
+// /api/v1 has what that API lacks.
 package rest
 
 import (

@@ -7,7 +7,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// routes drives both the handler and the OpenAPI document, so that they cannot part.
+// routes drives both the handler and the OpenAPI document, so that they cannot diverge.
 var routes = []route{
 	{"POST", "/v2/deployments", api.RoleAdmin, "Deploy resources",
 		request{parse: deploy, body: reflect.TypeFor[deploymentForm]()}, replyOf(deploymentOf)},

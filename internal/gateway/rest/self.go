@@ -9,11 +9,11 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// Self is the node behind the door, for the routes that speak of it alone. An
-// error says why it cannot do what was asked as it is now.
+// Self is the local node, for the routes that concern it alone. An error says why the node cannot
+// do what was asked in its present state.
 type Self interface {
-	// Trouble says why the node is not ready, or is empty.
-	Trouble(ctx context.Context) string
+	// WhyNotReady says why the node is not ready, or returns "" if it is.
+	WhyNotReady(ctx context.Context) string
 	Replica(ctx context.Context, shard uint64) (Replica, error)
 	Digest(ctx context.Context, shard uint64) (Digest, error)
 	// SteerView takes "pause", "resume", "rebuild", or nothing.
@@ -28,7 +28,7 @@ type Replica struct {
 	Leading     bool     `json:"leading"`
 	Term        uint64   `json:"term"`
 	Applied     uint64   `json:"applied" doc:"The index of the last log entry applied."`
-	Trouble     string   `json:"trouble,omitempty" doc:"Why it is not caught up and voting."`
+	WhyNotReady string   `json:"trouble,omitempty" doc:"Why it is not caught up and voting."`
 	WaitsFor    []uint64 `json:"waitsFor" doc:"The nodes that it must hear from before it trusts its disk."`
 	Waiting     bool     `json:"waiting" doc:"It cannot go on until other nodes answer or an operator accepts a loss. The next three are set only then."`
 	Lost        bool     `json:"lost,omitempty" doc:"It knows that its disk has lost writes."`
@@ -36,18 +36,18 @@ type Replica struct {
 	NeededIndex uint64   `json:"neededIndex,omitempty" doc:"The index up to which it knows that a log of the shard has reached."`
 }
 
-// A Digest sums up the state of a replica.
+// A Digest is a hash of the state of a replica.
 type Digest struct {
 	Applied uint64 `json:"applied" doc:"The index of the last log entry applied."`
 	Digest  string `json:"digest" doc:"The same on every replica that has applied the same index."`
 }
 
-// AcceptedLoss answers an operator who lets a replica go on without proof.
+// AcceptedLoss answers an operator who lets a replica go on without being verified.
 type AcceptedLoss struct {
 	WipeBeforeRestart []uint64 `json:"wipeBeforeRestart" doc:"The nodes that were not heard. They must not return with their present disks."`
 }
 
-// A ViewStatus says how the index of one replica is.
+// A ViewStatus is the state of one replica's search index.
 type ViewStatus struct {
 	Lag        uint64 `json:"lag" doc:"The commits that it has yet to take in."`
 	Paused     bool   `json:"paused"`
@@ -67,7 +67,7 @@ var selfRoutes = []selfRoute{
 	onReplica("POST", "/api/v1/shards/{id}/view/rebuild", api.RoleAdmin, "Rebuild the local view", steerView("rebuild")),
 	onReplica("GET", "/api/v1/shards/{id}/replica", api.RoleRead, "Read the local replica of a shard", Self.Replica),
 	onReplica("GET", "/api/v1/shards/{id}/digest", api.RoleAdmin, "Hash the local replica of a shard", Self.Digest),
-	onReplica("POST", "/api/v1/shards/{id}/accept-data-loss", api.RoleAdmin, "Accept the loss of unproven writes", Self.AcceptLoss),
+	onReplica("POST", "/api/v1/shards/{id}/accept-data-loss", api.RoleAdmin, "Accept the loss of unverified writes", Self.AcceptLoss),
 }
 
 type selfRoute struct {
@@ -87,8 +87,8 @@ func onReplica[Body any](method, path string, role api.Role, summary string, ope
 func HandleSelf(mux *Mux, self Self) {
 	mux.Handle("GET", "/healthz", api.RoleAnyone, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	mux.Handle("GET", "/readyz", api.RoleAnyone, func(w http.ResponseWriter, r *http.Request) {
-		if trouble := self.Trouble(r.Context()); trouble != "" {
-			refuse(w, r, problemOf(api.Failure(api.Code_UNAVAILABLE, "this node is not ready: %s", trouble)))
+		if reason := self.WhyNotReady(r.Context()); reason != "" {
+			refuse(w, r, problemOf(api.Failure(api.Code_UNAVAILABLE, "this node is not ready: %s", reason)))
 		} else {
 			fmt.Fprintln(w, "ready")
 		}

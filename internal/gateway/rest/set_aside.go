@@ -9,7 +9,7 @@ import (
 
 const setAsidePath = "/api/v1/shards/{id}/set-aside"
 
-// SetAside names what a shard is to do without.
+// SetAside names the command or the instance that a halted shard is to skip.
 type SetAside struct {
 	Command  Key `json:"command,omitempty" doc:"The number by which the status of a halted replica names a command."`
 	Instance Key `json:"instance,omitempty"`

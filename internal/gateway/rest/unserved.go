@@ -13,8 +13,8 @@ var camundaCollections = strings.Fields(`audit-logs authentication authorization
 	mapping-rules message-subscriptions messages process-definitions process-instances resources roles setup signals
 	status system tenants user-tasks users variables`)
 
-// unserved returns the answer to a request that no route takes, if Camunda's API
-// may have one: its client is to learn that nothing is wrong with the request.
+// unserved returns the answer to a request that matches no route but may exist in Camunda's API.
+// The answer tells the client that the feature is missing, and that its request is not at fault.
 func unserved(r *http.Request) *Problem {
 	path, isV2 := strings.CutPrefix(r.URL.Path, "/v2/")
 	if collection, _, _ := strings.Cut(path, "/"); !isV2 || !slices.Contains(camundaCollections, collection) {

@@ -70,7 +70,7 @@ func (t *tenant) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-// unsupported is a member of Camunda's API that would be wrong to ignore. It
+// unsupported is a member of Camunda's API that Millrace lacks and must not ignore silently. It
 // accepts only the empty values that generated clients send when it is not used.
 type unsupported struct{}
 

@@ -26,17 +26,17 @@ var refusalCodes = map[api.Code]codes.Code{
 	api.Code_UNAUTHENTICATED: codes.Unauthenticated, api.Code_PERMISSION_DENIED: codes.PermissionDenied, api.Code_UNAVAILABLE: codes.Unavailable,
 }
 
-// GRPC returns the options of a server that keeps to the rules. roles has each
-// call by its full name, as in /grpc.health.v1.Health/Check.
+// GRPC returns the options of a server that enforces the rules. roles gives the role that each
+// method needs by its full name, such as /grpc.health.v1.Health/Check.
 func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
 	options := []grpc.ServerOption{
-		// Unlike an interceptor, this refuses a stranger before the request is read.
+		// Unlike an interceptor, this refuses an unauthenticated caller before the request is read.
 		grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
 			return r.admit(ctx, strings.Join(call.Header["authorization"], ","), roles[call.FullMethodName])
 		}),
 		grpc.ChainStreamInterceptor(r.watch),
-		grpc.MaxConcurrentStreams(maxCalls), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.ConnectionTimeout(r.Patience / 3),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idlePatiences * r.Patience}),
+		grpc.MaxConcurrentStreams(maxCalls), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.ConnectionTimeout(r.Timeout / 3),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeoutFactor * r.Timeout}),
 	}
 	if r.TLS != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(r.TLS)))
@@ -44,7 +44,8 @@ func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
 	return options
 }
 
-// An admission is what a call was let in with, and the way to throw it out.
+// An admission holds the credential that a call was admitted with, and the function that cancels
+// the call.
 type admission struct {
 	authorization string
 	caller        api.Caller
@@ -82,19 +83,19 @@ func (r Rules) watch(server any, stream grpc.ServerStream, _ *grpc.StreamServerI
 			}
 		}()
 	}
-	stalled := time.AfterFunc(r.Patience, a.end)
+	stalled := time.AfterFunc(r.Timeout, a.end)
 	stalled.Stop()
-	return handle(server, &impatientStream{stream, r.Patience, stalled})
+	return handle(server, &timeoutStream{stream, r.Timeout, stalled})
 }
 
-type impatientStream struct {
+type timeoutStream struct {
 	grpc.ServerStream
-	patience time.Duration
-	stalled  *time.Timer
+	timeout time.Duration
+	stalled *time.Timer
 }
 
-func (s *impatientStream) SendMsg(message any) error {
-	s.stalled.Reset(s.patience)
+func (s *timeoutStream) SendMsg(message any) error {
+	s.stalled.Reset(s.timeout)
 	defer s.stalled.Stop()
 	return s.ServerStream.SendMsg(message)
 }

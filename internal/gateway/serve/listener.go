@@ -63,31 +63,31 @@ func (c *countedConn) Close() error {
 	return c.halfCloser.Close()
 }
 
-// progressBytes is what a client must read within each patience. A deadline for
-// the whole answer would cut off long polls and profiles.
+// progressBytes is how much a client must read within each timeout. A deadline for the whole answer
+// would cut off long polls and profiles.
 const progressBytes = 64 << 10
 
-type impatientListener struct {
+type timeoutListener struct {
 	net.Listener
-	patience time.Duration
+	timeout time.Duration
 }
 
-func (l impatientListener) Accept() (net.Conn, error) {
+func (l timeoutListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &impatientConn{conn.(halfCloser), l.patience}, nil
+	return &timeoutConn{conn.(halfCloser), l.timeout}, nil
 }
 
-type impatientConn struct {
+type timeoutConn struct {
 	halfCloser
-	patience time.Duration
+	timeout time.Duration
 }
 
-func (c *impatientConn) Write(data []byte) (written int, err error) {
+func (c *timeoutConn) Write(data []byte) (written int, err error) {
 	for piece := range slices.Chunk(data, progressBytes) {
-		_ = c.SetWriteDeadline(time.Now().Add(c.patience)) // On a closed connection the write fails too.
+		_ = c.SetWriteDeadline(time.Now().Add(c.timeout)) // On a closed connection the write fails too.
 		n, err := c.halfCloser.Write(piece)
 		written += n
 		if err != nil {

@@ -1,5 +1,5 @@
-// Package serve puts the doors on sockets. Before any route or call is reached, it
-// applies TLS, finds out who is calling, and keeps clients within bounds.
+// Package serve runs the gateways on sockets. Before a request reaches any route or method, it
+// applies TLS, authenticates the caller, and enforces timeouts and connection limits.
 package serve
 
 import (
@@ -14,27 +14,27 @@ import (
 )
 
 const (
-	// DefaultPatience suits a client on any network that can carry a deployment.
-	DefaultPatience = 30 * time.Second
-	// idlePatiences is how many times longer a connection may go without a call.
-	idlePatiences = 10
+	// DefaultTimeout is long enough for a client on any network that can carry a deployment.
+	DefaultTimeout = 30 * time.Second
+	// idleTimeoutFactor is how many timeouts a connection may stay open without a call.
+	idleTimeoutFactor = 10
 	// maxHeaderBytes has room for an OIDC token that lists many groups.
 	maxHeaderBytes = 64 << 10
 )
 
-// Rules are what both kinds of server hold their clients to.
+// Rules are the limits and credentials that both the HTTP and the gRPC server enforce.
 type Rules struct {
 	// TLS is nil for plain text.
 	TLS *tls.Config
-	// Identify judges an Authorization header. If it is nil, anybody may do anything.
+	// Identify authenticates an Authorization header. If it is nil, anybody may do anything.
 	Identify func(ctx context.Context, authorization string) api.Caller
-	// Patience is how long a client may take over sending a request, or leave an
-	// answer unread. A third of it is allowed for the handshake and the headers.
-	Patience time.Duration
-	Logger   *slog.Logger
+	// Timeout is how long a client may take to send a request, or leave an answer unread. A third of
+	// it is allowed for the handshake and the headers.
+	Timeout time.Duration
+	Logger  *slog.Logger
 }
 
-// An HTTP is a server that keeps to its Rules.
+// An HTTP is a server that enforces its Rules.
 type HTTP struct {
 	*http.Server
 	rules Rules
@@ -44,7 +44,7 @@ type HTTP struct {
 func (r Rules) HTTP(handler http.Handler) HTTP {
 	server := &http.Server{
 		Handler: handler, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(r.Logger.Handler(), slog.LevelWarn),
-		ReadHeaderTimeout: r.Patience / 3, ReadTimeout: r.Patience, IdleTimeout: idlePatiences * r.Patience,
+		ReadHeaderTimeout: r.Timeout / 3, ReadTimeout: r.Timeout, IdleTimeout: idleTimeoutFactor * r.Timeout,
 	}
 	if r.Identify != nil {
 		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
@@ -55,10 +55,10 @@ func (r Rules) HTTP(handler http.Handler) HTTP {
 	return HTTP{server, r}
 }
 
-// Serve offers HTTP/1.1 only. There a bound on connections is one on requests too,
-// and a client that does not read cannot hide behind flow control.
+// Serve offers HTTP/1.1 only. With it, a limit on connections also limits requests, and a client
+// that does not read shows as a blocked write and not as HTTP/2 flow control.
 func (h HTTP) Serve(listener net.Listener) error {
-	listener = impatientListener{listener, h.rules.Patience}
+	listener = timeoutListener{listener, h.rules.Timeout}
 	if h.rules.TLS != nil {
 		listener = tls.NewListener(listener, h.rules.TLS)
 	}

@@ -22,7 +22,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-var hasty = Rules{Patience: 900 * time.Millisecond, Logger: slog.New(slog.DiscardHandler)}
+var shortTimeout = Rules{Timeout: 900 * time.Millisecond, Logger: slog.New(slog.DiscardHandler)}
 
 func listen(t *testing.T, limit int) net.Listener {
 	listener, err := Listen("127.0.0.1:0", limit)
@@ -51,7 +51,7 @@ func TestSlowHTTPClientsAreThrownOut(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			listener := listen(t, 1)
-			go hasty.HTTP(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			go shortTimeout.HTTP(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				for _, err := io.ReadAll(r.Body); err == nil && r.URL.Path == "/endless"; {
 					_, err = w.Write(make([]byte, 1<<20))
 				}
@@ -61,16 +61,16 @@ func TestSlowHTTPClientsAreThrownOut(t *testing.T) {
 			answer, err := io.ReadAll(say(t, listener, "GET / HTTP/1.0\r\n\r\n"))
 			require.NoError(t, err)
 			require.Contains(t, string(answer), "200 OK")
-			require.GreaterOrEqual(t, time.Since(began), hasty.Patience/3, "it was served beside the slow client")
+			require.GreaterOrEqual(t, time.Since(began), shortTimeout.Timeout/3, "it was served beside the slow client")
 		})
 	}
 }
 
 func TestALongPollIsNoSlowClient(t *testing.T) {
 	listener := listen(t, 1)
-	go hasty.HTTP(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	go shortTimeout.HTTP(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.ReadAll(r.Body)
-		time.Sleep(2 * hasty.Patience)
+		time.Sleep(2 * shortTimeout.Timeout)
 		fmt.Fprint(w, "error: ", r.Context().Err())
 	})).Serve(listener)
 	answer, err := io.ReadAll(say(t, listener, "POST / HTTP/1.0\r\nContent-Length: 2\r\n\r\n{}"))
@@ -102,13 +102,13 @@ func flood(t *testing.T, rules Rules, roles map[string]api.Role) (stream grpc.Cl
 }
 
 func TestAStreamThatIsNotReadEnds(t *testing.T) {
-	_, ended := flood(t, hasty, nil)
+	_, ended := flood(t, shortTimeout, nil)
 	<-ended
 }
 
 func TestAStreamEndsWithItsCredential(t *testing.T) {
 	var revoked atomic.Bool
-	rules := Rules{Patience: time.Hour, Identify: func(context.Context, string) api.Caller {
+	rules := Rules{Timeout: time.Hour, Identify: func(context.Context, string) api.Caller {
 		if revoked.Load() {
 			return api.Caller{Doubt: api.Failure(api.Code_UNAUTHENTICATED, "revoked")}
 		}

@@ -1,5 +1,5 @@
-// Package stream is the door for Millrace's own protocol: batches of requests
-// and responses on one gRPC stream.
+// Package stream is the gateway for Millrace's own protocol: batches of requests and responses on
+// one gRPC stream.
 package stream
 
 import (
@@ -19,15 +19,15 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// A stream is not read while it has this much unanswered or unsent. The bounds
-// are generous because they stall every request on the stream alike; it is the
-// engine that sheds load, starts first.
+// These apply back-pressure: a stream is not read while it has this much unanswered or unsent. They
+// are generous, because they stall every request on the stream alike. Shedding load by priority is
+// the engine's job.
 const (
 	maxRequests = 1 << 16
 	maxBytes    = 64 << 20
 )
 
-// ServerOptions returns the options of a server that this door is registered on.
+// ServerOptions returns the options that a gRPC server needs for this gateway.
 func ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(exchange.Codec{}),
@@ -39,34 +39,34 @@ func ServerOptions() []grpc.ServerOption {
 	}
 }
 
-// Register serves Exchange on s. Requests are checked before backend sees them.
-// Both ends of a stream leave a part of the node's beat between two batches.
+// Register serves Exchange on s. Requests are checked before backend sees them. Both ends of a
+// stream wait a fraction of the node's batch interval between two batches.
 //
-// Clients keep their streams open, so s.GracefulStop would wait for ever. After windUp
-// each stream takes no more requests, answers those that it has taken, and ends with OK.
-func Register(s *grpc.Server, backend api.Backend, beat func() time.Duration) (windUp func()) {
-	open, windUp := context.WithCancel(context.Background())
-	api.RegisterMillraceServer(s, &server{backend: gateway.Checked(backend), beat: beat, open: open})
-	return windUp
+// Clients keep their streams open, so s.GracefulStop alone would wait for ever. After drain is
+// called, each stream takes no more requests, answers those that it has taken, and ends with OK.
+func Register(s *grpc.Server, backend api.Backend, batchInterval func() time.Duration) (drain func()) {
+	open, drain := context.WithCancel(context.Background())
+	api.RegisterMillraceServer(s, &server{backend: gateway.Checked(backend), batchInterval: batchInterval, open: open})
+	return drain
 }
 
 type server struct {
 	api.UnimplementedMillraceServer
-	backend api.Backend
-	beat    func() time.Duration
-	open    context.Context
+	backend       api.Backend
+	batchInterval func() time.Duration
+	open          context.Context
 }
 
-func (s *server) linger() time.Duration { return s.beat() * 2 / 5 }
+func (s *server) linger() time.Duration { return s.batchInterval() * 2 / 5 }
 
-// A conversation is one stream: a goroutine that reads, and one that writes.
-type conversation struct {
+// A session is one stream, with a goroutine that reads and one that writes.
+type session struct {
 	*server
 	outbox *exchange.Outbox[answer]
 
 	// requests and bytes count what has been read and whose answer is not yet sent.
 	requests, bytes atomic.Int64
-	// sent tells the reader that they have fallen.
+	// sent wakes the reader when those counts have fallen.
 	sent chan struct{}
 }
 
@@ -78,7 +78,7 @@ type answer struct {
 }
 
 func (s *server) Exchange(rpc api.Millrace_ExchangeServer) error {
-	c := &conversation{server: s, outbox: exchange.NewOutbox[answer](), sent: make(chan struct{}, 1)}
+	c := &session{server: s, outbox: exchange.NewOutbox[answer](), sent: make(chan struct{}, 1)}
 	ctx, end := context.WithCancelCause(rpc.Context())
 	defer end(nil)
 	go func() { end(c.read(ctx, rpc)) }()
@@ -101,7 +101,7 @@ func (s *server) Exchange(rpc api.Millrace_ExchangeServer) error {
 }
 
 // read returns io.EOF once the client has closed its side and has all its answers.
-func (c *conversation) read(ctx context.Context, rpc grpc.ServerStream) error {
+func (c *session) read(ctx context.Context, rpc grpc.ServerStream) error {
 	submit := func(item []byte) error { return c.submit(ctx, item) }
 	for {
 		var batch exchange.Raw
@@ -118,7 +118,7 @@ func (c *conversation) read(ctx context.Context, rpc grpc.ServerStream) error {
 	}
 }
 
-func (c *conversation) submit(ctx context.Context, item []byte) error {
+func (c *session) submit(ctx context.Context, item []byte) error {
 	if !c.waitUntilBelow(ctx, maxRequests) {
 		return ctx.Err()
 	}
@@ -128,7 +128,7 @@ func (c *conversation) submit(ctx context.Context, item []byte) error {
 	}
 	tag := req.Tag
 	in := int64(len(item))
-	// It is counted first, so that a stream that winds up either waits for it or never takes it.
+	// Count the request first, so that a draining stream either waits for it or never takes it.
 	c.requests.Add(1)
 	if c.open.Err() != nil {
 		c.requests.Add(-1)
@@ -145,7 +145,7 @@ func (c *conversation) submit(ctx context.Context, item []byte) error {
 }
 
 // waitUntilBelow reports false if ctx ends first.
-func (c *conversation) waitUntilBelow(ctx context.Context, requests int64) bool {
+func (c *session) waitUntilBelow(ctx context.Context, requests int64) bool {
 	for c.requests.Load() >= requests || c.bytes.Load() >= maxBytes {
 		select {
 		case <-c.sent:
@@ -156,7 +156,7 @@ func (c *conversation) waitUntilBelow(ctx context.Context, requests int64) bool 
 	return true
 }
 
-func (c *conversation) write(w *exchange.Writer, answers []answer) error {
+func (c *session) write(w *exchange.Writer, answers []answer) error {
 	var bytes int64
 	w.Linger = c.linger()
 	for _, a := range answers {

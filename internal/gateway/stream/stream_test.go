@@ -26,7 +26,7 @@ import (
 func connect(t *testing.T, backend api.Backend, opts ...grpc.DialOption) *grpc.ClientConn {
 	listener := bufconn.Listen(1 << 20)
 	server := grpc.NewServer(ServerOptions()...)
-	Register(server, backend, gatewaytest.Beat)
+	Register(server, backend, gatewaytest.BatchInterval)
 	go server.Serve(listener)
 	conn, err := grpc.NewClient("passthrough:///node", append(opts, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return listener.Dial() }))...)
@@ -34,7 +34,7 @@ func connect(t *testing.T, backend api.Backend, opts ...grpc.DialOption) *grpc.C
 	t.Cleanup(func() {
 		conn.Close()
 		server.Stop()
-		time.Sleep(gatewaytest.Beat())
+		time.Sleep(gatewaytest.BatchInterval())
 	})
 	return conn
 }
@@ -73,9 +73,9 @@ func TestTheKeepAlivesOfStockClientsAreNoReasonToHangUp(t *testing.T) {
 		conn := connect(t, nil, grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 45 * time.Second, PermitWithoutStream: true}))
 		conn.Connect()
 		synctest.Wait()
-		patience, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		timeout, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
-		require.False(t, conn.WaitForStateChange(patience, connectivity.Ready), "the connection is %s", conn.GetState())
+		require.False(t, conn.WaitForStateChange(timeout, connectivity.Ready), "the connection is %s", conn.GetState())
 	})
 }
 

@@ -1,8 +1,8 @@
-// Package tracing sends an OpenTelemetry span for each request that a node's doors
-// take, as a child of the caller's span if the call names one.
+// Package tracing sends an OpenTelemetry span for each request that a node's gateways take, as a
+// child of the caller's span if the call names one.
 //
-// A span ends at the door. Behind it a request shares its frame, log entry and fsync
-// with hundreds of others, and what became of an instance is in its journal.
+// A trace does not go deeper than the gateway. Behind it a request shares its frame, log entry and
+// fsync with hundreds of others, and what became of an instance is in its journal.
 package tracing
 
 import (
@@ -28,8 +28,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// flushPatience is how long a dead collector may delay a node's exit.
-const flushPatience = 2 * time.Second
+// flushTimeout is how long a dead collector may delay a node's exit.
+const flushTimeout = 2 * time.Second
 
 // Config says where spans go.
 type Config struct {
@@ -79,7 +79,7 @@ func (t *Tracer) Close() {
 	if t == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), flushPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
 	defer cancel()
 	if err := t.provider.Shutdown(ctx); err != nil {
 		otel.Handle(err)

@@ -37,8 +37,8 @@ func (s *server) CreateProcessInstance(ctx context.Context, in *zeebepb.Start) (
 }
 
 func (s *server) CreateProcessInstanceWithResult(ctx context.Context, in *zeebepb.AwaitedStart) (*zeebepb.Result, error) {
-	// A stopping node cannot wait for the end. To be cut off would look like
-	// UNAVAILABLE, and a stock client would start another instance.
+	// A stopping node must answer before the instance ends. A broken connection would look like
+	// UNAVAILABLE, and a stock client would then start a second instance.
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer context.AfterFunc(s.open, giveUp)()

@@ -98,8 +98,8 @@ func (w *window) full(ctx context.Context) bool {
 	return len(w.samples) == maxSamples
 }
 
-// isOver also holds where the instance cannot be read, lest a shard that is down
-// keep the worker from the jobs of the others.
+// isOver reports whether a sampled job has ended. It is also true if the instance cannot be read,
+// so that a shard that is down does not keep the worker from the jobs of the others.
 func (w *window) isOver(ctx context.Context, s sample) bool {
 	if time.Now().After(s.leasedUntil) {
 		return true

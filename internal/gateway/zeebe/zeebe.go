@@ -1,5 +1,5 @@
-// Package zeebe is the door for Camunda 8's gRPC clients. Each method turns its
-// message into one request, and the response back.
+// Package zeebe is the gateway for Camunda 8's gRPC clients. Each method translates its message
+// into one request, and translates the response back.
 package zeebe
 
 import (
@@ -20,7 +20,7 @@ import (
 // RequestIDMetadata carries the request id of a write.
 const RequestIDMetadata = "idempotency-key"
 
-// ServerOption makes a server name the methods that it lacks.
+// ServerOption makes a server answer a method that it does not implement with that method's name.
 func ServerOption() grpc.ServerOption {
 	return grpc.UnknownServiceHandler(func(_ any, rpc grpc.ServerStream) error {
 		method, _ := grpc.MethodFromServerStream(rpc)
@@ -28,13 +28,13 @@ func ServerOption() grpc.ServerOption {
 	})
 }
 
-// Register serves the gateway protocol and gRPC's health service on s. Requests
-// are checked before backend sees them. A node that is stopping calls windUp.
-func Register(s *grpc.Server, backend api.Backend) (windUp func()) {
+// Register serves the gateway protocol and gRPC's health service on s. Requests are checked before
+// backend sees them. A node that is stopping calls drain.
+func Register(s *grpc.Server, backend api.Backend) (drain func()) {
 	open, stop := context.WithCancel(context.Background())
 	zeebepb.RegisterGatewayServer(s, &server{backend: gateway.Checked(backend), open: open})
 	alive := health.NewServer()
-	// The Java client asks after the service by name.
+	// The Java client checks the service's health by name.
 	alive.SetServingStatus(zeebepb.Gateway_ServiceDesc.ServiceName, healthpb.HealthCheckResponse_SERVING)
 	healthpb.RegisterHealthServer(s, alive)
 	return func() {
@@ -50,10 +50,10 @@ type server struct {
 	open context.Context
 }
 
-// ask returns the response to req if its code is OK, and else a status.
+// ask returns the response to req if its code is OK, and a gRPC status otherwise.
 //
-// A caller whose own deadline passes sees DEADLINE_EXCEEDED, which stock clients
-// take for leave to send again. So ask gives up a little earlier, and says "unknown".
+// A caller whose own deadline passes sees DEADLINE_EXCEEDED, on which stock clients retry without a
+// request id. So ask gives up a little earlier, and reports an unknown outcome.
 func (s *server) ask(ctx context.Context, req *api.Request) (*api.Response, error) {
 	if ids := metadata.ValueFromIncomingContext(ctx, RequestIDMetadata); req.RequestId == "" && len(ids) > 0 {
 		req.RequestId = ids[0]

@@ -36,21 +36,21 @@ import (
 
 type node struct {
 	*grpc.ClientConn
-	windUp func()
+	drain func()
 }
 
 // connect serves backend in memory, with a node's options, to a client that has none.
 func connect(t *testing.T, backend api.Backend, options ...grpc.ServerOption) node {
 	listener := bufconn.Listen(1 << 20)
 	server := grpc.NewServer(append(append(options, stream.ServerOptions()...), ServerOption())...)
-	windUp := Register(server, backend)
+	drain := Register(server, backend)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	conn, err := grpc.NewClient("passthrough:node", grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	return node{conn, windUp}
+	return node{conn, drain}
 }
 
 var methods = zeebepb.File_zeebe_gateway_proto.Services().Get(0).Methods()
@@ -163,7 +163,7 @@ func TestAWriteIsUnknownBeforeTheCallersDeadlinePasses(t *testing.T) {
 
 func TestAStoppingNodeSaysSoAndCallsAnAwaitedResultUnknown(t *testing.T) {
 	var n node
-	n = connect(t, gatewaytest.Func(func(context.Context, *api.Request, func(*api.Response)) { n.windUp() }))
+	n = connect(t, gatewaytest.Func(func(context.Context, *api.Request, func(*api.Response)) { n.drain() }))
 	require.Contains(t, call(t.Context(), t, n, "CreateProcessInstanceWithResult", `start {process_id: "p"}`), "Aborted: ")
 	resp, err := healthpb.NewHealthClient(n).Check(t.Context(), new(healthpb.HealthCheckRequest))
 	require.NoError(t, err)

@@ -32,7 +32,7 @@ func (p *parser) refuseUnsupported(n *node) {
 	p.refuse(n, "%.100s is not supported here: %s", tag, remedy)
 }
 
-// isDrawing reports whether a tag is without meaning to Camunda 8's engine too.
+// isDrawing reports whether a tag only documents the model. Camunda 8's engine ignores these too.
 func isDrawing(tag string) bool {
 	return oneOf(tag, "documentation", "extensionElements", "incoming", "outgoing",
 		"laneSet", "textAnnotation", "association", "group", "categoryValueRef", "auditing", "monitoring",

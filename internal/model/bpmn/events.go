@@ -43,7 +43,7 @@ func (p *parser) event(e *Element, n *node) {
 	if e.Kind == JobTask {
 		p.allowExtensions(n, "ioMapping", "taskDefinition", "taskHeaders")
 	} else {
-		// A start event's form is for whoever sends the start to show.
+		// A start event's form is shown by the client, so the engine ignores it.
 		p.allowExtensions(n, "ioMapping", "formDefinition")
 	}
 	p.mappings(e, n)

@@ -35,7 +35,7 @@ func (p *parser) process(n *node) *Process {
 		g.finish(e, g.nodes[e.Index])
 	}
 	if len(p.problems) == 0 {
-		markChains(g.Process)
+		markGoals(g.Process)
 	}
 	return g.Process
 }
@@ -101,8 +101,8 @@ func (g *graph) connect(n *node) {
 	g.condition(n, source, g.join(id, source, target))
 }
 
-// hasNoFlows says what an element is if that rules out flows on one side of it. It
-// takes the tags of the plain event and of the link event that have none on that side.
+// hasNoFlows describes an element that cannot have flows on one side, or returns "". It takes the
+// tags of the plain event and of the link event that have none on that side.
 func (g *graph) hasNoFlows(e *Element, event, linkEvent string) string {
 	switch n := g.nodes[e.Index]; {
 	case n.is(event):
@@ -160,7 +160,7 @@ func (g *graph) referred(n *node, attr string) *Element {
 	return e
 }
 
-// link does what needs the flows or other elements.
+// link resolves the parts of an element that depend on the flows or on other elements.
 func (g *graph) link(e *Element, n *node) {
 	switch e.Kind {
 	case StartEvent:
@@ -254,7 +254,7 @@ func (g *graph) addRace(e *Element, n *node) {
 	}
 }
 
-// finish does what needs every boundary event attached.
+// finish completes the parts of an element that depend on all boundary events being attached.
 func (g *graph) finish(e *Element, n *node) {
 	if e.Kind == CatchEvent || e.Kind == ReceiveTask {
 		e.Catches = append(e.Catches, e)
@@ -265,14 +265,15 @@ func (g *graph) finish(e *Element, n *node) {
 	if e.Undoes != nil && e.Undoes.Undo == nil && !g.nodes[e.Undoes.Index].is("subProcess") {
 		g.refuse(n, "%.256q has nothing to compensate it: give it a compensation boundary event", e.Undoes.ID)
 	}
-	// Event subprocesses are further in than boundary events, and a code beats none.
+	// Event subprocesses take precedence over boundary events, and an event with a code over a
+	// catch-all.
 	slices.SortStableFunc(e.Handlers, func(a, b *Element) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(len(b.StaticName()), len(a.StaticName())))
 	})
 	g.checkDistinct(e, n)
 }
 
-// checkDistinct refuses two events of one element that nothing could choose between.
+// checkDistinct refuses two events of one element that have the same trigger.
 func (g *graph) checkDistinct(e *Element, n *node) {
 	type event struct {
 		kind   TriggerKind

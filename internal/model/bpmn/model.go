@@ -119,15 +119,16 @@ type Element struct {
 	// active: its boundary events, the start events of its event subprocesses and
 	// then itself, or an event gateway's targets.
 	Catches []*Element
-	// Handlers are the error and escalation events of the same kinds of place, in
-	// the order in which they get their chance.
+	// Handlers are the error and escalation events among its boundary events and event subprocesses,
+	// in order of precedence.
 	Handlers []*Element
 	// AttachedTo is a boundary event's activity.
 	AttachedTo *Element
 	// NonInterrupting marks a boundary or start event that leaves its activity or
 	// scope running.
 	NonInterrupting bool
-	// EntryLeads is what may follow from the element's activation, and Leads from the end of its wait.
+	// EntryLeads has the goals that may follow the element's activation, and Leads those that may
+	// follow the end of its wait.
 	EntryLeads, Leads Goals
 
 	// Start is a subprocess's start event.

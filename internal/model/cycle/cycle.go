@@ -94,8 +94,9 @@ func (c Cycle) String() string {
 	return "R" + strconv.Itoa(c.repetitions) + c.text
 }
 
-// First returns when a cycle that is set at now is first due, if ever. One with fixed times,
-// which is cron or an interval with a start, owes those from since on. The others count from now.
+// First returns when a cycle that is scheduled at now is first due, if ever. A cycle with fixed
+// times, which is cron or an interval with a start, includes the occurrences from since on. The
+// others count from now.
 func (c Cycle) First(since, now int64) (due int64, ok bool) {
 	switch {
 	case c.start != nil:
@@ -106,8 +107,8 @@ func (c Cycle) First(since, now int64) (due int64, ok bool) {
 	return c.after(now, now)
 }
 
-// Next takes a cycle that has fired for a due time. It returns what remains of it, and
-// when that is due, if ever. No turn is left out, so after an outage that time may have passed.
+// Next takes a cycle that has fired for a due time. It returns what remains of the cycle, and when
+// that is due, if ever. No occurrence is skipped, so after an outage that time may have passed.
 func (c Cycle) Next(due int64) (rest Cycle, next int64, ok bool) {
 	if c.repetitions > 0 {
 		c.repetitions--
@@ -126,7 +127,8 @@ func (c Cycle) after(limit, origin int64) (int64, bool) {
 	if c.start != nil {
 		start = *c.start
 	}
-	// Multiplying, where adding would do, keeps the 31st from becoming the 28th for good.
+	// Multiply the period. Adding it repeatedly would turn the 31st into the 28th for good after
+	// February.
 	nth := func(n int) int64 {
 		if period, ok := c.period.Times(int64(n)); ok {
 			if at, ok := period.AddTo(start); ok {

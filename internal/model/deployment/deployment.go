@@ -68,7 +68,7 @@ func (p *parser) define(r *api.Resource, kind, id string) {
 	p.definedIn[name{kind, id}] = r.Name
 }
 
-// A need is something that an element binds to the deployment.
+// A need is a resource that an element requires to be in the same deployment.
 type need struct {
 	name
 	file, element string
@@ -80,7 +80,7 @@ func (p *parser) need(r *api.Resource, e *bpmn.Element, kind string, b bpmn.Bind
 	}
 }
 
-// checkNeeds names only the first, and none if a broken file may be the reason.
+// checkNeeds reports the first need that is not met, unless a broken file may be the reason.
 func (p *parser) checkNeeds() {
 	for _, n := range p.needs {
 		if _, ok := p.definedIn[n.name]; !ok && errors.Join(p.problems...) == nil {

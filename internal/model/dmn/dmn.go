@@ -52,7 +52,7 @@ type Outcome struct {
 	trail []*finding
 }
 
-// A finding is what one decision came to, and why.
+// A finding is the result of one decision, with the inputs and rules that led to it.
 type finding struct {
 	decision *Decision
 	value    feel.Value

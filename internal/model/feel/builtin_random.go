@@ -6,7 +6,7 @@ import (
 	"fmt"
 )
 
-// A Seed tells one evaluation from all others, and is the same on every replica.
+// A Seed distinguishes one evaluation from all others, and is the same on every replica.
 type Seed [3]uint64
 
 // A Seeded scope lets an expression use uuid() and random number(), which are

@@ -1,8 +1,8 @@
 // Package variables works on a JSON object as bytes, without decoding it.
 //
-// Normalize checks what a client sent, once, at the door. Everything else takes
-// a normalized document, in which nil stands for the empty object. Given other
-// bytes those functions return nonsense, but they do return.
+// Normalize checks what a client sent, once, in the gateway. Everything else takes a normalized
+// document, in which nil stands for the empty object. Given other bytes, those functions return
+// meaningless results, but they neither panic nor hang.
 package variables
 
 import (

@@ -1,5 +1,5 @@
-// Package api is the vocabulary shared by a node's doors and its engine: the
-// generated requests and responses, and the limits on them.
+// Package api has the types that a node's gateways and its engine share: the generated requests and
+// responses, and the limits on them.
 package api
 
 import (
@@ -32,8 +32,8 @@ func Failure(code Code, format string, args ...any) *Response {
 	return &Response{Code: code, Detail: fmt.Sprintf(format, args...)}
 }
 
-// InstanceOfFailure returns the instance that has a business id, or whose end was
-// awaited in vain. It is zero for other failures.
+// InstanceOfFailure returns the instance that a failure is about: the one that holds the business
+// id, or the one whose end was awaited in vain. It is zero for other failures.
 func (r *Response) InstanceOfFailure() uint64 {
 	if r.Code == Code_ALREADY_EXISTS || r.Code == Code_UNKNOWN {
 		return r.Key

@@ -79,7 +79,8 @@ var Fields = map[Search_Kind]map[string]Datatype{
 	}),
 }
 
-// OnlyState has the one state of the items of the searches that know no past.
+// OnlyState gives, for each kind of search that finds only current items, the one state that those
+// have.
 var OnlyState = map[Search_Kind]string{Search_INCIDENTS: "ACTIVE", Search_ELEMENTS: "ACTIVE", Search_USER_TASKS: "CREATED"}
 
 func ofDefinition(fields map[string]Datatype) map[string]Datatype {

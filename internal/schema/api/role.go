@@ -6,7 +6,7 @@ import "context"
 // Each allows all that the ones before it do.
 type Role int8
 
-// The zero Role is that of whatever has not declared one. Nobody may use that.
+// The zero Role marks a route or request that has not declared one. Nobody may use those.
 const (
 	// RoleAnyone needs no credential.
 	RoleAnyone Role = iota + 1
@@ -45,17 +45,17 @@ func (r *Request) Role() Role {
 	return 0
 }
 
-// A Caller is what a node has made of a call's credential.
+// A Caller is the result of authenticating a call's credential.
 type Caller struct {
 	Role Role
-	// Doubt, if not nil, says why the credential counts for nothing.
+	// Doubt, if not nil, is the refusal that says why the credential was not accepted.
 	Doubt *Response
 }
 
 type callerKey struct{}
 
-// WithCaller puts a call under the rule of roles. A node that has no credentials
-// configured leaves it out.
+// WithCaller attaches the caller to a call, which makes Forbids enforce roles. A node that has no
+// credentials configured does not call it.
 func WithCaller(ctx context.Context, caller Caller) context.Context {
 	return context.WithValue(ctx, callerKey{}, &caller)
 }

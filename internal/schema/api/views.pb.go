@@ -810,7 +810,7 @@ type Count struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero means all.
 	DefinitionKey uint64 `protobuf:"varint,1,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
-	// If not zero, timers are counted instead: those due before so many hours have begun.
+	// If not zero, timers are counted instead, by the hour, for this many hours from the present one.
 	TimerHours    uint32      `protobuf:"varint,2,opt,name=timer_hours,json=timerHours,proto3" json:"timer_hours,omitempty"`
 	MinPosition   []*Progress `protobuf:"bytes,3,rep,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -38,7 +38,8 @@ func (r Range) Keys() (first, last uint64) {
 	return max(1, New(r.First, 0)), New(r.Last+1, 0) - 1
 }
 
-// A Salt keeps any set of names from being bad in every cluster.
+// A Salt seeds the hash of names, so that a set of names that collides in one cluster does not
+// collide in all.
 type Salt uint64
 
 // SlotOf places a name chosen by a client.

@@ -1,9 +1,10 @@
 package record
 
-// ClusterVersion numbers what this build can do with a log. Raise it for any change after which
-// a replica would get other rows from the same entries, or would log, store or send what
-// the build before cannot read. Keep the old way for lower numbers: a shard goes by
-// Shard.Behaviour, and a node, before it takes a new kind of request, by its catalog's.
+// ClusterVersion is the newest set of rules for applying the log that this build knows. Raise it
+// for any change after which a replica would get other rows from the same entries, or would log,
+// store or send something that the previous build cannot read.
 //
-// docs/upgrades.md says how a cluster gets from one number to the next.
+// Keep the old rules for lower numbers. A shard follows Shard.ClusterVersion, and a node checks its
+// catalog's version before it takes a new kind of request. docs/upgrades.md says how a cluster gets
+// from one number to the next.
 const ClusterVersion = 1

@@ -28,7 +28,7 @@ type Config struct {
 // Guarded reports whether callers need a credential.
 func (c Config) Guarded() bool { return c.Tokens != "" || c.Issuer != "" }
 
-// A Guard judges credentials. It is safe on any goroutine.
+// A Guard authenticates credentials. It is safe for concurrent use.
 type Guard struct {
 	tokens   func() map[digest]grant
 	provider *provider

@@ -35,9 +35,9 @@ type provider struct {
 	Config
 	logger *slog.Logger
 	web    *http.Client
-	// pace holds back requests to the issuer, since any forged token prompts one.
+	// pace limits the rate of requests to the issuer, since any forged token causes one.
 	pace *rate.Limiter
-	// silent says whether the last of them failed.
+	// silent says whether the last request to the issuer failed.
 	silent atomic.Bool
 
 	discovery singleflight.Group

@@ -1,4 +1,4 @@
-// Package login is how the commands reach a cluster that has TLS or wants tokens.
+// Package login configures the commands for a cluster that uses TLS or requires tokens.
 package login
 
 import (
@@ -41,7 +41,8 @@ func (f *Flags) Add(set *pflag.FlagSet) {
 	set.StringSliceVar(&f.Scopes, "oauth-scope", nil, "the scopes to ask for")
 }
 
-// A Login opens a cluster's doors. The zero one has plain text and no token.
+// A Login holds the TLS settings and the token for a cluster. The zero value uses plain text and no
+// token.
 type Login struct {
 	tls    *tls.Config
 	tokens oauth2.TokenSource

@@ -12,8 +12,9 @@ import (
 // Interval is how long a change may go unnoticed.
 const Interval = time.Second
 
-// Every calls load now and then again and again, until ctx ends. It returns the
-// way to the latest value that loaded: a file may be caught half written.
+// Every calls load at once and then at each Interval, until ctx ends. It returns a function that
+// gives the latest value that loaded without an error, since a file may be read while it is half
+// written.
 func Every[T any](ctx context.Context, logger *slog.Logger, load func() (T, error)) (latest func() T, err error) {
 	first, err := load()
 	if err != nil {

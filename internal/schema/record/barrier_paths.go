@@ -1,6 +1,7 @@
 package record
 
-// The members of Meta.Relays.
+// These are the bits of Meta.BarrierPaths: the ways in which an acknowledgement barrier passes from
+// one instance to another.
 const (
 	// ByCall leads from a parent to its child's start, and from a child's end or throw to its parent.
 	ByCall uint32 = 1 << iota

@@ -17,28 +17,29 @@ func InDoubt(ctx context.Context) context.Context {
 	return context.WithValue(ctx, inDoubtKey{}, true)
 }
 
-// rememberedDoubts is how many of the latest ids a doubts holds at least. At most it holds twice as many.
-const rememberedDoubts = 1 << 16
+// rememberedInDoubt is how many of the latest ids an inDoubtSet holds at least. It holds at most
+// twice as many.
+const rememberedInDoubt = 1 << 16
 
-// doubts remembers the request ids of the writes that have had an attempt with an unknown outcome.
-// It is safe on any goroutine.
-type doubts struct {
+// An inDoubtSet remembers the request ids of the writes that have had an attempt with an unknown
+// outcome. It is safe for concurrent use.
+type inDoubtSet struct {
 	mu            sync.RWMutex
 	recent, older map[string]bool
 }
 
-func (d *doubts) add(id string) {
+func (d *inDoubtSet) add(id string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.recent == nil || len(d.recent) == rememberedDoubts {
+	if d.recent == nil || len(d.recent) == rememberedInDoubt {
 		d.older = d.recent
 		d.recent = map[string]bool{}
 	}
 	d.recent[id] = true
 }
 
-// cover reports whether an earlier call with a request id may have taken effect.
-func (d *doubts) cover(ctx context.Context, id string) bool {
+// contains reports whether an earlier call with the request id may have taken effect.
+func (d *inDoubtSet) contains(ctx context.Context, id string) bool {
 	if ctx.Value(inDoubtKey{}) != nil {
 		return true
 	}

@@ -2,7 +2,8 @@ package bpmn
 
 import "slices"
 
-// Goals is a set of things that an instance can come to without anything from outside.
+// Goals is a set of things that an instance can reach without further input. The acknowledgement
+// barrier uses them to decide whether a reply has to wait for signal waits to open.
 type Goals uint8
 
 // The goals. ToChild and ToParent matter because another instance may then wait for a signal.
@@ -19,8 +20,8 @@ const (
 	GoalCount = iota
 )
 
-// A moment is the activation or the end of an element, the review of a scope's joins,
-// or news from a child of the element or of one inside it.
+// A moment is a node of the graph that markGoals searches: the activation or the end of an element,
+// the check of a scope's joins, or an update from a child of the element or of one inside it.
 type moment struct {
 	element *Element
 	what    string
@@ -31,11 +32,12 @@ func ending(e *Element) moment   { return moment{e, "end"} }
 func joining(e *Element) moment  { return moment{e, "join"} }
 func hearing(e *Element) moment  { return moment{e, "hear"} }
 
-// markChains sets EntryLeads and Leads. It may name a goal wrongly, which costs time, but never fails to.
-func markChains(p *Process) {
+// markGoals sets EntryLeads and Leads. It is conservative: it may include a goal that cannot be
+// reached, which only delays a reply, but it never misses one.
+func markGoals(p *Process) {
 	causes := map[moment][]moment{}
 	goals := map[Goals][]moment{ToParent: {ending(p.Elements[0])}}
-	// What catches a throw, or follows a compensation, is not worked out.
+	// The targets of throws and compensations are not analysed, so all candidates are assumed.
 	var jumps []moment
 	leads := func(cause, effect moment) { causes[effect] = append(causes[effect], cause) }
 	p.Elements[0].handlings(leads)
@@ -87,14 +89,14 @@ func markBackwards(goal Goals, moments []moment, causes map[moment][]moment) {
 // its child, without anything from outside.
 func (p *Process) ListensAtStart() bool { return p.NoneStart != nil && p.listensAfter(p.NoneStart) }
 
-// ListensAtMessageStart reports the same of a message that starts an instance.
+// ListensAtMessageStart is like ListensAtStart for a message that starts an instance.
 func (p *Process) ListensAtMessageStart() bool {
 	return slices.ContainsFunc(p.Elements, func(e *Element) bool {
 		return e.Kind == StartEvent && e.Scope == p.Elements[0] && e.Trigger != nil && e.Trigger.Kind == Message && p.listensAfter(e)
 	})
 }
 
-// ListensAfterCall reports the same of a child's end or throw, in its parent.
+// ListensAfterCall is like ListensAtStart for a child's end or throw, in its parent.
 func (p *Process) ListensAfterCall() bool {
 	return slices.ContainsFunc(p.Elements, func(e *Element) bool { return e.Kind == CallActivity && e.Leads&ToSignal != 0 })
 }
@@ -113,7 +115,7 @@ func awaitsMessage(e *Element) bool {
 	return slices.ContainsFunc(e.Catches, func(c *Element) bool { return c.Trigger.Kind == Message })
 }
 
-// consequences reports what e's moments can lead to without anything from outside.
+// consequences calls leads for each moment that one of e's moments can cause without further input.
 func (e *Element) consequences(leads func(cause, effect moment)) {
 	switch {
 	case e.Start != nil:
