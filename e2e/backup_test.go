@@ -14,7 +14,7 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
-// The simulation has the same with faults, moves and late news; see its backup_test.go.
+// The simulation has the same with faults, moves and late gossip; see its backup_test.go.
 func TestABackupUnderLoadRestoresIntoAFreshCluster(t *testing.T) {
 	t.Parallel()
 	backups := t.TempDir()
@@ -24,13 +24,13 @@ func TestABackupUnderLoadRestoresIntoAFreshCluster(t *testing.T) {
 		l := found(t, 6, "--backup-dir", backups).load()
 		l.advance(1000)
 		certain = l.sofar()
-		folder = filepath.Join(backups, decode[rest.Backup](t, l.door(0).run("backup", "--json")).Name)
+		folder = filepath.Join(backups, decode[rest.Backup](t, l.endpoint(0).run("backup", "--json")).Name)
 		l.audit()
-		require.Contains(t, l.door(0).run("backup", "verify", folder), "is whole")
+		require.Contains(t, l.endpoint(0).run("backup", "verify", folder), "is whole")
 	})
 
 	c := launch(t, localcluster.Config{Nodes: 3, Flags: []string{"--restore", folder, "--backup-dir", backups}})
-	d := c.door(0)
+	d := c.endpoint(0)
 	await(t, "the shards have come to rest", func() bool { return d.cluster().Settled })
 	restored := d.census()
 	require.Subset(t, restored, slices.Collect(maps.Keys(certain)))
@@ -51,7 +51,7 @@ func TestABackupUnderLoadRestoresIntoAFreshCluster(t *testing.T) {
 	wiped.Flags = []string{"--backup-dir", backups}
 	c.revive(wiped)
 	o := order{ref: "new"}
-	c.door(1).finish(c.door(1).start(o), o)
+	c.endpoint(1).finish(c.endpoint(1).start(o), o)
 	require.EqualValues(t, 2, answer[rest.Deployment](d, deployment(orderModel+"<!-- 2 -->")).Deployments[0].ProcessDefinition.ProcessDefinitionVersion)
 	d.run("backup")
 }
@@ -63,7 +63,7 @@ func (l *load) sofar() map[rest.Key][]string {
 }
 
 // resume takes a restored order to its end. It repeats no write that is known to be in the backup.
-func (d door) resume(key rest.Key, certain []string) {
+func (d endpoint) resume(key rest.Key, certain []string) {
 	ref := decode[struct{ Ref string }](d.t, string(d.instance(key).Variables)).Ref
 	if !slices.Contains(certain, "pay-"+ref) {
 		payment := post(object{"name": "paid", "correlationKey": ref, "timeToLive": time.Hour.Milliseconds(), "variables": object{"price": 2}}, "/v2/messages/publication")
@@ -93,7 +93,7 @@ func (c *cluster) refusesToRun(n *localcluster.Node) string {
 	require.NoError(c.t, n.Start())
 	select {
 	case <-n.Exited():
-	case <-patiently(c.t).Done():
+	case <-boundedContext(c.t).Done():
 		c.t.Fatalf("%s goes on running", n.Name)
 	}
 	return n.ExitError().Error()
@@ -110,18 +110,18 @@ func TestABackupOrARestoreThatCannotWorkSaysWhy(t *testing.T) {
 	}})
 	lacking := c.Nodes[0]
 	await(t, "the node without a folder leads a shard", func() bool {
-		picture := c.door(0).cluster()
+		picture := c.endpoint(0).cluster()
 		return slices.ContainsFunc(picture.Shards, func(s rest.Shard) bool { return s.Leader != nil && *s.Leader == picture.Self })
 	})
-	require.Contains(t, c.door(0).refuses("backup"), "no --backup-dir")
-	require.Regexp(t, `shard \d+ was not written by node \d: it has no --backup-dir`, c.door(1).refuses("backup"))
+	require.Contains(t, c.endpoint(0).refuses("backup"), "no --backup-dir")
+	require.Regexp(t, `shard \d+ was not written by node \d: it has no --backup-dir`, c.endpoint(1).refuses("backup"))
 	partial, err := filepath.Glob(filepath.Join(backups, "*"))
 	require.NoError(t, err)
-	require.Contains(t, c.door(0).refuses("backup", "verify", partial[0]), "has no part that begins with slot")
+	require.Contains(t, c.endpoint(0).refuses("backup", "verify", partial[0]), "has no part that begins with slot")
 
 	require.NoError(t, lacking.Stop())
 	lacking.Flags = []string{"--restore", partial[0]}
 	require.Contains(t, c.refusesToRun(lacking), "has no part that begins with slot")
-	lacking.Flags = []string{"--restore", filepath.Join(backups, decode[rest.Backup](t, c.door(1).run("backup", "--json")).Name)}
+	lacking.Flags = []string{"--restore", filepath.Join(backups, decode[rest.Backup](t, c.endpoint(1).run("backup", "--json")).Name)}
 	require.Contains(t, c.refusesToRun(lacking), "did not begin from backup")
 }

@@ -15,8 +15,8 @@ import (
 func TestCallsAtTheirLimits(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
-	d := c.door(0)
-	ctx := patiently(t)
+	d := c.endpoint(0)
+	ctx := boundedContext(t)
 	engine, err := client.Dial(c.GRPCAddresses())
 	require.NoError(t, err)
 	defer engine.Close()

@@ -17,7 +17,7 @@ import (
 // A tour makes its calls through one node, and looks at what they did through another.
 type tour struct {
 	session
-	witness door
+	witness endpoint
 }
 
 // The Java client has every call on both protocols. It was generated from Camunda's
@@ -26,7 +26,7 @@ func TestStockClientsMakeEveryCall(t *testing.T) {
 	t.Parallel()
 	forEach(t, []stockClient{javaREST, javaGRPC}, func(t *testing.T, client stockClient) {
 		c := launch(t, localcluster.Config{Nodes: 3})
-		r := tour{client.open(t, client.addressing("http", c.Nodes[0].HTTP, c.Nodes[0].GRPC)), c.door(1)}
+		r := tour{client.open(t, client.addressing("http", c.Nodes[0].HTTP, c.Nodes[0].GRPC)), c.endpoint(1)}
 		first := r.deployAndDecide()
 		r.awaitResults()
 		r.failAndRecover()

@@ -20,7 +20,7 @@ type desk struct {
 	session
 	cluster *cluster
 	// witness is a node that is not harmed, and front is what the desk's calls go through.
-	witness door
+	witness endpoint
 	front   *balancer
 	keys    []rest.Key
 }
@@ -29,7 +29,7 @@ func openDesk(t *testing.T, client stockClient) *desk {
 	c := launch(t, localcluster.Config{Nodes: 3})
 	web := balance(t, c.HTTPAddresses(), false)
 	rpc := balance(t, c.GRPCAddresses(), true)
-	d := &desk{session: client.open(t, client.addressing("http", web.address, rpc.address)), cluster: c, witness: c.door(2), front: rpc}
+	d := &desk{session: client.open(t, client.addressing("http", web.address, rpc.address)), cluster: c, witness: c.endpoint(2), front: rpc}
 	if client.rest {
 		d.front = web
 	}
@@ -60,7 +60,7 @@ func TestStockClientsCarryOnThroughAKilledLeader(t *testing.T) {
 		d.clearCustoms()
 
 		d.cluster.revive(d.cluster.Nodes[0])
-		require.ElementsMatch(t, d.keys, d.cluster.door(0).census())
+		require.ElementsMatch(t, d.keys, d.cluster.endpoint(0).census())
 		require.Equal(t, "TERMINATED", d.witness.instance(d.keys[0]).State)
 		for i, key := range d.keys[1:] {
 			d.witness.awaitState(key, "COMPLETED")
@@ -105,7 +105,7 @@ func (d *desk) again(first reply, call string, args object) reply {
 }
 
 func (d *desk) killLeaderDuringStart() {
-	doomed := d.cluster.door(0).cluster().Self
+	doomed := d.cluster.endpoint(0).cluster().Self
 	await(d.t, "the first node leads a shard", func() bool {
 		return slices.ContainsFunc(d.witness.cluster().Shards, func(s rest.Shard) bool { return s.Leader != nil && *s.Leader == doomed })
 	})

@@ -115,7 +115,7 @@ func (s stockClient) open(t *testing.T, env []string) session {
 	return session{t, func(call string, args object) (r reply) {
 		line := object{"call": call}
 		maps.Copy(line, args)
-		_ = output.(*os.File).SetReadDeadline(time.Now().Add(patience))
+		_ = output.(*os.File).SetReadDeadline(time.Now().Add(hangTimeout))
 		_ = json.NewEncoder(calls).Encode(line) // If the driver has ended, reading says so.
 		answer, err := replies.ReadBytes('\n')
 		if err := errors.Join(err, json.Unmarshal(answer, &r)); err != nil {
@@ -140,7 +140,7 @@ func (s session) refused(call string, args object, reason string) {
 // insist repeats a call, with the same id, until it is acknowledged.
 func (s session) insist(call string, args object) reply {
 	s.t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
+	for deadline := time.Now().Add(hangTimeout); ; time.Sleep(200 * time.Millisecond) {
 		r := s.try(call, args)
 		if r.Error == "" {
 			return r

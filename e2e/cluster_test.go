@@ -24,8 +24,8 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
-// patience only turns a hang into a message.
-const patience = 2 * time.Minute
+// hangTimeout only turns a hang into a message.
+const hangTimeout = 2 * time.Minute
 
 // coresPerTest keeps tests from starving each other's nodes, which would take that for a fault.
 const coresPerTest = 6
@@ -50,8 +50,8 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func patiently(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+func boundedContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -59,7 +59,7 @@ func patiently(t *testing.T) context.Context {
 // await polls until holds does. It may fail the test itself, unlike require.Eventually's.
 func await(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(hangTimeout); !holds(); time.Sleep(20 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "gave up waiting until %s", what)
 	}
 }
@@ -79,18 +79,18 @@ func launch(t *testing.T, config localcluster.Config) *cluster {
 		c.checkLogs()
 		require.NoError(t, c.Close())
 	})
-	require.NoError(t, c.WaitReady(patiently(t)))
+	require.NoError(t, c.WaitReady(boundedContext(t)))
 	return c
 }
 
 // found returns a ready cluster with the process "order".
 func found(t *testing.T, nodes int, flags ...string) *cluster {
 	c := launch(t, localcluster.Config{Nodes: nodes, Flags: flags})
-	c.door(0).must(deployment(orderModel))
+	c.endpoint(0).must(deployment(orderModel))
 	return c
 }
 
-func (c *cluster) door(node int) door { return door{c.t, c.Nodes[node%len(c.Nodes)].HTTP} }
+func (c *cluster) endpoint(node int) endpoint { return endpoint{c.t, c.Nodes[node%len(c.Nodes)].HTTP} }
 
 func (c *cluster) log(n *localcluster.Node) []byte {
 	log, err := os.ReadFile(n.LogFile)
@@ -119,7 +119,7 @@ func (c *cluster) revive(nodes ...*localcluster.Node) {
 		require.NoError(c.t, n.Start())
 	}
 	for _, n := range nodes {
-		require.NoError(c.t, n.WaitReady(patiently(c.t)))
+		require.NoError(c.t, n.WaitReady(boundedContext(c.t)))
 	}
 }
 
@@ -146,7 +146,7 @@ func groups(picture rest.Cluster) map[uint64][]uint64 {
 // that they are then alike.
 func (c *cluster) digests() map[uint64]rest.Digest {
 	c.t.Helper()
-	picture := c.door(0).cluster()
+	picture := c.endpoint(0).cluster()
 	all := map[uint64]rest.Digest{}
 	for group, replicas := range groups(picture) {
 		var seen []rest.Digest
@@ -154,7 +154,7 @@ func (c *cluster) digests() map[uint64]rest.Digest {
 			seen = nil
 			for _, id := range replicas {
 				n := picture.Nodes[slices.IndexFunc(picture.Nodes, func(n rest.Node) bool { return n.ID == id })]
-				seen = append(seen, read[rest.Digest](door{c.t, n.Address}, "/api/v1/shards/%d/digest", group))
+				seen = append(seen, read[rest.Digest](endpoint{c.t, n.Address}, "/api/v1/shards/%d/digest", group))
 			}
 			return !slices.ContainsFunc(seen, func(d rest.Digest) bool { return d.Applied != seen[0].Applied })
 		})

@@ -15,15 +15,15 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
-func (d door) command(args []string) (string, error) {
-	cmd := exec.CommandContext(patiently(d.t), binary, args...)
+func (d endpoint) command(args []string) (string, error) {
+	cmd := exec.CommandContext(boundedContext(d.t), binary, args...)
 	cmd.Env = append(os.Environ(), "MILLRACE_ADDRESS="+d.address)
 	output, err := cmd.CombinedOutput()
 	return string(output), err
 }
 
 // run returns the output of a client command that succeeds.
-func (d door) run(args ...string) string {
+func (d endpoint) run(args ...string) string {
 	d.t.Helper()
 	output, err := d.command(args)
 	require.NoError(d.t, err, output)
@@ -31,7 +31,7 @@ func (d door) run(args ...string) string {
 }
 
 // refuses returns the output of a client command that fails.
-func (d door) refuses(args ...string) string {
+func (d endpoint) refuses(args ...string) string {
 	d.t.Helper()
 	output, err := d.command(args)
 	require.Error(d.t, err, output)
@@ -40,7 +40,7 @@ func (d door) refuses(args ...string) string {
 
 func TestEveryClientCommandWorks(t *testing.T) {
 	t.Parallel()
-	d := launch(t, localcluster.Config{Nodes: 3}).door(1)
+	d := launch(t, localcluster.Config{Nodes: 3}).endpoint(1)
 	require.Contains(t, d.refuses("start", "order"), "deploy it first")
 	require.Contains(t, d.run("deploy", "testdata/order.bpmn"), "Deployed order version 1")
 	start := []string{"start", "order", "--business-id", "B-1", "--request-id", "r", "--json", "--variables", `{"ref": "o-1", "queue": "q", "count": 3, "hold": "PT1H"}`}
@@ -68,7 +68,7 @@ var wellKnownPorts sync.Mutex
 func demoCommand(t *testing.T) *exec.Cmd {
 	wellKnownPorts.Lock()
 	t.Cleanup(wellKnownPorts.Unlock)
-	return exec.CommandContext(patiently(t), binary, "demo")
+	return exec.CommandContext(boundedContext(t), binary, "demo")
 }
 
 func TestTheDemoAccountsForEveryShipment(t *testing.T) {
@@ -104,7 +104,7 @@ func TestTheTutorialOfTheReadmeWorks(t *testing.T) {
 	for i, n := range c.Nodes {
 		script = strings.ReplaceAll(script, fmt.Sprint("localhost:", 8080+i), n.HTTP)
 	}
-	shell := exec.CommandContext(patiently(t), "bash", "-euc", strings.ReplaceAll(script, "bin/millrace", binary))
+	shell := exec.CommandContext(boundedContext(t), "bash", "-euc", strings.ReplaceAll(script, "bin/millrace", binary))
 	shell.Dir = ".."
 	shell.Env = append(os.Environ(), "no_proxy=*", "MILLRACE_ADDRESS="+c.Nodes[0].HTTP)
 	output, err := shell.CombinedOutput()

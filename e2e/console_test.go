@@ -31,7 +31,7 @@ func TestTheConsoleInABrowser(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := launch(t, configs[name])
-			browser := exec.CommandContext(patiently(t), "npx", "playwright", "test", name, "--output", "test-results/"+name)
+			browser := exec.CommandContext(boundedContext(t), "npx", "playwright", "test", name, "--output", "test-results/"+name)
 			browser.Dir = "../console"
 			browser.Env = append(os.Environ(), "no_proxy=*", "CLUSTER="+c.forBrowser())
 			output, err := browser.CombinedOutput()

@@ -47,7 +47,7 @@ func TestKillingAllNodesLosesNothing(t *testing.T) {
 func TestASingleNodeIsACluster(t *testing.T) {
 	t.Parallel()
 	c := found(t, 1)
-	require.Equal(t, []uint64{1}, c.door(0).cluster().Shards[0].Replicas)
+	require.Equal(t, []uint64{1}, c.endpoint(0).cluster().Shards[0].Replicas)
 	l := c.load()
 	l.advance(300)
 	c.killAll()
@@ -59,7 +59,7 @@ func TestASingleNodeIsACluster(t *testing.T) {
 func TestAWipedNodeReturnsByTheSameCommandLine(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
-	before := c.door(0).cluster()
+	before := c.endpoint(0).cluster()
 	l := c.load()
 	// The first is the founder, which must not found another cluster.
 	for _, n := range c.Nodes {
@@ -69,7 +69,7 @@ func TestAWipedNodeReturnsByTheSameCommandLine(t *testing.T) {
 		c.revive(n)
 	}
 	l.audit()
-	after := c.door(0).cluster()
+	after := c.endpoint(0).cluster()
 	require.Equal(t, before.ID, after.ID)
 	require.Equal(t, before.Self, after.Self)
 	require.Len(t, after.Nodes, 3)
@@ -79,9 +79,9 @@ func TestDigestsTellStatesApart(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
 	before := c.digests()
-	key := c.door(0).start(order{ref: "o-1"})
+	key := c.endpoint(0).start(order{ref: "o-1"})
 	after := c.digests()
-	for _, shard := range c.door(0).cluster().Shards {
+	for _, shard := range c.endpoint(0).cluster().Shards {
 		if shard.FirstKey <= key && key <= shard.LastKey {
 			require.NotEqual(t, before[shard.ID].Digest, after[shard.ID].Digest)
 		}
@@ -98,7 +98,7 @@ func bulky(key rest.Key) request {
 	return write("PUT", object{"variables": object{"filler": filler.String()}}, "/v2/element-instances/%d/variables", key)
 }
 
-func (d door) metric(name string) (value float64) {
+func (d endpoint) metric(name string) (value float64) {
 	_, after, found := strings.Cut(d.must(get("/metrics")).body, "\n"+name+" ")
 	require.True(d.t, found, "there is no metric %s", name)
 	_, err := fmt.Sscan(after, &value)
@@ -110,7 +110,7 @@ func TestAReplicaThatFellBehindTheLogGetsASnapshot(t *testing.T) {
 	t.Parallel()
 	const spare = 1 << 20
 	c := found(t, 3, "--test-log-spare", fmt.Sprint(spare))
-	d := c.door(0)
+	d := c.endpoint(0)
 	o := order{ref: "o-1"}
 	behind := c.Nodes[2]
 	key := d.start(o)
@@ -120,7 +120,7 @@ func TestAReplicaThatFellBehindTheLogGetsASnapshot(t *testing.T) {
 		d.must(bulky(key))
 	}
 	await(t, "the others have cut their logs", func() bool {
-		return max(c.door(0).metric("millrace_log_bytes"), c.door(1).metric("millrace_log_bytes")) <= 2*spare
+		return max(c.endpoint(0).metric("millrace_log_bytes"), c.endpoint(1).metric("millrace_log_bytes")) <= 2*spare
 	})
 	journal := d.journal(key)
 
@@ -129,8 +129,8 @@ func TestAReplicaThatFellBehindTheLogGetsASnapshot(t *testing.T) {
 	c.digests()
 	// With another node gone, nothing is committed without the one that was behind.
 	c.Nodes[0].Kill()
-	require.Equal(t, journal, c.door(2).journal(key))
-	c.door(2).finish(key, o)
+	require.Equal(t, journal, c.endpoint(2).journal(key))
+	c.endpoint(2).finish(key, o)
 }
 
 func TestRecoverExplainsTheLossBeforeItAcceptsIt(t *testing.T) {
@@ -139,45 +139,45 @@ func TestRecoverExplainsTheLossBeforeItAcceptsIt(t *testing.T) {
 	o := order{ref: "o-1"}
 	gone := c.Nodes[2]
 	left := c.Nodes[:2]
-	key := c.door(0).start(o)
-	goneID := c.door(2).cluster().Self
-	all := groups(c.door(0).cluster())
+	key := c.endpoint(0).start(o)
+	goneID := c.endpoint(2).cluster().Self
+	all := groups(c.endpoint(0).cluster())
 	c.digests()
-	require.Contains(t, c.door(0).refuses("recover", "--shard", "1"), "nothing to recover")
-	require.Contains(t, c.door(0).refuses("recover", "--shard", "1", "--accept-data-loss"), "INVALID_STATE")
+	require.Contains(t, c.endpoint(0).refuses("recover", "--shard", "1"), "nothing to recover")
+	require.Contains(t, c.endpoint(0).refuses("recover", "--shard", "1", "--accept-data-loss"), "INVALID_STATE")
 
 	c.killAll()
 	for _, n := range left {
 		require.NoError(t, os.RemoveAll(n.MarkDir))
 		require.NoError(t, n.Start())
 	}
-	waits := func(d door, shard uint64) bool {
+	waits := func(d endpoint, shard uint64) bool {
 		return strings.Contains(d.try(get("/api/v1/shards/%d/replica", shard)).body, fmt.Sprintf(`"waitsFor":[%d]`, goneID))
 	}
 	for shard := range all {
-		await(t, "both replicas wait for the third alone", func() bool { return waits(c.door(0), shard) && waits(c.door(1), shard) })
+		await(t, "both replicas wait for the third alone", func() bool { return waits(c.endpoint(0), shard) && waits(c.endpoint(1), shard) })
 	}
-	require.Contains(t, c.door(0).try(get("/readyz")).body, "cannot prove")
-	explanation := c.door(0).refuses("recover", "--shard", "1")
+	require.Contains(t, c.endpoint(0).try(get("/readyz")).body, "cannot prove")
+	explanation := c.endpoint(0).refuses("recover", "--shard", "1")
 	require.Contains(t, explanation, gone.Peer)
 	require.Contains(t, explanation, "writes to keys 1 to")
-	require.Contains(t, c.door(0).refuses("recover", "--shard", "0"), "deployments")
-	require.True(t, waits(c.door(0), 1))
+	require.Contains(t, c.endpoint(0).refuses("recover", "--shard", "0"), "deployments")
+	require.True(t, waits(c.endpoint(0), 1))
 
-	require.Contains(t, c.door(0).refuses("recover"), "nothing was done")
-	require.True(t, waits(c.door(0), 1))
+	require.Contains(t, c.endpoint(0).refuses("recover"), "nothing was done")
+	require.True(t, waits(c.endpoint(0), 1))
 
 	// One shard is recovered replica by replica, and all the others by one command.
 	for i := range left {
-		require.Contains(t, c.door(i).run("recover", "--shard", "1", "--accept-data-loss"), fmt.Sprintf("nodes [%d]", goneID))
+		require.Contains(t, c.endpoint(i).run("recover", "--shard", "1", "--accept-data-loss"), fmt.Sprintf("nodes [%d]", goneID))
 	}
-	evidence := c.door(0).run("recover", "--accept-data-loss")
+	evidence := c.endpoint(0).run("recover", "--accept-data-loss")
 	for shard := range all {
 		require.Equal(t, shard != 1, strings.Contains(evidence, fmt.Sprintf("Shard %d waits.", shard)), evidence)
 	}
 	require.Contains(t, evidence, gone.Peer+") is down")
 	require.Contains(t, evidence, "Its log ends at entry")
-	c.door(1).finish(key, o)
+	c.endpoint(1).finish(key, o)
 	require.NoError(t, os.RemoveAll(gone.DataDir))
 	c.revive(gone)
 	c.digests()

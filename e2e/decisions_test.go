@@ -24,22 +24,22 @@ func TestEachBindingFindsItsDecision(t *testing.T) {
 		tagged: businessRuleTask; with calledDecision decisionId fee resultVariable tagged bindingType versionTag versionTag stable
 		latest: businessRuleTask; with calledDecision decisionId fee resultVariable latest
 		start -> own -> tagged -> latest -> end`)}
-	require.Contains(t, c.door(0).send(deploymentOf(quote)).body, "deploy the two together")
-	c.door(0).must(deploymentOf(quote, feeFile(1, "first")))
-	c.door(1).must(deploymentOf(feeFile(2, "stable")))
-	third := answer[rest.Deployment](c.door(2), deploymentOf(feeFile(3, "draft"))).Deployments[0].DecisionDefinition
+	require.Contains(t, c.endpoint(0).send(deploymentOf(quote)).body, "deploy the two together")
+	c.endpoint(0).must(deploymentOf(quote, feeFile(1, "first")))
+	c.endpoint(1).must(deploymentOf(feeFile(2, "stable")))
+	third := answer[rest.Deployment](c.endpoint(2), deploymentOf(feeFile(3, "draft"))).Deployments[0].DecisionDefinition
 
 	requireQuotes := func(latest float64) {
 		// Enough for every shard to have to log the files.
 		for n := range 12 {
 			start := post(object{"processDefinitionId": "quote", "awaitCompletion": true}, "/v2/process-instances")
-			require.Equal(t, object{"own": 1.0, "tagged": 2.0, "latest": latest}, answer[struct{ Variables object }](c.door(n), start).Variables)
+			require.Equal(t, object{"own": 1.0, "tagged": 2.0, "latest": latest}, answer[struct{ Variables object }](c.endpoint(n), start).Variables)
 		}
 	}
 	requireQuotes(3)
-	c.door(0).must(post(nil, "/v2/resources/%d/deletion", third.DecisionRequirementsKey))
+	c.endpoint(0).must(post(nil, "/v2/resources/%d/deletion", third.DecisionRequirementsKey))
 	requireQuotes(2)
-	require.Equal(t, 404, c.door(1).send(post(object{"decisionDefinitionKey": third.DecisionDefinitionKey}, "/v2/decision-definitions/evaluation")).status)
+	require.Equal(t, 404, c.endpoint(1).send(post(object{"decisionDefinitionKey": third.DecisionDefinitionKey}, "/v2/decision-definitions/evaluation")).status)
 
 	c.killAll()
 	c.revive(c.Nodes...)
@@ -47,7 +47,7 @@ func TestEachBindingFindsItsDecision(t *testing.T) {
 	c.digests()
 }
 
-func useDecisionRoutes(d door) {
+func useDecisionRoutes(d endpoint) {
 	deployed := answer[rest.Deployment](d, deploymentOf(file{"customs.dmn", models.CustomsCheck})).Deployments[1].DecisionDefinition
 	parcel := object{"country": "US", "items": []object{{"price": 40, "quantity": 2}}}
 	evaluation := answer[object](d, post(object{"decisionDefinitionId": "customs-check", "variables": parcel}, "/v2/decision-definitions/evaluation"))
@@ -60,7 +60,7 @@ func useDecisionRoutes(d door) {
 	require.Equal(d.t, 404, d.send(get("/v2/forms/%d", deployed.DecisionRequirementsKey)).status)
 }
 
-func useFormRoutes(d door) {
+func useFormRoutes(d endpoint) {
 	const first, second = `{"id": "claim", "components": []}`, `{"id": "claim", "components": [{"type": "text"}]}`
 	d.must(deploymentOf(file{"claim.form", []byte(first)}, file{"claim.bpmn", bpmntest.Sketch("claim", `
 		own: userTask; with userTask; with formDefinition formId claim bindingType deployment

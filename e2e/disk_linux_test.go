@@ -47,7 +47,7 @@ func TestAFullDiskRefusesStartsAndRecovers(t *testing.T) {
 			fill(t, path)
 		}
 	}
-	d := c.door(0)
+	d := c.endpoint(0)
 	live := order{ref: "live"}
 	d.must(deployment(orderModel))
 	liveKey := d.start(live)
@@ -81,7 +81,7 @@ func TestAFullDiskRefusesStartsAndRecovers(t *testing.T) {
 	}
 	d.must(writes[len(writes)-1])
 	started = append(started, d.start(order{ref: "after"}))
-	require.NoError(t, c.WaitReady(patiently(t)))
+	require.NoError(t, c.WaitReady(boundedContext(t)))
 	require.ElementsMatch(t, started, d.census())
 	journal := d.journal(hoarder)
 	for _, w := range writes {

@@ -42,7 +42,7 @@ func shipment(trackingNumber string) object {
 func TestTheGoExampleWorksAShipment(t *testing.T) {
 	t.Parallel()
 	c := launch(t, localcluster.Config{Nodes: 1})
-	d := c.door(0)
+	d := c.endpoint(0)
 	worker := filepath.Join(t.TempDir(), "worker")
 	require.NoError(t, program(t, nil, "go", "build", "-o", worker, "../examples/workers/go").Run())
 	keepRunning(t, program(t, []string{"MILLRACE_GRPC_ADDRESS=" + c.Nodes[0].GRPC}, worker))

@@ -124,9 +124,9 @@ func (e *exporter) stop(with syscall.Signal) {
 // requireExported waits until the database has as many events as the journals, and compares them.
 func (c *cluster) requireExported(db *database) {
 	var want []rest.FeedEvent
-	for _, key := range c.door(0).census() {
-		instance := c.door(0).instance(key)
-		for _, e := range c.door(0).journal(key) {
+	for _, key := range c.endpoint(0).census() {
+		instance := c.endpoint(0).instance(key)
+		for _, e := range c.endpoint(0).journal(key) {
 			want = append(want, rest.FeedEvent{ProcessInstanceKey: key, BusinessID: instance.BusinessID, Definition: instance.Definition, Event: e})
 		}
 	}
@@ -163,7 +163,7 @@ func TestPostgresGetsEachEventOnceWhateverFails(t *testing.T) {
 
 	// PostgreSQL's text and jsonb cannot hold these.
 	odd := object{"processDefinitionId": "order", "businessId": "a\x00b", "variables": object{"ref": "\x00", "queue": "none"}}
-	c.door(0).must(post(odd, "/v2/process-instances"))
+	c.endpoint(0).must(post(odd, "/v2/process-instances"))
 	c.requireExported(db)
 	for _, e := range copies {
 		e.stop(syscall.SIGINT)
@@ -178,7 +178,7 @@ func TestPostgresIsToldWhenRetentionHasPassedIt(t *testing.T) {
 	t.Parallel()
 	c := found(t, 1, "--retention", "1s")
 	db := startDatabase(t)
-	d := c.door(0)
+	d := c.endpoint(0)
 	o := order{ref: "o-1"}
 	e := c.export(db)
 	key := d.start(o)

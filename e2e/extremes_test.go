@@ -25,7 +25,7 @@ func manyProcesses(count, padding int) string {
 func TestExtremeModels(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
-	d := c.door(0)
+	d := c.endpoint(0)
 
 	// Its command would have been too large for a frame, and blocked the catalog's log.
 	require.Equal(t, 400, d.send(deployment(manyProcesses(20_000, 0))).status)

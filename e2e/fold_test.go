@@ -69,7 +69,7 @@ func (f *folding) apply(t *testing.T, e rest.Event) {
 }
 
 // requireFolds compares an instance that is at rest with its journal, and returns that.
-func requireFolds(d door, key rest.Key) []rest.Event {
+func requireFolds(d endpoint, key rest.Key) []rest.Event {
 	t := d.t
 	stored := d.instance(key)
 	journal := d.journal(key)
@@ -92,35 +92,35 @@ func requireFolds(d door, key rest.Key) []rest.Event {
 }
 
 // fates each bring a new order to rest in another state.
-var fates = map[string]func(d door, key rest.Key, o order){
-	"unpacked": func(door, rest.Key, order) {},
-	"unpaid":   func(d door, key rest.Key, _ order) { d.pack(key) },
-	"closed":   door.finish,
-	"backing-off": func(d door, key rest.Key, _ order) {
+var fates = map[string]func(d endpoint, key rest.Key, o order){
+	"unpacked": func(endpoint, rest.Key, order) {},
+	"unpaid":   func(d endpoint, key rest.Key, _ order) { d.pack(key) },
+	"closed":   endpoint.finish,
+	"backing-off": func(d endpoint, key rest.Key, _ order) {
 		failure := object{"retries": 1, "retryBackOff": 3_600_000, "variables": object{"tried": 1}}
 		d.must(post(failure, "/v2/jobs/%d/failure", d.waitOf(key, "JOB").Key))
 	},
-	"retried": func(d door, key rest.Key, _ order) {
+	"retried": func(d endpoint, key rest.Key, _ order) {
 		d.must(post(object{"retries": 1}, "/v2/jobs/%d/failure", d.waitOf(key, "JOB").Key))
 	},
-	"recalled": func(d door, key rest.Key, o order) {
+	"recalled": func(d endpoint, key rest.Key, o order) {
 		d.pack(key)
 		signal := post(object{"signalName": "recall-" + o.ref, "variables": object{"batch": []int{7}}}, "/v2/signals/broadcast")
 		d.must(signal)
 		await(d.t, "the signal has arrived", func() bool { return causedBy(d.journal(key), signal.id) > 0 })
 	},
-	"prepaid": func(d door, key rest.Key, _ order) {
+	"prepaid": func(d endpoint, key rest.Key, _ order) {
 		d.must(post(object{"name": "paid", "variables": object{"price": 1.5, "hold": "PT1H"}}, "/api/v1/instances/%d/messages", key))
 		d.must(write("PUT", object{"variables": object{"price": 99}}, "/v2/element-instances/%d/variables", key))
 		d.pack(key)
 		require.Contains(d.t, string(d.instance(key).Variables), `"total":4.5`)
 	},
-	"unpriced": func(d door, key rest.Key, o order) {
+	"unpriced": func(d endpoint, key rest.Key, o order) {
 		d.pack(key)
 		d.must(o.payment(nil))
 		d.waitOf(key, "INCIDENT")
 	},
-	"cancelled": func(d door, key rest.Key, _ order) {
+	"cancelled": func(d endpoint, key rest.Key, _ order) {
 		d.pack(key)
 		d.must(post(nil, "/v2/process-instances/%d/cancellation", key))
 	},
@@ -131,7 +131,7 @@ func TestFoldingAJournalGivesTheStoredState(t *testing.T) {
 	c := found(t, 3)
 	journals := map[rest.Key][]rest.Event{}
 	for name, fate := range fates {
-		d := c.door(len(journals))
+		d := c.endpoint(len(journals))
 		o := order{ref: name}
 		key := d.start(o)
 		fate(d, key, o)
@@ -141,7 +141,7 @@ func TestFoldingAJournalGivesTheStoredState(t *testing.T) {
 	for i, n := range c.Nodes {
 		require.NoError(t, n.Stop())
 		for key, journal := range journals {
-			require.Equal(t, journal, requireFolds(c.door(i+1), key))
+			require.Equal(t, journal, requireFolds(c.endpoint(i+1), key))
 		}
 		c.revive(n)
 	}

@@ -33,7 +33,7 @@ func shares(picture rest.Cluster, nodes int) map[uint64]float64 {
 func (c *cluster) awaitBalance(via, nodes int) (picture rest.Cluster) {
 	c.t.Helper()
 	await(c.t, fmt.Sprint("the keys are balanced over ", nodes, " nodes"), func() bool {
-		picture = c.door(via).cluster()
+		picture = c.endpoint(via).cluster()
 		led := shares(picture, nodes)
 		for _, share := range led {
 			if share > 1.5 {
@@ -56,7 +56,7 @@ func holds(picture rest.Cluster, node uint64) bool {
 
 func TestThreeNodesGrowToNineUnderLoad(t *testing.T) {
 	c := launch(t, localcluster.Config{Nodes: 3, Spares: 6})
-	c.door(0).must(deployment(orderModel))
+	c.endpoint(0).must(deployment(orderModel))
 	l := c.load()
 	l.advance(500)
 	began := time.Now()
@@ -76,16 +76,16 @@ func TestADrainedNodeCanBeStoppedAndADeadOneIsReplaced(t *testing.T) {
 	c := found(t, 5, "--replace-after", "3s")
 	l := c.load()
 	l.advance(300)
-	drained := c.door(4).cluster().Self
-	dead := c.door(3).cluster().Self
-	output, err := exec.CommandContext(patiently(t), binary, "drain", fmt.Sprint(drained), "--address", c.Nodes[0].HTTP).CombinedOutput()
+	drained := c.endpoint(4).cluster().Self
+	dead := c.endpoint(3).cluster().Self
+	output, err := exec.CommandContext(boundedContext(t), binary, "drain", fmt.Sprint(drained), "--address", c.Nodes[0].HTTP).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	require.False(t, holds(c.door(0).cluster(), drained))
+	require.False(t, holds(c.endpoint(0).cluster(), drained))
 	require.NoError(t, c.Nodes[4].Stop())
 
 	c.Nodes[3].Kill()
 	await(t, "the dead node's replicas are replaced, and the drained one has left", func() bool {
-		picture := c.door(0).cluster()
+		picture := c.endpoint(0).cluster()
 		return !holds(picture, dead) && len(picture.Nodes) == 4
 	})
 	c.awaitBalance(0, 3)
@@ -99,13 +99,13 @@ func (c *cluster) watchReadiness(nodes ...int) (stop func() []string) {
 	var complaints []string
 	var stopping atomic.Bool
 	var watcher sync.WaitGroup
-	doors := make([]door, len(nodes))
+	endpoints := make([]endpoint, len(nodes))
 	for i, node := range nodes {
-		doors[i] = c.door(node)
+		endpoints[i] = c.endpoint(node)
 	}
 	watcher.Go(func() {
 		for ; !stopping.Load() && c.t.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
-			for _, d := range doors {
+			for _, d := range endpoints {
 				if resp := d.try(get("/readyz")); resp.status != http.StatusOK {
 					complaints = append(complaints, d.address+": "+resp.body)
 				}
@@ -121,17 +121,17 @@ func (c *cluster) watchReadiness(nodes ...int) (stop func() []string) {
 
 func TestANewNodeReplacesADeadOneWhileTheOthersStayReady(t *testing.T) {
 	c := launch(t, localcluster.Config{Nodes: 3, Spares: 1})
-	c.door(0).must(deployment(orderModel))
+	c.endpoint(0).must(deployment(orderModel))
 	l := c.load()
 	l.advance(300)
-	dead := c.door(2).cluster().Self
+	dead := c.endpoint(2).cluster().Self
 	complaints := c.watchReadiness(0, 1)
 
 	c.Nodes[2].Kill()
 	_, err := c.Grow(1)
 	require.NoError(t, err)
 	await(t, "the dead node's replicas are replaced, long before its grace is over", func() bool {
-		return !holds(c.door(0).cluster(), dead)
+		return !holds(c.endpoint(0).cluster(), dead)
 	})
 	c.awaitBalance(0, 3)
 	l.advance(300)
@@ -145,7 +145,7 @@ func TestANodeThatIsAskedToStopPassesOnItsLeads(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
 	leads := shares(c.awaitBalance(0, 3), 3)
-	require.NotZero(t, leads[c.door(0).cluster().Self])
+	require.NotZero(t, leads[c.endpoint(0).cluster().Self])
 	require.NoError(t, c.Nodes[0].Stop())
 	log := string(c.log(c.Nodes[0]))
 	require.Contains(t, log, `because="its node is stopping"`)

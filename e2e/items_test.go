@@ -21,7 +21,7 @@ func TestTenThousandItemsOutliveACrashAndAMigration(t *testing.T) {
 	defer engine.Close()
 	deploy := func(sketch string) int64 {
 		resource := client.Resource{Name: "boxes.bpmn", Content: bpmntest.Sketch("boxes", sketch)}
-		deployed, err := engine.Deploy(patiently(t), client.DeployRequest{Resources: []client.Resource{resource}})
+		deployed, err := engine.Deploy(boundedContext(t), client.DeployRequest{Resources: []client.Resource{resource}})
 		require.NoError(t, err)
 		return deployed.Definitions[0].Key
 	}
@@ -34,7 +34,7 @@ func TestTenThousandItemsOutliveACrashAndAMigration(t *testing.T) {
 		boxes = append(boxes, n)
 		weights = append(weights, 2*n)
 	}
-	started, err := engine.Start(patiently(t), client.StartRequest{DefinitionKey: first, Variables: object{"boxes": boxes}})
+	started, err := engine.Start(boundedContext(t), client.StartRequest{DefinitionKey: first, Variables: object{"boxes": boxes}})
 	require.NoError(t, err)
 
 	var weighed atomic.Int64
@@ -57,15 +57,15 @@ func TestTenThousandItemsOutliveACrashAndAMigration(t *testing.T) {
 
 	// It is refused until all the items have begun.
 	migration := client.MigrateRequest{InstanceKey: started.InstanceKey, DefinitionKey: second, Mappings: map[string]string{"weigh": "scale"}}
-	await(t, "the instance is migrated", func() bool { return engine.Migrate(patiently(t), migration) == nil })
+	await(t, "the instance is migrated", func() bool { return engine.Migrate(boundedContext(t), migration) == nil })
 	c.killAll()
 	c.revive(c.Nodes...)
 	work(func() bool {
-		view, err := engine.View(patiently(t), started.InstanceKey, 0)
+		view, err := engine.View(boundedContext(t), started.InstanceKey, 0)
 		return err == nil && view.State != client.Active
 	})
 
-	ended, err := engine.Instance(patiently(t), started.InstanceKey)
+	ended, err := engine.Instance(boundedContext(t), started.InstanceKey)
 	require.NoError(t, err)
 	result := decode[struct {
 		Weights []int

@@ -78,7 +78,7 @@ func (l *load) note(key int64, requestID string, err error) bool {
 }
 
 func (l *load) place(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, hangTimeout)
 	defer cancel()
 	o := order{ref: rand.Text(), queue: "load"}
 	started, err := l.client.Start(ctx, client.StartRequest{ProcessID: "order", Variables: o.variables(), RequestID: "start-" + o.ref})
@@ -128,13 +128,13 @@ func (l *load) audit() {
 		return l.writes >= 3*len(all)
 	})
 	keys := slices.Sorted(maps.Keys(all))
-	require.Equal(l.t, keys, l.door(0).census())
+	require.Equal(l.t, keys, l.endpoint(0).census())
 	var auditors sync.WaitGroup
 	for part := range slices.Chunk(keys, 1+len(keys)/customers) {
 		auditors.Go(func() {
 			l.t.Run("audit", func(t *testing.T) {
 				for i, key := range part {
-					requireWrites(door{t, l.door(i).address}, key, all[key])
+					requireWrites(endpoint{t, l.endpoint(i).address}, key, all[key])
 				}
 			})
 		})
@@ -143,7 +143,7 @@ func (l *load) audit() {
 	l.digests()
 }
 
-func requireWrites(d door, key rest.Key, requestIDs []string) {
+func requireWrites(d endpoint, key rest.Key, requestIDs []string) {
 	d.awaitState(key, "COMPLETED")
 	var shown []string
 	for _, e := range requireFolds(d, key) {

@@ -12,7 +12,7 @@ import (
 )
 
 // series returns a node's metrics, each by its name and labels as they are printed.
-func (d door) series() map[string]float64 {
+func (d endpoint) series() map[string]float64 {
 	all := map[string]float64{}
 	for line := range strings.Lines(d.must(get("/metrics")).body) {
 		if at := strings.LastIndexByte(line, ' '); line[0] != '#' {
@@ -26,7 +26,7 @@ func (d door) series() map[string]float64 {
 
 func TestWhatTheDashboardAndTheAlertsNameIsServed(t *testing.T) {
 	t.Parallel()
-	served := found(t, 1).door(0).must(get("/metrics")).body
+	served := found(t, 1).endpoint(0).must(get("/metrics")).body
 	selectors := regexp.MustCompile(`\b((?:millrace|process)_[a-z0-9_]+)(\{[^}]*\})?`)
 	matchers := regexp.MustCompile(`\b(type|code|operation)(?:=~|!=|=)\\?"([^"\\]+)`)
 	for _, path := range []string{"../deploy/grafana/millrace.json", "../deploy/prometheus/alerts.yml", "../docs/operations.md"} {
@@ -51,16 +51,16 @@ func TestTheNodesMetricsAddUpToTheClustersWork(t *testing.T) {
 	t.Parallel()
 	const orders = 20
 	c := found(t, 3)
-	before := len(c.door(0).series())
+	before := len(c.endpoint(0).series())
 	for n := range orders {
 		o := order{ref: strconv.Itoa(n)}
-		c.door(n).finish(c.door(n).start(o), o)
+		c.endpoint(n).finish(c.endpoint(n).start(o), o)
 	}
-	require.Equal(t, 400, c.door(0).send(post(object{}, "/v2/process-instances")).status)
+	require.Equal(t, 400, c.endpoint(0).send(post(object{}, "/v2/process-instances")).status)
 
 	sums := map[string]float64{}
 	for n := range c.Nodes {
-		for name, value := range c.door(n).series() {
+		for name, value := range c.endpoint(n).series() {
 			sums[name] += value
 		}
 	}
@@ -73,12 +73,12 @@ func TestTheNodesMetricsAddUpToTheClustersWork(t *testing.T) {
 		// A commit that falls between two leaders is counted by neither.
 		assert.True(t, sums[name] <= want && sums[name] > want/2, "%s is %v, not about %v", name, sums[name], want)
 	}
-	require.Less(t, len(c.door(0).series()), before+orders, "the series grow with the work")
+	require.Less(t, len(c.endpoint(0).series()), before+orders, "the series grow with the work")
 }
 
 func TestAStalledViewShowsAsLag(t *testing.T) {
 	t.Parallel()
-	d := found(t, 1).door(0)
+	d := found(t, 1).endpoint(0)
 	const lag = `millrace_replica_view_lag_changes{group="1"}`
 	d.must(post(nil, "/api/v1/shards/1/view/pause"))
 	await(t, "the view lags", func() bool {

@@ -23,10 +23,10 @@ func (r *repeater) everywhere(req request) string {
 	answers := make([]response, len(r.Nodes))
 	var race sync.WaitGroup
 	for i := range answers {
-		race.Go(func() { answers[i] = r.door(i).try(req) })
+		race.Go(func() { answers[i] = r.endpoint(i).try(req) })
 	}
 	race.Wait()
-	first := r.door(0).must(req).body
+	first := r.endpoint(0).must(req).body
 	for _, a := range answers {
 		if a.final() {
 			require.Equal(r.t, first, a.body, req.path)
@@ -39,7 +39,7 @@ func (r *repeater) everywhere(req request) string {
 func TestTheSameWriteThroughEveryNodeHasOneEffect(t *testing.T) {
 	t.Parallel()
 	r := &repeater{found(t, 3), map[request]string{}}
-	d := r.door(1)
+	d := r.endpoint(1)
 	o := order{ref: "o-1", hold: "PT1H"}
 	var writes []request
 	once := func(req request) string {
@@ -72,7 +72,7 @@ func TestTheSameWriteThroughEveryNodeHasOneEffect(t *testing.T) {
 	r.killAll()
 	r.revive(r.Nodes...)
 	for req, first := range r.sent {
-		require.Equal(t, first, r.door(2).must(req).body, req.path)
+		require.Equal(t, first, r.endpoint(2).must(req).body, req.path)
 	}
 	journal := d.journal(key)
 	for _, req := range writes {
@@ -90,24 +90,24 @@ func TestIDsAreRefusedForOtherContent(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
 	o := order{ref: "o-1"}
-	key := c.door(0).start(o)
+	key := c.endpoint(0).start(o)
 	for i, req := range []request{
 		o.start(), o.payment(object{"from": "o-1 "}), deployment(orderModel + "<!-- o-1 -->"),
 		post(object{"signalName": "s", "variables": object{"from": "o-1 "}}, "/v2/signals/broadcast"),
 		post(object{"name": "remark", "variables": object{"from": "o-1 "}}, "/api/v1/instances/%d/messages", key),
 	} {
-		c.door(i).must(req)
+		c.endpoint(i).must(req)
 		req.body = strings.NewReplacer("o-1 ", "o-2 ", `"count":3`, `"count":4`).Replace(req.body)
-		require.Equal(t, 422, c.door(i+1).send(req).status, req.path)
+		require.Equal(t, 422, c.endpoint(i+1).send(req).status, req.path)
 	}
 
 	named := func() request {
 		return post(object{"processDefinitionId": "order", "businessId": "B-1", "variables": o.variables()}, "/v2/process-instances")
 	}
-	holder := answer[rest.Started](c.door(0), named()).ProcessInstanceKey
-	conflict := c.door(1).send(named())
+	holder := answer[rest.Started](c.endpoint(0), named()).ProcessInstanceKey
+	conflict := c.endpoint(1).send(named())
 	require.Equal(t, 409, conflict.status)
 	require.Contains(t, conflict.body, fmt.Sprintf(`"processInstanceKey":"%d"`, holder))
-	c.door(2).must(post(nil, "/v2/process-instances/%d/cancellation", holder))
-	require.NotEqual(t, holder, answer[rest.Started](c.door(1), named()).ProcessInstanceKey)
+	c.endpoint(2).must(post(nil, "/v2/process-instances/%d/cancellation", holder))
+	require.NotEqual(t, holder, answer[rest.Started](c.endpoint(1), named()).ProcessInstanceKey)
 }

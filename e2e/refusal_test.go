@@ -13,7 +13,7 @@ import (
 func TestBadInputIsExplainedAndStoresNothing(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
-	d := c.door(0)
+	d := c.endpoint(0)
 	key := d.start(order{ref: "o-1"})
 	job := d.waitOf(key, "JOB").Key
 	journal := d.journal(key)
@@ -66,17 +66,17 @@ func TestBadInputIsExplainedAndStoresNothing(t *testing.T) {
 	require.Equal(t, []rest.Key{key}, d.census())
 	require.Equal(t, journal, d.journal(key))
 	require.Equal(t, before[0].Digest, c.digests()[0].Digest, "the catalog has changed")
-	require.Equal(t, 404, c.door(1).send(raw(`{"processDefinitionId": "other"}`)).status)
+	require.Equal(t, 404, c.endpoint(1).send(raw(`{"processDefinitionId": "other"}`)).status)
 }
 
 func TestIncidentsAreRaisedAndResolved(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
-	d := c.door(0)
+	d := c.endpoint(0)
 	o := order{ref: "o-1", hold: "soon"}
 	key := d.start(o)
 	resolution := func(kind, element string) request {
-		incident := c.door(1).waitOf(key, "INCIDENT")
+		incident := c.endpoint(1).waitOf(key, "INCIDENT")
 		require.Equal(t, []string{kind, element}, []string{incident.Name, incident.ElementID}, incident.ErrorMessage)
 		require.NotEmpty(t, incident.ErrorMessage)
 		require.True(t, d.instance(key).HasIncident)
@@ -88,13 +88,13 @@ func TestIncidentsAreRaisedAndResolved(t *testing.T) {
 
 	job := d.nextJob("o-1").JobKey
 	d.must(post(object{"retries": 1, "retryBackOff": 50}, "/v2/jobs/%d/failure", job))
-	require.Equal(t, 1, c.door(1).nextJob("o-1").Retries)
+	require.Equal(t, 1, c.endpoint(1).nextJob("o-1").Retries)
 	d.must(post(object{"errorMessage": "out of boxes"}, "/v2/jobs/%d/failure", job))
 	require.Equal(t, 409, d.send(resolution("JOB_NO_RETRIES", "pack")).status)
 	require.Empty(t, d.activate("o-1", -1))
 	d.must(write("PATCH", object{"changeset": object{"retries": 2}}, "/v2/jobs/%d", job))
 	d.must(resolution("JOB_NO_RETRIES", "pack"))
-	require.Equal(t, 2, c.door(2).nextJob("o-1").Retries)
+	require.Equal(t, 2, c.endpoint(2).nextJob("o-1").Retries)
 	d.must(post(object{"errorCode": "too-heavy"}, "/v2/jobs/%d/error", job))
 	d.must(resolution("UNHANDLED_ERROR_EVENT", "pack"))
 	d.must(completion(d.nextJob("o-1").JobKey))

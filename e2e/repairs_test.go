@@ -18,7 +18,7 @@ var parcelModel string
 var remeasured = strings.NewReplacer(`id="weigh"`, `id="measure"`, `Ref="weigh"`, `Ref="measure"`).Replace(parcelModel)
 
 // useRepairRoutes takes a parcel whose end is awaited to another element and another model.
-func useRepairRoutes(d door) {
+func useRepairRoutes(d endpoint) {
 	d.must(deployment(parcelModel))
 	start := post(object{"processDefinitionId": "parcel", "awaitCompletion": true, "requestTimeout": 1}, "/v2/process-instances")
 	unfinished := d.try(start)
@@ -41,7 +41,7 @@ func useRepairRoutes(d door) {
 	require.JSONEq(d.t, `{"passed": true}`, string(result.Variables))
 }
 
-func useUserTaskRoutes(d door, key rest.Key) {
+func useUserTaskRoutes(d endpoint, key rest.Key) {
 	task := func() rest.UserTask { return read[rest.UserTask](d, "/v2/user-tasks/%d", key) }
 	d.must(post(object{"assignee": "ada"}, "/v2/user-tasks/%d/assignment", key))
 	d.must(write("PATCH", object{"changeset": object{"priority": 90}}, "/v2/user-tasks/%d", key))

@@ -33,7 +33,7 @@ func (l *load) roll(nodes []*localcluster.Node, between func()) {
 // stopping may turn them away, but must not leave one without an answer.
 func (c *cluster) neverInDoubt() (stop func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
-	once, err := client.Dial(c.GRPCAddresses(), client.WithoutRetries(), client.WithAttemptTimeout(patience))
+	once, err := client.Dial(c.GRPCAddresses(), client.WithoutRetries(), client.WithAttemptTimeout(hangTimeout))
 	require.NoError(c.t, err)
 	var callers sync.WaitGroup
 	for range 8 {
@@ -57,10 +57,10 @@ func TestAStoppingNodeAnswersItsWaitingWorkers(t *testing.T) {
 	c := found(t, 1)
 	answered := make(chan response)
 	go func() {
-		answered <- c.door(0).try(post(object{"type": "none", "timeout": 1, "maxJobsToActivate": 1, "requestTimeout": 60_000}, "/v2/jobs/activation"))
+		answered <- c.endpoint(0).try(post(object{"type": "none", "timeout": 1, "maxJobsToActivate": 1, "requestTimeout": 60_000}, "/v2/jobs/activation"))
 	}()
 	await(t, "the poll has reached the node", func() bool {
-		return strings.Contains(c.door(0).must(get("/debug/pprof/goroutine?debug=1")).body, "rest.route.serve")
+		return strings.Contains(c.endpoint(0).must(get("/debug/pprof/goroutine?debug=1")).body, "rest.route.serve")
 	})
 	require.NoError(t, c.Nodes[0].Stop())
 	require.JSONEq(t, `{"jobs": []}`, (<-answered).body)

@@ -16,9 +16,9 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 )
 
-// watched returns a door that passes on what a node's OpenAPI document lists, and
+// watched returns an endpoint that passes on what a node's OpenAPI document lists, and
 // fails the test at its end if any of that was never asked for.
-func watched(d door) door {
+func watched(d endpoint) endpoint {
 	var mux http.ServeMux
 	var unused sync.Map
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.address})
@@ -39,12 +39,12 @@ func watched(d door) door {
 			assert.Fail(d.t, fmt.Sprint(pattern, " was not tested"))
 		}
 	})
-	return door{d.t, server.Listener.Addr().String()}
+	return endpoint{d.t, server.Listener.Addr().String()}
 }
 
 func TestEveryRouteWorks(t *testing.T) {
 	t.Parallel()
-	d := watched(found(t, 3, "--backup-dir", t.TempDir()).door(2))
+	d := watched(found(t, 3, "--backup-dir", t.TempDir()).endpoint(2))
 	definition := answer[rest.Deployment](d, deployment(orderModel)).Deployments[0].ProcessDefinition
 	require.EqualValues(t, 1, definition.ProcessDefinitionVersion, "an unchanged file got a new version")
 	o := order{ref: "o-1", hold: "PT1H"}
@@ -66,7 +66,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	await(t, "the backup is complete", func() bool { return read[rest.Backup](d, "/api/v1/backups/%d", backup).State == "COMPLETE" })
 }
 
-func useJobRoutes(d door, key rest.Key) {
+func useJobRoutes(d endpoint, key rest.Key) {
 	job := d.nextJob("o-1")
 	require.Equal(d.t, "O-1", job.Variables["label"])
 	d.must(post(object{"retries": 2}, "/v2/jobs/%d/failure", job.JobKey))
@@ -80,7 +80,7 @@ func useJobRoutes(d door, key rest.Key) {
 	d.must(completion(job.JobKey))
 }
 
-func useEventRoutes(d door, key rest.Key, o order) {
+func useEventRoutes(d endpoint, key rest.Key, o order) {
 	remark := post(object{"name": "remark"}, "/api/v1/instances/%d/messages", key)
 	d.must(remark)
 	require.Equal(d.t, 1, causedBy(d.journal(key), remark.id))
@@ -94,7 +94,7 @@ func useEventRoutes(d door, key rest.Key, o order) {
 	require.Contains(d.t, d.must(get("/api/v1/messages/%d", message)).body, fmt.Sprint(key))
 }
 
-func useNodeRoutes(d door) {
+func useNodeRoutes(d endpoint) {
 	for path, want := range map[string]string{
 		"/": "Millrace", "/healthz": "alive", "/readyz": "ready", "/openapi.json": `"openapi":"3.1.0"`,
 		"/metrics": `millrace_request_seconds_count{operation="start"}`, "/debug/pprof/": "goroutine",

@@ -51,7 +51,7 @@ response_schema_conformance.enabled = true
 `
 
 // furnish makes instances, jobs, incidents, user tasks, messages and signals, and returns their keys.
-func (d door) furnish() (all []rest.Key) {
+func (d endpoint) furnish() (all []rest.Key) {
 	for _, deployed := range answer[rest.Deployment](d, deployment(reviewModel)).Deployments {
 		all = append(all, deployed.ProcessDefinition.ProcessDefinitionKey)
 	}
@@ -71,7 +71,7 @@ func TestSchemathesisFindsNo500(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3, "--backup-dir", t.TempDir())
 	dir := t.TempDir()
-	keys, err := json.Marshal(c.door(0).furnish())
+	keys, err := json.Marshal(c.endpoint(0).furnish())
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "schemathesis.toml"), fmt.Appendf(nil, schemathesisConfig, keys), 0o600))
 	program, err := filepath.Abs("../.clients/schemathesis/bin/schemathesis")

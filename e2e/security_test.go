@@ -24,7 +24,7 @@ func foundSecure(t *testing.T, flags ...string) *cluster {
 	c := launch(t, localcluster.Config{Nodes: 3, Secure: true, Flags: flags})
 	t.Setenv("MILLRACE_CA", c.Admin.CA)
 	t.Setenv("MILLRACE_TOKEN", c.Admin.Token)
-	c.door(0).run("deploy", "testdata/order.bpmn")
+	c.endpoint(0).run("deploy", "testdata/order.bpmn")
 	return c
 }
 
@@ -40,12 +40,12 @@ func (c *cluster) dialAs(flags login.Flags) *client.Client {
 
 func TestTheCommandsAndTheClientLogIn(t *testing.T) {
 	c := foundSecure(t)
-	d := c.door(1)
-	ctx := patiently(t)
+	d := c.endpoint(1)
+	ctx := boundedContext(t)
 	reader := strings.TrimSpace(d.run("token", "dashboard", "--role", "read", "--tokens", c.TokensFile()))
 	for i := range c.Nodes {
 		await(t, "the new token is good", func() bool {
-			_, err := c.door(i).command([]string{"status", "--token", reader})
+			_, err := c.endpoint(i).command([]string{"status", "--token", reader})
 			return err == nil
 		})
 	}
@@ -69,7 +69,7 @@ func TestAClientOutlivesItsOAuthTokens(t *testing.T) {
 	c := foundSecure(t, "--oidc-issuer", provider.URL, "--oidc-audience", authtest.Audience)
 	flow := login.Flags{TokenURL: provider.URL + authtest.TokenPath, ClientID: "write", ClientSecret: authtest.Secret, Audience: authtest.Audience}
 	dialed := c.dialAs(flow)
-	ctx := patiently(t)
+	ctx := boundedContext(t)
 	start := client.StartRequest{ProcessID: "order", Variables: order{ref: "o-1"}.variables()}
 	await(t, "each node's stream has been opened with a third token", func() bool {
 		_, err := dialed.Start(ctx, start)
@@ -80,13 +80,13 @@ func TestAClientOutlivesItsOAuthTokens(t *testing.T) {
 	flow.ClientSecret = "a guess"
 	_, err := c.dialAs(flow).Start(ctx, start)
 	require.Equal(t, client.CodeUnauthenticated, client.CodeOf(err))
-	c.door(0).run("status", "--token=", "--oauth-url", flow.TokenURL, "--oauth-client-id", "read",
+	c.endpoint(0).run("status", "--token=", "--oauth-url", flow.TokenURL, "--oauth-client-id", "read",
 		"--oauth-client-secret", authtest.Secret, "--oauth-audience", authtest.Audience)
 }
 
 func TestANodeWithAForeignCertificateCannotJoin(t *testing.T) {
 	c := foundSecure(t)
-	d := c.door(0)
+	d := c.endpoint(0)
 	foreign := t.TempDir()
 	members := func() int { return len(decode[rest.Cluster](t, d.run("status", "--json")).Nodes) }
 	var host string
@@ -128,9 +128,9 @@ func TestNeitherVariablesNorTokensAreLogged(t *testing.T) {
 	const secret = "4111-1111-1111-1111"
 	c := foundSecure(t)
 	dialed := c.dialAs(c.Admin)
-	ctx := patiently(t)
+	ctx := boundedContext(t)
 	useEveryWay(ctx, t, dialed, secret)
-	c.door(0).refuses("start", "order", "--token", secret)
+	c.endpoint(0).refuses("start", "order", "--token", secret)
 	c.killAll()
 	c.revive(c.Nodes...)
 	for _, n := range c.Nodes {

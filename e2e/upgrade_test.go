@@ -66,14 +66,14 @@ func TestARollingUpgradeSwitchesOnlyOnceEveryNodeKnowsHow(t *testing.T) {
 		})
 	}
 	requireOld := func() {
-		require.EqualValues(t, record.ClusterVersion, l.door(1).cluster().ClusterVersion)
+		require.EqualValues(t, record.ClusterVersion, l.endpoint(1).cluster().ClusterVersion)
 		require.False(t, l.hasLeapt())
 	}
 
 	replace(first, next)
 	replace(l.Nodes[1], next)
 	requireOld()
-	await(t, "the status shows the nodes that are ahead", func() bool { return strings.Count(l.door(2).run("status"), "knows cluster version") == 2 })
+	await(t, "the status shows the nodes that are ahead", func() bool { return strings.Count(l.endpoint(2).run("status"), "knows cluster version") == 2 })
 
 	replace(last, next, "--max-cluster-version", fmt.Sprint(record.ClusterVersion))
 	requireOld()
@@ -82,7 +82,7 @@ func TestARollingUpgradeSwitchesOnlyOnceEveryNodeKnowsHow(t *testing.T) {
 
 	replace(last, next)
 	await(t, "the shards have switched", l.hasLeapt)
-	require.False(t, slices.ContainsFunc(l.door(0).cluster().Nodes, func(n rest.Node) bool { return n.ClusterVersion != record.ClusterVersion+1 }))
+	require.False(t, slices.ContainsFunc(l.endpoint(0).cluster().Nodes, func(n rest.Node) bool { return n.ClusterVersion != record.ClusterVersion+1 }))
 	l.advance(300)
 
 	require.NoError(t, first.Stop())

@@ -9,7 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 )
 
-func search[Page any](d door, what string, filter object) Page {
+func search[Page any](d endpoint, what string, filter object) Page {
 	d.t.Helper()
 	return answer[Page](d, post(object{"filter": filter}, "/v2/%s/search", what))
 }
@@ -22,7 +22,7 @@ func keysOf(views []rest.View) (keys []rest.Key) {
 }
 
 // useViewRoutes expects one order, which waits for its job.
-func useViewRoutes(d door, definition rest.Key) {
+func useViewRoutes(d endpoint, definition rest.Key) {
 	t := d.t
 	require.Equal(t, orderModel, d.must(get("/v2/process-definitions/%d/xml", definition)).body)
 	require.Equal(t, 404, d.send(get("/v2/process-definitions/999")).status)
@@ -59,7 +59,7 @@ func useViewRoutes(d door, definition rest.Key) {
 	await(t, "the view is rebuilt", func() bool { return !read[rest.ViewStatus](d, "/api/v1/shards/%d/view", shard).Rebuilding })
 }
 
-func (d door) startNamed(businessID string) rest.Key {
+func (d endpoint) startNamed(businessID string) rest.Key {
 	start := object{"processDefinitionId": "order", "businessId": businessID, "variables": order{ref: businessID}.variables()}
 	return answer[rest.Started](d, post(start, "/v2/process-instances")).ProcessInstanceKey
 }
@@ -69,7 +69,7 @@ func TestPagesGoOnAcrossAFailover(t *testing.T) {
 	c := found(t, 3)
 	var started, seen []rest.Key
 	for i := range 60 {
-		started = append(started, c.door(i).startNamed(fmt.Sprint("o-", i)))
+		started = append(started, c.endpoint(i).startNamed(fmt.Sprint("o-", i)))
 	}
 	ask := object{"filter": object{"state": "ACTIVE"}, "page": object{"limit": 7}}
 	for turn, more := 0, true; more; turn++ {
@@ -78,7 +78,7 @@ func TestPagesGoOnAcrossAFailover(t *testing.T) {
 		}
 		var page rest.InstancePage
 		await(t, "every shard answers", func() bool {
-			page = answer[rest.InstancePage](c.door(turn%2), post(ask, "/v2/process-instances/search"))
+			page = answer[rest.InstancePage](c.endpoint(turn%2), post(ask, "/v2/process-instances/search"))
 			return len(page.MissingShards) == 0
 		})
 		require.Equal(t, []any{uint64(60), false}, []any{page.Page.TotalItems, page.Page.HasMoreTotalItems})
@@ -93,8 +93,8 @@ func TestPagesGoOnAcrossAFailover(t *testing.T) {
 func TestAStalledViewIsNamedAndHoldsNothingUp(t *testing.T) {
 	t.Parallel()
 	c := found(t, 3)
-	d := c.door(0)
-	key := c.door(0).startNamed("first")
+	d := c.endpoint(0)
+	key := c.endpoint(0).startNamed("first")
 	var stalled rest.Shard
 	for _, shard := range d.cluster().Shards {
 		if shard.FirstKey <= key && key <= shard.LastKey {
@@ -103,7 +103,7 @@ func TestAStalledViewIsNamedAndHoldsNothingUp(t *testing.T) {
 	}
 	steer := func(order string) {
 		for node := range c.Nodes {
-			c.door(node).must(post(nil, "/api/v1/shards/%d/view/%s", stalled.ID, order))
+			c.endpoint(node).must(post(nil, "/api/v1/shards/%d/view/%s", stalled.ID, order))
 		}
 	}
 	steer("pause")
@@ -123,13 +123,13 @@ func TestAStalledViewIsNamedAndHoldsNothingUp(t *testing.T) {
 
 func TestTheBenchmarkOfViewsGetsWholeAnswers(t *testing.T) {
 	t.Parallel()
-	output := found(t, 3).door(0).run("bench", "views", "--rate", "20", "--duration", "1s", "--residents", "100")
+	output := found(t, 3).endpoint(0).run("bench", "views", "--rate", "20", "--duration", "1s", "--residents", "100")
 	require.Regexp(t, `(?s)\ncounts +20 +0 +0 .*\nfirstPage +20 +0 +0 `, output)
 }
 
 func TestTheVariantsOfTheMainJobGetRightAnswers(t *testing.T) {
 	t.Parallel()
-	d := found(t, 3).door(0)
+	d := found(t, 3).endpoint(0)
 	for _, variant := range []string{"large", "tasks", "cold"} {
 		require.Regexp(t, `\ncompleted +[1-9]`, d.run("bench", variant, "--rate", "20", "--duration", "1s", "--residents", "0"))
 	}
@@ -137,13 +137,13 @@ func TestTheVariantsOfTheMainJobGetRightAnswers(t *testing.T) {
 
 func TestTheBenchmarkOfBurstsSeesEveryTimerAndDelivery(t *testing.T) {
 	t.Parallel()
-	output := found(t, 3).door(0).run("bench", "bursts", "--timers", "300", "--subscribers", "200", "--rate", "20", "--duration", "1s", "--residents", "0", "--json")
+	output := found(t, 3).endpoint(0).run("bench", "bursts", "--timers", "300", "--subscribers", "200", "--rate", "20", "--duration", "1s", "--residents", "0", "--json")
 	require.Regexp(t, `(?s)"wrong": 0,.*"stormTimers": 300,.*"subscribers": 200,`, output)
 }
 
 func TestAPageIsFullEvenIfOneShardHasAllOfIt(t *testing.T) {
 	t.Parallel()
-	d := found(t, 3).door(0)
+	d := found(t, 3).endpoint(0)
 	variables := object{}
 	for i := range 150 {
 		variables[fmt.Sprint("v", i)] = i

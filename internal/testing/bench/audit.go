@@ -16,22 +16,22 @@ const (
 	sampleEvery  = 100
 )
 
-// A vigil ends a wait for many instances once none has arrived for too long.
-type vigil struct {
+// A stallWatch ends a wait for many instances once none has arrived for too long.
+type stallWatch struct {
 	lastArrival atomic.Int64
 	over        atomic.Bool
 }
 
-func newVigil() *vigil {
-	v := &vigil{}
+func newVigil() *stallWatch {
+	v := &stallWatch{}
 	v.arrived()
 	return v
 }
 
-func (v *vigil) arrived() { v.lastArrival.Store(time.Now().UnixNano()) }
+func (v *stallWatch) arrived() { v.lastArrival.Store(time.Now().UnixNano()) }
 
-func (v *vigil) goesOn() bool {
-	if time.Since(time.Unix(0, v.lastArrival.Load())) > patience {
+func (v *stallWatch) goesOn() bool {
+	if time.Since(time.Unix(0, v.lastArrival.Load())) > stallTimeout {
 		v.over.Store(true)
 	}
 	return !v.over.Load()
@@ -51,7 +51,7 @@ func (r *run) readJournal(key int64, events []client.Event) ([]client.Event, err
 }
 
 // follow reads a journal until it tells its whole story, or cannot any more.
-func (r *run) follow(it item, key int64, s stage, v *vigil) (events []client.Event, got reading, err error) {
+func (r *run) follow(it item, key int64, s stage, v *stallWatch) (events []client.Event, got reading, err error) {
 	told := r.story(it, s)
 	for pause := 4 * firstPause; ; {
 		events, err = r.readJournal(key, nil)
@@ -85,10 +85,10 @@ func (r *run) await(c *cohort, s stage) {
 // An auditor checks the instances of one cohort.
 type auditor struct {
 	*run
-	meter *meter
-	c     *cohort
-	stage stage
-	vigil *vigil
+	meter      *meter
+	c          *cohort
+	stage      stage
+	stallWatch *stallWatch
 	// shapes has the state and length of the journals that were found right.
 	shapes sync.Map
 	passed func(i int, got reading)
@@ -102,7 +102,7 @@ type shape struct {
 // audit waits for every acknowledged instance of a cohort to reach a stage,
 // compares it with what was sent, and calls passed for each that is right.
 func (r *run) audit(m *meter, c *cohort, s stage, passed func(i int, got reading)) {
-	a := &auditor{run: r, meter: m, c: c, stage: s, vigil: newVigil(), passed: passed}
+	a := &auditor{run: r, meter: m, c: c, stage: s, stallWatch: newVigil(), passed: passed}
 	sampled := func(i int) bool { return len(c.keys)*r.cfg.Generators <= mostJournals || i%sampleEvery == 0 }
 	r.each("reading journals", len(c.keys), func(i int) {
 		if c.keys[i] > 0 && sampled(i) {
@@ -119,7 +119,7 @@ func (r *run) audit(m *meter, c *cohort, s stage, passed func(i int, got reading
 func (a *auditor) byJournal(i int) {
 	it := a.c.item(i)
 	key := a.c.keys[i]
-	events, got, err := a.follow(it, key, a.stage, a.vigil)
+	events, got, err := a.follow(it, key, a.stage, a.stallWatch)
 	a.meter.add(countJournals, 1)
 	if a.stage == finished && (it.role == stranded || it.role == listening) {
 		a.countSignals(events)
@@ -153,7 +153,7 @@ func (a *auditor) byView(i int) {
 	if _, known := a.shapes.Load(shape{view.State, view.JournalVersion}); err != nil || !known {
 		a.byJournal(i)
 	} else if a.checkView(it, key, view) {
-		a.vigil.arrived()
+		a.stallWatch.arrived()
 		a.passed(i, reading{version: view.JournalVersion, started: view.StartedAt, ended: view.EndedAt})
 	}
 }

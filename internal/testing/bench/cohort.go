@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// callsPerDoor bounds the closed loops that load and audit.
-	callsPerDoor = 512
+	// callsPerEndpoint bounds the closed loops that load and audit.
+	callsPerEndpoint = 512
 	// residentsOnTimers is the percentage that does not wait for customs.
 	residentsOnTimers = 15
 	// tailLength is how many of the last instances stand for a cohort in a wait for it.
@@ -71,7 +71,7 @@ func (r *run) each(doing string, count int, do func(i int)) {
 	var next, done atomic.Int64
 	defer every(progressInterval, func() { r.say("%s: %d of %d", doing, done.Load(), count) })()
 	var callers sync.WaitGroup
-	for range min(count, callsPerDoor*len(r.doors)) {
+	for range min(count, callsPerEndpoint*len(r.endpoints)) {
 		callers.Go(func() {
 			for i := int(next.Add(1)) - 1; i < count && r.ctx.Err() == nil; i = int(next.Add(1)) - 1 {
 				do(i)

@@ -31,7 +31,7 @@ type line struct {
 // meet returns once all generators are there. The meeting ends with ctx.
 func meet(ctx context.Context, cfg Config) (*meeting, error) {
 	m := &meeting{hosting: cfg.Generator == 0}
-	arriving, stop := context.WithTimeout(ctx, patience)
+	arriving, stop := context.WithTimeout(ctx, stallTimeout)
 	defer stop()
 	next := func() (net.Conn, error) { return dialUntil(arriving, cfg.Meet) }
 	expected := 1

@@ -29,7 +29,7 @@ func (r *run) timeRecovery(m *meter) (started []*cohort) {
 	overloadEnd := m.Start.Add(m.Duration)
 	calmSince := overloadEnd
 	for calm, at := 0, overloadEnd; calm < calmSeconds && r.sleepUntil(at); {
-		if at.Sub(overloadEnd) > patience {
+		if at.Sub(overloadEnd) > stallTimeout {
 			m.add(countUnrecovered, 1)
 			break
 		}

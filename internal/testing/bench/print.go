@@ -65,7 +65,7 @@ func (r *Report) printScenario(w io.Writer) {
 	case r.Recovered:
 		fmt.Fprintf(w, "recovery\tafter %.0f ms\n", r.RecoveryMs)
 	default:
-		fmt.Fprintf(w, "recovery\tnone within %s\n", patience)
+		fmt.Fprintf(w, "recovery\tnone within %s\n", stallTimeout)
 	}
 }
 

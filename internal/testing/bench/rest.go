@@ -18,19 +18,19 @@ import (
 // queue in the generator, on the clock.
 const restConnections = 2048
 
-// A restDoor speaks plain HTTP/1.1, one request at a time on each connection.
-type restDoor struct {
+// A restEndpoint speaks plain HTTP/1.1, one request at a time on each connection.
+type restEndpoint struct {
 	base        string
 	http        *http.Client
 	connections *http.Transport
 }
 
-func newRESTDoor(in login.Login, address string) *restDoor {
+func newRESTEndpoint(in login.Login, address string) *restEndpoint {
 	transport := &http.Transport{MaxConnsPerHost: restConnections, MaxIdleConnsPerHost: restConnections, DisableCompression: true}
-	return &restDoor{in.URL(address), &http.Client{Transport: in.Transport(transport), Timeout: attemptTimeout}, transport}
+	return &restEndpoint{in.URL(address), &http.Client{Transport: in.Transport(transport), Timeout: attemptTimeout}, transport}
 }
 
-func (d *restDoor) Close() error {
+func (d *restEndpoint) Close() error {
 	d.connections.CloseIdleConnections()
 	return nil
 }
@@ -40,7 +40,7 @@ type object = map[string]any
 // raw keeps the workload's bytes from being encoded as base64.
 func raw(variables any) json.RawMessage { return variables.([]byte) }
 
-func (d *restDoor) Start(ctx context.Context, r client.StartRequest) (client.Started, error) {
+func (d *restEndpoint) Start(ctx context.Context, r client.StartRequest) (client.Started, error) {
 	var reply struct {
 		Key int64 `json:"processInstanceKey,string"`
 	}
@@ -49,7 +49,7 @@ func (d *restDoor) Start(ctx context.Context, r client.StartRequest) (client.Sta
 	return client.Started{InstanceKey: reply.Key}, err
 }
 
-func (d *restDoor) ActivateJobs(ctx context.Context, r client.ActivateJobsRequest) ([]client.Job, error) {
+func (d *restEndpoint) ActivateJobs(ctx context.Context, r client.ActivateJobsRequest) ([]client.Job, error) {
 	var reply struct {
 		Jobs []struct {
 			Key         int64 `json:"jobKey,string"`
@@ -69,11 +69,11 @@ func (d *restDoor) ActivateJobs(ctx context.Context, r client.ActivateJobsReques
 	return jobs, err
 }
 
-func (d *restDoor) CompleteJob(ctx context.Context, r client.CompleteJobRequest) error {
+func (d *restEndpoint) CompleteJob(ctx context.Context, r client.CompleteJobRequest) error {
 	return d.call(ctx, fmt.Sprintf("/v2/jobs/%d/completion", r.JobKey), r.RequestID, object{"variables": raw(r.Variables)}, nil)
 }
 
-func (d *restDoor) Publish(ctx context.Context, r client.PublishRequest) (int64, error) {
+func (d *restEndpoint) Publish(ctx context.Context, r client.PublishRequest) (int64, error) {
 	var reply struct {
 		Key int64 `json:"messageKey,string"`
 	}
@@ -84,7 +84,7 @@ func (d *restDoor) Publish(ctx context.Context, r client.PublishRequest) (int64,
 	return reply.Key, err
 }
 
-func (d *restDoor) Broadcast(ctx context.Context, r client.BroadcastRequest) (int64, error) {
+func (d *restEndpoint) Broadcast(ctx context.Context, r client.BroadcastRequest) (int64, error) {
 	var reply struct {
 		Key int64 `json:"signalKey,string"`
 	}
@@ -92,7 +92,7 @@ func (d *restDoor) Broadcast(ctx context.Context, r client.BroadcastRequest) (in
 	return reply.Key, err
 }
 
-func (d *restDoor) View(ctx context.Context, instanceKey, minVersion int64) (client.View, error) {
+func (d *restEndpoint) View(ctx context.Context, instanceKey, minVersion int64) (client.View, error) {
 	var reply struct {
 		Key         int64 `json:"processInstanceKey,string"`
 		BusinessID  string
@@ -104,7 +104,7 @@ func (d *restDoor) View(ctx context.Context, instanceKey, minVersion int64) (cli
 }
 
 // call posts body, or gets path if there is none. Its errors are the Go client's.
-func (d *restDoor) call(ctx context.Context, path, requestID string, body object, reply any) error {
+func (d *restEndpoint) call(ctx context.Context, path, requestID string, body object, reply any) error {
 	status, content, err := d.exchange(ctx, path, requestID, body)
 	failure := &client.Error{Code: client.CodeUnknown, Outcome: client.Refused, RequestID: requestID}
 	switch dial, _ := errors.AsType[*net.OpError](err); {
@@ -128,7 +128,7 @@ func (d *restDoor) call(ctx context.Context, path, requestID string, body object
 	return failure
 }
 
-func (d *restDoor) exchange(ctx context.Context, path, requestID string, body object) (status int, content []byte, err error) {
+func (d *restEndpoint) exchange(ctx context.Context, path, requestID string, body object) (status int, content []byte, err error) {
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost

@@ -58,9 +58,9 @@ type run struct {
 	servers *servers
 	// meeting is nil unless several generators run in step.
 	meeting *meeting
-	// doors carry the measured requests. reader does the bookkeeping, with retries.
-	doors  []door
-	reader *client.Client
+	// endpoints carry the measured requests. reader does the bookkeeping, with retries.
+	endpoints []endpoint
+	reader    *client.Client
 
 	// pending holds what workers and duplicates still have to do.
 	pending sync.WaitGroup
@@ -149,14 +149,14 @@ func (r *run) connect() (err error) {
 		return err
 	}
 	for i, address := range r.servers.grpc {
-		var d door = newRESTDoor(r.servers.login, r.servers.http[i])
+		var d endpoint = newRESTEndpoint(r.servers.login, r.servers.http[i])
 		if r.cfg.Protocol == Stream {
 			d, err = r.servers.login.Dial([]string{address}, client.WithoutRetries(), client.WithAttemptTimeout(attemptTimeout))
 			if err != nil {
 				return err
 			}
 		}
-		r.doors = append(r.doors, d)
+		r.endpoints = append(r.endpoints, d)
 	}
 	_, err = ask(r, func(ctx context.Context) (client.Deployment, error) {
 		return r.reader.Deploy(ctx, client.DeployRequest{Resources: []client.Resource{
@@ -170,7 +170,7 @@ func (r *run) connect() (err error) {
 
 func (r *run) close() (err error) {
 	r.abort(nil)
-	for _, d := range r.doors {
+	for _, d := range r.endpoints {
 		err = errors.Join(err, d.Close())
 	}
 	if r.reader != nil {
@@ -184,11 +184,11 @@ func (r *run) close() (err error) {
 
 // ask makes a call that is not measured, and ends the run if it gets no answer.
 func ask[T any](r *run, call func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, stallTimeout)
 	defer cancel()
 	answer, err := call(ctx)
 	if transient(err) {
-		r.abort(fmt.Errorf("the cluster gave no answer for %s: %w", patience, err))
+		r.abort(fmt.Errorf("the cluster gave no answer for %s: %w", stallTimeout, err))
 	}
 	return answer, err
 }

@@ -12,17 +12,17 @@ import (
 const (
 	// attemptTimeout is when a request counts as timed out.
 	attemptTimeout = 10 * time.Second
-	// patience is how long the cluster may put off a request, or leave every
+	// stallTimeout is how long the cluster may put off a request, or leave every
 	// awaited instance where it is, before the run gives up.
-	patience       = 2 * time.Minute
+	stallTimeout   = 2 * time.Minute
 	duplicateEvery = 100
 	firstPause     = 25 * time.Millisecond
 	longestPause   = time.Second
 )
 
-// A door is one node, by one protocol. Each call is a single attempt, so that
+// An endpoint is one node, by one protocol. Each call is a single attempt, so that
 // no refusal is hidden from the meter.
-type door interface {
+type endpoint interface {
 	Start(context.Context, client.StartRequest) (client.Started, error)
 	ActivateJobs(context.Context, client.ActivateJobsRequest) ([]client.Job, error)
 	CompleteJob(context.Context, client.CompleteJobRequest) error
@@ -32,11 +32,11 @@ type door interface {
 	Close() error
 }
 
-// A doubtingDoor tells its node that a start may be stored already. The earlier attempt went through another client.
-type doubtingDoor struct{ door }
+// An inDoubtEndpoint tells its node that a start may be stored already. The earlier attempt went through another client.
+type inDoubtEndpoint struct{ endpoint }
 
-func (d doubtingDoor) Start(ctx context.Context, r client.StartRequest) (client.Started, error) {
-	return d.door.Start(client.InDoubt(ctx), r)
+func (d inDoubtEndpoint) Start(ctx context.Context, r client.StartRequest) (client.Started, error) {
+	return d.endpoint.Start(client.InDoubt(ctx), r)
 }
 
 // A request is one measured call about one item.
@@ -48,7 +48,7 @@ type request struct {
 	// repeated, until it is known.
 	insist bool
 	// attempt returns the key in the answer, which a duplicate must get as well.
-	attempt func(door) (int64, error)
+	attempt func(endpoint) (int64, error)
 }
 
 func transient(err error) bool {
@@ -59,19 +59,19 @@ func transient(err error) bool {
 // send takes a request to a random node, and on to the next ones as needed. It
 // returns the last attempt's answer, but no refusal once an attempt is in doubt.
 func (r *run) send(m *meter, req request) (int64, error) {
-	at := rand.N(len(r.doors))
-	key, err := req.attempt(r.doors[at])
+	at := rand.N(len(r.endpoints))
+	key, err := req.attempt(r.endpoints[at])
 	m.firstAttempt(req.kind, req.planned, err)
 	inDoubt := client.OutcomeOf(err) == client.Unknown
 	insist := req.insist || inDoubt
 	for pause := firstPause; insist && transient(err) && r.backOff(&pause); {
-		if time.Since(req.planned) > patience {
-			r.abort(fmt.Errorf("%s for %s was put off for %s: %w", req.kind, r.trackingNumber(req.about), patience, err))
+		if time.Since(req.planned) > stallTimeout {
+			r.abort(fmt.Errorf("%s for %s was put off for %s: %w", req.kind, r.trackingNumber(req.about), stallTimeout, err))
 		}
-		at = (at + 1) % len(r.doors)
-		next := r.doors[at]
+		at = (at + 1) % len(r.endpoints)
+		next := r.endpoints[at]
 		if inDoubt {
-			next = doubtingDoor{next}
+			next = inDoubtEndpoint{next}
 		}
 		key, err = req.attempt(next)
 		inDoubt = inDoubt || client.OutcomeOf(err) == client.Unknown
@@ -83,7 +83,7 @@ func (r *run) send(m *meter, req request) (int64, error) {
 	case err == nil:
 		m.answered(req.kind, req.planned)
 		if rand.N(duplicateEvery) == 0 {
-			r.pending.Go(func() { r.duplicate(m, req, r.doors[(at+1)%len(r.doors)], key) })
+			r.pending.Go(func() { r.duplicate(m, req, r.endpoints[(at+1)%len(r.endpoints)], key) })
 		}
 	case !transient(err):
 		r.wrong(req.about, "%s failed: %v", req.kind, err)
@@ -91,7 +91,7 @@ func (r *run) send(m *meter, req request) (int64, error) {
 	return key, err
 }
 
-func (r *run) duplicate(m *meter, req request, other door, first int64) {
+func (r *run) duplicate(m *meter, req request, other endpoint, first int64) {
 	k := kindDuplicate
 	sent := time.Now()
 	if req.kind == kindBurst {
@@ -139,7 +139,7 @@ func (r *run) backOff(pause *time.Duration) bool {
 
 func (r *run) startRequest(it item, planned time.Time, insist bool) request {
 	start := r.start(it)
-	return request{kindStart, it, planned, insist, func(d door) (int64, error) {
+	return request{kindStart, it, planned, insist, func(d endpoint) (int64, error) {
 		started, err := d.Start(r.ctx, start)
 		return started.InstanceKey, err
 	}}
@@ -147,7 +147,7 @@ func (r *run) startRequest(it item, planned time.Time, insist bool) request {
 
 func (r *run) clearanceRequest(it item, planned time.Time) request {
 	message := r.clearance(it)
-	return request{kindPublish, it, planned, true, func(d door) (int64, error) { return d.Publish(r.ctx, message) }}
+	return request{kindPublish, it, planned, true, func(d endpoint) (int64, error) { return d.Publish(r.ctx, message) }}
 }
 
 func (r *run) clearCustoms(m *meter, it item, planned time.Time) bool {
@@ -157,5 +157,5 @@ func (r *run) clearCustoms(m *meter, it item, planned time.Time) bool {
 
 func (r *run) sendSignal(m *meter, it item, planned time.Time) (int64, error) {
 	signal := r.broadcast(it)
-	return r.send(m, request{kindBroadcast, it, planned, true, func(d door) (int64, error) { return d.Broadcast(r.ctx, signal) }})
+	return r.send(m, request{kindBroadcast, it, planned, true, func(d endpoint) (int64, error) { return d.Broadcast(r.ctx, signal) }})
 }

@@ -35,7 +35,7 @@ func scriptedRun(t *testing.T, statuses ...int) *run {
 	}))
 	t.Cleanup(node.Close)
 	r := testRun(t)
-	r.doors = []door{newRESTDoor(login.Login{}, node.URL)}
+	r.endpoints = []endpoint{newRESTEndpoint(login.Login{}, node.URL)}
 	return r
 }
 
@@ -66,9 +66,9 @@ func TestStartOutcomes(t *testing.T) {
 
 func TestAStartInDoubtNeverEndsAsRefused(t *testing.T) {
 	r := scriptedRun(t, 504, 503, 503)
-	late := r.startRequest(item{travelling, 1}, time.Now().Add(-2*patience), false)
+	late := r.startRequest(item{travelling, 1}, time.Now().Add(-2*stallTimeout), false)
 	attempt := late.attempt
-	late.attempt = func(d door) (int64, error) {
+	late.attempt = func(d endpoint) (int64, error) {
 		_, err := attempt(d)
 		if r.ctx.Err() != nil { // The run has given up, and the last attempt is refused.
 			err = &client.Error{Code: client.CodeResourceExhausted, Outcome: client.Refused}
@@ -86,7 +86,7 @@ func TestDuplicateMustGetTheFirstAnswer(t *testing.T) {
 		first      int64
 		wrongSoFar int
 	}{{42, 1}, {42, 1}, {42, 1}, {43, 2}} {
-		r.duplicate(m, r.startRequest(item{travelling, 1}, time.Now(), false), r.doors[0], c.first)
+		r.duplicate(m, r.startRequest(item{travelling, 1}, time.Now(), false), r.endpoints[0], c.first)
 		require.Equal(t, c.wrongSoFar, r.wrongCount, "duplicate %d", i)
 	}
 }

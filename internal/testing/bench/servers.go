@@ -50,7 +50,7 @@ func (r *run) discover() (*servers, error) {
 	s := &servers{http: r.cfg.Addresses, login: in, cores: r.cfg.ServerCores}
 	for _, address := range s.http {
 		var cluster client.Cluster
-		d := newRESTDoor(in, address)
+		d := newRESTEndpoint(in, address)
 		err := d.call(r.ctx, "/api/v1/cluster", "", nil, &struct {
 			Self  *int64
 			Nodes *[]client.Node
@@ -121,7 +121,7 @@ func (r *run) guard(s *servers) error {
 			}
 		}()
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, stallTimeout)
 	defer cancel()
 	err := s.own.WaitReady(ctx)
 	return cmp.Or(context.Cause(r.ctx), err)
@@ -143,8 +143,8 @@ func (r *run) chill() {
 	if err != nil {
 		r.abort(err)
 	}
-	// Any answer shows that a door has connected again, before the clock starts.
-	for _, d := range r.doors {
+	// Any answer shows that an endpoint has connected again, before the clock starts.
+	for _, d := range r.endpoints {
 		for pause := firstPause; r.backOff(&pause); {
 			if _, err := d.View(r.ctx, 1, 0); !transient(err) {
 				break

@@ -61,11 +61,11 @@ func (m *meter) delivered(sent time.Time, got reading) {
 	}
 }
 
-// awaitSignal returns a signal's status once it is complete, or patience is at an end.
+// awaitSignal returns a signal's status once it is complete, or stallTimeout has passed.
 func (r *run) awaitSignal(key int64) (client.SignalStatus, error) {
 	for since := time.Now(); ; {
 		status, err := ask(r, func(ctx context.Context) (client.SignalStatus, error) { return r.reader.SignalStatus(ctx, key) })
-		if err != nil || status.Complete || time.Since(since) > patience || !r.sleepUntil(nextLook(since)) {
+		if err != nil || status.Complete || time.Since(since) > stallTimeout || !r.sleepUntil(nextLook(since)) {
 			return status, err
 		}
 	}

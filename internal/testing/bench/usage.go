@@ -52,7 +52,7 @@ func (r *run) gauges() []gauge {
 }
 
 func (r *run) gauge(node int) gauge {
-	d := newRESTDoor(r.servers.login, r.servers.all[node])
+	d := newRESTEndpoint(r.servers.login, r.servers.all[node])
 	defer d.Close()
 	_, page, _ := d.exchange(r.ctx, "/metrics", "", nil) // A failure leaves every figure zero.
 	metrics := sumMetrics(string(page))

@@ -21,26 +21,26 @@ var errPartial = &client.Error{Code: client.CodeUnavailable, Outcome: client.Ref
 // views is the main job, with operators looking on.
 func (r *run) views() *meter {
 	r.chooseRate(1)
-	var doors []*restDoor
+	var endpoints []*restEndpoint
 	for _, address := range r.servers.http {
-		d := newRESTDoor(r.servers.login, address)
+		d := newRESTEndpoint(r.servers.login, address)
 		defer d.Close()
-		doors = append(doors, d)
+		endpoints = append(endpoints, d)
 	}
 	t := r.shipmentTrial(r.rate, r.cfg.Duration)
 	t.drive = append(t.drive,
-		func(m *meter) { r.keepAsking(m, kindPage, doors, r.firstPage) },
-		func(m *meter) { r.keepAsking(m, kindCounts, doors, r.counts) })
+		func(m *meter) { r.keepAsking(m, kindPage, endpoints, r.firstPage) },
+		func(m *meter) { r.keepAsking(m, kindCounts, endpoints, r.counts) })
 	return r.conduct(t)
 }
 
 // keepAsking puts a question to random nodes at its planned times, whatever became of the earlier ones.
-func (r *run) keepAsking(m *meter, k kind, doors []*restDoor, question func(*restDoor) error) {
+func (r *run) keepAsking(m *meter, k kind, endpoints []*restEndpoint, question func(*restEndpoint) error) {
 	var unanswered sync.WaitGroup
 	defer unanswered.Wait()
 	for planned := m.Start; planned.Sub(m.Start) < m.Duration && r.sleepUntil(planned); planned = planned.Add(questionGap) {
 		unanswered.Go(func() {
-			err := question(doors[rand.N(len(doors))])
+			err := question(endpoints[rand.N(len(endpoints))])
 			m.firstAttempt(k, planned, err)
 			if err == nil {
 				m.answered(k, planned)
@@ -52,7 +52,7 @@ func (r *run) keepAsking(m *meter, k kind, doors []*restDoor, question func(*res
 }
 
 // firstPage asks for the newest shipments at one of the two places where residents wait.
-func (r *run) firstPage(d *restDoor) error {
+func (r *run) firstPage(d *restEndpoint) error {
 	type instance struct{ ProcessDefinitionID, State string }
 	var reply struct {
 		Items         []instance
@@ -78,7 +78,7 @@ func (r *run) firstPage(d *restDoor) error {
 }
 
 // counts asks how many instances are at each element.
-func (r *run) counts(d *restDoor) error {
+func (r *run) counts(d *restEndpoint) error {
 	var reply struct {
 		Definitions   []struct{ Elements []struct{ Active int } }
 		MissingShards []int64

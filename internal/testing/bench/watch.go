@@ -39,7 +39,7 @@ func (r *run) watch(m *meter, it item, key int64) {
 // shipment, once it has ended. What never does so is left to the audit.
 func (r *run) watchTimers(m *meter, it item, key int64) (events []client.Event, ok bool) {
 	var due time.Time // Zero while no timer is set.
-	for expected := time.Now(); time.Since(expected) < patience; {
+	for expected := time.Now(); time.Since(expected) < stallTimeout; {
 		seen := len(events)
 		var err error
 		events, err = r.readJournal(key, events)
@@ -97,7 +97,7 @@ func (r *run) watchView(m *meter, it item, key int64, events []client.Event) {
 			if r.checkView(it, key, view) && (view.State != client.Completed || view.JournalVersion > last.Version) {
 				r.wrong(it, "its journal ends at version %d, but its view reads %+v", last.Version, view)
 			}
-		} else if lag < patience && r.sleepUntil(nextLook(last.Time)) {
+		} else if lag < stallTimeout && r.sleepUntil(nextLook(last.Time)) {
 			continue
 		}
 		m.trend(viewLag, first.Time, lag)

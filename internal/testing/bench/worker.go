@@ -31,7 +31,7 @@ const (
 	muchWatchedOdds = 10
 )
 
-// withWorkers keeps workers on every door while during runs. Then it sees
+// withWorkers keeps workers on every endpoint while during runs. Then it sees
 // through the jobs that they hold, which may be another generator's.
 func (r *run) withWorkers(m *meter, jobTypes, burstTypes []string, during func()) {
 	polling, stop := context.WithCancel(r.ctx)
@@ -39,13 +39,13 @@ func (r *run) withWorkers(m *meter, jobTypes, burstTypes []string, during func()
 	defer finish()
 	// A burst's results are ten times as many as the shipments' requests, which are not to wait at their locks.
 	var apart []*meter
-	for _, d := range r.doors {
+	for _, d := range r.endpoints {
 		for _, jobType := range jobTypes {
-			r.employ(polling, &worker{ctx: r.ctx, meter: m, door: d, jobType: jobType})
+			r.employ(polling, &worker{ctx: r.ctx, meter: m, endpoint: d, jobType: jobType})
 		}
 		for _, burstType := range burstTypes {
 			apart = append(apart, newMeter())
-			r.employ(polling, &worker{ctx: calling, meter: apart[len(apart)-1], door: d, jobType: burstType, yields: true})
+			r.employ(polling, &worker{ctx: calling, meter: apart[len(apart)-1], endpoint: d, jobType: burstType, yields: true})
 		}
 	}
 	during()
@@ -58,10 +58,10 @@ func (r *run) withWorkers(m *meter, jobTypes, burstTypes []string, during func()
 
 // A worker takes the jobs of one type from one node.
 type worker struct {
-	ctx     context.Context
-	meter   *meter
-	door    door
-	jobType string
+	ctx      context.Context
+	meter    *meter
+	endpoint endpoint
+	jobType  string
 	// yields says that it takes no more jobs while the generator is short of CPU, or the
 	// shipments' latency would be that of the generator.
 	yields bool
@@ -89,7 +89,7 @@ func awaitEase(ctx context.Context) {
 
 func (r *run) poll(polling context.Context, w *worker) {
 	m := w.meter
-	d := w.door
+	d := w.endpoint
 	jobType := w.jobType
 	room := w.room
 	activation := client.ActivateJobsRequest{Type: jobType, Worker: "bench-" + r.run, Timeout: lease, MaxJobs: jobsPerPoll, RequestTimeout: pollWait}
@@ -135,7 +135,7 @@ func (r *run) work(ctx context.Context, m *meter, job client.Job, received time.
 	}
 	result := r.result(it, job.Type)
 	result.JobKey = job.Key
-	complete := func(d door) (int64, error) { return 0, d.CompleteJob(ctx, result) }
+	complete := func(d endpoint) (int64, error) { return 0, d.CompleteJob(ctx, result) }
 	k := kindComplete
 	if it.role == stored || it.role == stranded {
 		k = kindBurst
@@ -182,7 +182,7 @@ func (r *run) lookUp(m *meter, it item, key int64, planned time.Time) {
 	if rand.N(muchWatchedOdds) == 0 {
 		it, key = r.watched.pick()
 	}
-	_, _ = r.send(m, request{kindView, it, planned, false, func(d door) (int64, error) {
+	_, _ = r.send(m, request{kindView, it, planned, false, func(d endpoint) (int64, error) {
 		view, err := d.View(r.ctx, key, 0)
 		if client.CodeOf(err) == client.CodeNotFound {
 			m.add(countViewsMissing, 1) // A right answer, from a view that lags.

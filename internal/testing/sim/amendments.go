@@ -6,9 +6,9 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// amendments are for the rules that ask more than the contract does, in corners that
-// only the simulation reaches. Such a rule is applied to the records that its
-// amendment returns instead, and to no other rule do these make a difference.
+// amendments relax the few rules that ask more than the contract does, in corner cases that only
+// the simulation reaches. Such a rule is applied to the records that its amendment returns. All
+// other rules see the original record.
 func (w *world) amendments() map[string]func(record.Record) []record.Record {
 	return map[string]func(record.Record) []record.Record{
 		"lease-exclusive":        w.byLeader,

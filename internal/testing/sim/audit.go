@@ -17,8 +17,8 @@ const (
 	quietPeriod = leaseLength + 10*time.Second
 )
 
-// close demands that the cluster, with every fault over, finishes all that was
-// begun. Then it records what the cluster holds.
+// close runs when every fault is over. It requires the cluster to finish all that was begun, and
+// then records what the cluster holds.
 func (w *world) close() {
 	w.closing = true
 	w.awaitReady()
@@ -26,12 +26,12 @@ func (w *world) close() {
 		w.settle(settleLimit)
 		w.cancelDrains()
 	}
-	w.must(w.eventually(time.Minute, w.tellers.idle), "requests are still under way a minute after all nodes were ready")
+	w.must(w.eventually(time.Minute, w.storyTasks.idle), "requests are still under way a minute after all nodes were ready")
 	for _, r := range w.settled {
 		w.meanwhile(time.Second, func() { w.insist(r) })
 	}
 	w.lastJobAt = w.now
-	quiet := func() bool { return w.tellers.idle() && w.now-w.lastJobAt > quietPeriod }
+	quiet := func() bool { return w.storyTasks.idle() && w.now-w.lastJobAt > quietPeriod }
 	w.must(w.eventually(2*time.Minute, quiet), "jobs are still being handed out two minutes after the last story")
 	w.closed = true
 	w.eventually(time.Minute, w.workers.idle)
@@ -95,7 +95,7 @@ func (w *world) audit() {
 			}
 		})
 	}
-	w.must(w.eventually(time.Minute, w.tellers.idle), "a healthy cluster does not answer the audit")
+	w.must(w.eventually(time.Minute, w.storyTasks.idle), "a healthy cluster does not answer the audit")
 	w.history.Audit.Ended = w.moment()
 }
 

@@ -26,8 +26,8 @@ type cargo struct {
 	key, clearance uint64
 }
 
-// A harbour is the clients of a cluster, and then of the one restored from it.
-type harbour struct {
+// backupClients are the clients of a cluster, and then of the one restored from it.
+type backupClients struct {
 	cargoes []*cargo
 	// backingUp says that the backup has begun, and failures counts those that did not end well.
 	backingUp bool
@@ -39,14 +39,14 @@ type harbour struct {
 	youngest string
 }
 
-// Clients do not repeat what was acknowledged before the backup began. So a mail that
+// Clients do not repeat what was acknowledged before the backup began. So an envelope that
 // is in neither part leaves a shipment waiting for ever.
 func TestABackupUnderLoadRestoresEveryShipmentOnce(t *testing.T) {
 	t.Parallel()
 	for _, seed := range seeds(*backupSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h := &harbour{witnessed: map[uint64][]record.Event{}}
+			h := &backupClients{witnessed: map[uint64][]record.Event{}}
 			p := reliablePlan(seed, []int{6, 3, 7, 6}[seed%4])
 			p.linkLatency = 10 * time.Millisecond
 			require.Empty(t, simulate(t, p, logs(), h.workAndBackUp).failures)
@@ -69,14 +69,14 @@ var upsets = []func(*world){
 	(*world).spoilLinks,
 	(*world).partition,
 	func(w *world) { w.crash(record.Kill, w.anyNode()) },
-	func(w *world) { w.pause(w.anyNode(), w.spell()) },
+	func(w *world) { w.pause(w.anyNode(), w.faultDuration()) },
 	(*world).stepClock,
 }
 
-func (h *harbour) workAndBackUp(w *world) {
+func (h *backupClients) workAndBackUp(w *world) {
 	w.ask(&api.Request{Op: deployment(models.Shipment)})
 	w.awaitReady()
-	clients := crew{scheduler: &w.scheduler}
+	clients := taskGroup{scheduler: &w.scheduler}
 	clients.spawn(func() {
 		for h.taken == nil {
 			c := &cargo{name: fmt.Sprint("cargo-", len(h.cargoes))}
@@ -164,7 +164,7 @@ func (w *world) awaitBackup(id uint64) (b *api.Backup) {
 	return b
 }
 
-func (h *harbour) backUp(w *world) {
+func (h *backupClients) backUp(w *world) {
 	for h.backingUp = true; h.taken == nil; {
 		if b := w.awaitBackup(w.beginBackup()); b.Failure == "" {
 			h.taken = b
@@ -176,7 +176,7 @@ func (h *harbour) backUp(w *world) {
 }
 
 // send starts a shipment and clears it, in either order, but for what is known to be in the backup.
-func (h *harbour) send(w *world, c *cargo) {
+func (h *backupClients) send(w *world, c *cargo) {
 	variables := fmt.Appendf(nil, `{"customsRef":"ref of %s","port":"rotterdam","hold":"PT1S","returnWindow":"PT1S"}`, c.name)
 	steps := []struct {
 		key *uint64
@@ -203,7 +203,7 @@ func (h *harbour) send(w *world, c *cargo) {
 	}
 }
 
-func (h *harbour) employ(w *world, workers *crew, done func() bool) {
+func (h *backupClients) employ(w *world, workers *taskGroup, done func() bool) {
 	for _, jobType := range []string{"book-carrier", "book-carrier", "reroute"} {
 		workers.spawn(func() {
 			for !done() {
@@ -219,15 +219,15 @@ func (h *harbour) employ(w *world, workers *crew, done func() bool) {
 }
 
 // finish runs on the restored cluster, an hour later.
-func (h *harbour) finish(w *world) {
-	w.leapt = time.Hour
+func (h *backupClients) finish(w *world) {
+	w.clockShift = time.Hour
 	if w.size > 1 {
 		w.sleep(w.between(0, time.Second))
 		oneOf(w.rand, upsets...)(w)
 	}
 	w.awaitReady()
 	old := h.youngest
-	workers := crew{scheduler: &w.scheduler}
+	workers := taskGroup{scheduler: &w.scheduler}
 	finished := false
 	h.backingUp = false
 	h.employ(w, &workers, func() bool { return finished })
@@ -252,7 +252,7 @@ func (h *harbour) finish(w *world) {
 
 func ageOf(key uint64) string { return string(keys.AppendByAge(nil, key)) }
 
-func (h *harbour) mustFinishOnce(w *world, c *cargo) {
+func (h *backupClients) mustFinishOnce(w *world, c *cargo) {
 	var events []record.Event
 	count := func(eventType, element string) (n int) {
 		for _, e := range events {
@@ -272,6 +272,6 @@ func (h *harbour) mustFinishOnce(w *world, c *cargo) {
 	w.must(fmt.Sprint(seen) == fmt.Sprint(events[:len(seen)]), "the journal of %s has changed from %+v to %+v", c.name, seen, events)
 
 	_, response := w.ask(&api.Request{Op: &api.Request_GetMessage{GetMessage: &api.GetMessage{MessageKey: c.clearance}}})
-	takers := response.GetMessage().GetDeliveries()
-	w.must(len(takers) == 1 && takers[0].InstanceKey == c.key, "the clearance of %s went to %v", c.name, takers)
+	deliveries := response.GetMessage().GetDeliveries()
+	w.must(len(deliveries) == 1 && deliveries[0].InstanceKey == c.key, "the clearance of %s went to %v", c.name, deliveries)
 }

@@ -96,7 +96,7 @@ func TestAReplicaWithARowThatNobodyReadsIsOutvoted(t *testing.T) {
 	}
 }
 
-// Without routine comparisons or audits, only the patch's checksum can show the difference.
+// Without routine comparisons or audits, only the write set's checksum can show the difference.
 func TestAFollowerDoesNotExtendARowThatDiffersFromItsLeaders(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "journal", func(t *testing.T, seed uint64) {
@@ -123,7 +123,7 @@ func TestAFollowerDoesNotExtendARowThatDiffersFromItsLeaders(t *testing.T) {
 
 // A row that the leader reads from its disk is sent whole. Followers that merely wrote it would
 // all agree on the wrong one from then on.
-func TestFollowersThatAuditAPatchOutvoteALeaderWithAWrongRow(t *testing.T) {
+func TestFollowersThatAuditAWriteSetOutvoteALeaderWithAWrongRow(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "journal", func(t *testing.T, seed uint64) {
 		p := plantingPlan(seed)

@@ -54,8 +54,8 @@ func deadlineRaceOf(in *record.Instance) (race deadlineRace, found bool) {
 	return race, false
 }
 
-// judgeDeadlines is the rule that a message which is acknowledged before its taker's deadline beats
-// that timer. It returns a line for each violation.
+// judgeDeadlines checks that a message which is acknowledged before its wait's deadline wins
+// against that timer. It returns a line for each violation.
 func (w *world) judgeDeadlines() (violations string) {
 	boxOf := map[string]string{}
 	acknowledged := map[string][]*record.Call{}

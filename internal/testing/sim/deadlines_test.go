@@ -13,7 +13,7 @@ import (
 
 // separations keep some shards from reaching others for longer than the waits and messages of these tests live.
 var separations = map[string]func(w *world){
-	// Each side has the majority of some shards.
+	// Each side has the quorum of some shards.
 	"partition": func(w *world) { w.block(record.Partition, w.nodes[:2], w.nodes[2:], 25*time.Second) },
 	"pause": func(w *world) {
 		all(w, w.nodes[:2], func(n *node) { w.pause(n, 25*time.Second) })
@@ -35,7 +35,7 @@ func (w *world) startReaders(process string, delay time.Duration) (starts []*rec
 
 // separateWhile publishes through any nodes while shards cannot reach each other.
 func (w *world) separateWhile(separate func(*world), starts []*record.Call, publish func(start *record.Call)) {
-	faults := crew{scheduler: &w.scheduler}
+	faults := taskGroup{scheduler: &w.scheduler}
 	faults.spawn(func() { separate(w) })
 	w.sleep(10 * time.Millisecond)
 	all(w, starts, publish)

@@ -52,10 +52,10 @@ func (q *quotes) run(w *world) {
 	w.awaitReady()
 	q.edit(sketched("quote", quoteModel))
 
-	vandals := crew{scheduler: &w.scheduler}
-	vandals.spawn(func() { w.keepSpawning(&vandals, w.faultGap, func() { oneOf(w.rand, w.deck...).strike(w) }) })
-	w.keepSpawning(&w.tellers, 2*w.storyGap, q.tell)
-	w.must(w.eventually(time.Hour, vandals.idle), "a fault never ended")
+	injectors := taskGroup{scheduler: &w.scheduler}
+	injectors.spawn(func() { w.keepSpawning(&injectors, w.faultGap, func() { oneOf(w.rand, w.deck...).strike(w) }) })
+	w.keepSpawning(&w.storyTasks, 2*w.storyGap, q.tell)
+	w.must(w.eventually(time.Hour, injectors.idle), "a fault never ended")
 	w.close()
 }
 
@@ -75,7 +75,7 @@ func (q *quotes) tell() {
 	q.started++
 }
 
-func (q *quotes) judge(instances []*record.Instance) (c complaints) {
+func (q *quotes) judge(instances []*record.Instance) (c violationList) {
 	seen := 0
 	for _, in := range instances {
 		if in.Process != "quote" {

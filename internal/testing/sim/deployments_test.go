@@ -9,19 +9,19 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// An outpost is a cell that has no part in the catalog.
-type outpost struct {
+// A remoteCell is a cell that has no part in the catalog.
+type remoteCell struct {
 	keepers, cell []*node
 	// older is the first node's data from before the second version.
 	older *inode
 }
 
 // newOutpost deploys a first version, which all nodes get.
-func (w *world) newOutpost() outpost {
+func (w *world) newOutpost() remoteCell {
 	keepers := w.groups()[0].nodes
 	at := slices.IndexFunc(w.groups(), func(g group) bool { return len(w.others(slices.Concat(keepers, g.nodes)...)) == len(w.nodes)-6 })
 	w.must(at >= 0, "every cell has a part in the catalog")
-	o := outpost{keepers: keepers, cell: w.groups()[at].nodes}
+	o := remoteCell{keepers: keepers, cell: w.groups()[at].nodes}
 	w.revise(keepers[0], 1)
 	o.older = o.cell[0].backUp()
 	return o
@@ -101,24 +101,24 @@ func TestAForgetfulNodeDoesNotBelieveStalePeers(t *testing.T) {
 
 func TestANodeThatCanKnowWhatIsDeployedStartsItWithoutTheCatalog(t *testing.T) {
 	t.Parallel()
-	for name, befall := range map[string]func(*world, outpost) (end func()){
-		"restarted": func(w *world, o outpost) func() {
+	for name, play := range map[string]func(*world, remoteCell) (end func()){
+		"restarted": func(w *world, o remoteCell) func() {
 			defer w.stop(record.Kill, o.cell[0])()
 			return w.stop(record.Kill, o.cell[1])
 		},
-		"restarted-older": func(w *world, o outpost) func() {
+		"restarted-older": func(w *world, o remoteCell) func() {
 			defer w.comeBack(record.Kill, o.cell[0], o.older)
 			return w.stop(record.Kill, o.cell[1])
 		},
-		"rebooted-and-trusted": func(w *world, o outpost) func() {
+		"rebooted-and-trusted": func(w *world, o remoteCell) func() {
 			defer w.stop(record.Reboot, o.cell[0])()
 			return w.stop(record.Kill, o.cell[1])
 		},
-		"rebooted-older": func(w *world, o outpost) func() {
+		"rebooted-older": func(w *world, o remoteCell) func() {
 			w.comeBack(record.Reboot, o.cell[0], o.older)
 			return func() {}
 		},
-		"blackout": func(w *world, o outpost) func() {
+		"blackout": func(w *world, o remoteCell) func() {
 			w.stopAll(record.Reboot, w.others(o.keepers...)...)()
 			return func() {}
 		},
@@ -130,7 +130,7 @@ func TestANodeThatCanKnowWhatIsDeployedStartsItWithoutTheCatalog(t *testing.T) {
 				o := w.newOutpost()
 				deploy := w.revise(o.keepers[0], 2)
 				restartKeepers := w.stopAll(record.Kill, o.keepers...)
-				end := befall(w, o)
+				end := play(w, o)
 				w.sleep(5 * time.Second)
 				started := w.startRevised(o.cell[0])
 				w.must(len(started) > 0 && started[0].Version == deploy.Version, "%s does not start the latest version", o.cell[0])

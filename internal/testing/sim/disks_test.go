@@ -13,18 +13,18 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// An amnesia is the story that plain Raft gets wrong. C is down while A and B
+// lostWrites is the scenario that plain Raft gets wrong. C is down while A and B
 // acknowledge writes. A goes down, and B returns without them and meets only C.
-type amnesia struct {
+type lostWrites struct {
 	// stop is how the nodes go down, and disk what B returns with.
 	stop, disk record.Kind
 	trustDisks bool
 }
 
-func (s amnesia) String() string { return fmt.Sprint(s.stop, "-", s.disk, "-trust-", s.trustDisks) }
+func (s lostWrites) String() string { return fmt.Sprint(s.stop, "-", s.disk, "-trust-", s.trustDisks) }
 
-// befall returns the forgotten writes, with B and C up and A down.
-func (s amnesia) befall(w *world) (starts []*record.Call, restartA func()) {
+// inject returns the forgotten writes, with B and C up and A down.
+func (s lostWrites) inject(w *world) (starts []*record.Call, restartA func()) {
 	a := w.nodes[0]
 	b := w.nodes[1]
 	c := w.nodes[2]
@@ -61,19 +61,19 @@ func (w *world) mustNotAnswer(via *node, starts []*record.Call) {
 	})
 }
 
-func TestAForgetfulNodeAndAStaleOneAreNoMajority(t *testing.T) {
+func TestAForgetfulNodeAndAStaleOneAreNoQuorum(t *testing.T) {
 	t.Parallel()
-	for _, s := range []amnesia{
+	for _, s := range []lostWrites{
 		{record.Kill, record.Rollback, false}, {record.Kill, record.Wipe, false},
 		{record.Reboot, record.Rollback, false}, {record.Reboot, record.Wipe, false},
-		// The flag only vouches for a disk that nothing speaks against.
+		// The flag only trusts a disk that nothing speaks against.
 		{record.Kill, record.Rollback, true}, {record.Kill, record.Wipe, true}, {record.Reboot, record.Wipe, true},
 	} {
 		eachSeed(t, s.String(), func(t *testing.T, seed uint64) {
 			p := plainPlan(seed, 3)
 			p.trustDisks = s.trustDisks
 			mustHold(t, p, func(w *world) {
-				starts, restartA := s.befall(w)
+				starts, restartA := s.inject(w)
 				all(w, w.nodes[1:], func(via *node) { w.mustNotAnswer(via, starts) })
 				health, _ := w.nodes[1].health()
 				w.must(strings.Contains(health.Trouble, "waits to hear from nodes [1]"), "B does not say why it waits: %q", health.Trouble)
@@ -90,7 +90,7 @@ func TestTwoWipedNodesWaitForAnOperator(t *testing.T) {
 	for _, stop := range []record.Kind{record.Kill, record.Reboot} {
 		eachSeed(t, string(stop), func(t *testing.T, seed uint64) {
 			v := play(t, plainPlan(seed, 3), func(w *world) {
-				starts, restartA := amnesia{stop: stop, disk: record.Wipe}.befall(w)
+				starts, restartA := lostWrites{stop: stop, disk: record.Wipe}.inject(w)
 				w.nodes[0].disk.replace(dataDir, nil)
 				restartA()
 				w.sleep(5 * time.Second)
@@ -108,10 +108,10 @@ func TestTwoWipedNodesWaitForAnOperator(t *testing.T) {
 
 func TestAnOperatorCanAcceptTheLoss(t *testing.T) {
 	t.Parallel()
-	for _, s := range []amnesia{{stop: record.Kill, disk: record.Wipe}, {stop: record.Reboot, disk: record.Rollback}} {
+	for _, s := range []lostWrites{{stop: record.Kill, disk: record.Wipe}, {stop: record.Reboot, disk: record.Rollback}} {
 		eachSeed(t, s.String(), func(t *testing.T, seed uint64) {
 			v := play(t, plainPlan(seed, 3), func(w *world) {
-				starts, restartA := s.befall(w)
+				starts, restartA := s.inject(w)
 				w.sleep(5 * time.Second)
 				all(w, w.nodes[1:], w.acceptLoss)
 				for _, c := range starts {
@@ -143,7 +143,7 @@ func (w *world) acceptLoss(n *node) {
 	}
 }
 
-func TestAfterABlackoutAMajorityGoesOnOnlyIfDisksAreTrusted(t *testing.T) {
+func TestAfterABlackoutAQuorumGoesOnOnlyIfDisksAreTrusted(t *testing.T) {
 	t.Parallel()
 	for _, trust := range []bool{false, true} {
 		eachSeed(t, fmt.Sprint("trust-", trust), func(t *testing.T, seed uint64) {

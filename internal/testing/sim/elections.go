@@ -80,20 +80,20 @@ func (h electionWatch) elected(m *catalog.Map) {
 
 func (h electionWatch) sealed(m *catalog.Map) {
 	w := h.world
-	heirs := m.Successors(h.group)
-	if w.sealed[h.group] || heirs == nil {
+	successors := m.Successors(h.group)
+	if w.sealed[h.group] || successors == nil {
 		return
 	}
 	w.sealed[h.group] = true
-	parties := handOver{w.nodesOf(m, m.Placement(h.group).Replicas), w.nodesOf(m, catalog.NodesOf(heirs...))}
-	for _, tell := range w.lookouts {
+	parties := handOver{w.nodesOf(m, m.Placement(h.group).Replicas), w.nodesOf(m, catalog.NodesOf(successors...))}
+	for _, tell := range w.handOverWaiters {
 		tell(parties)
 	}
-	w.lookouts = nil
+	w.handOverWaiters = nil
 }
 
-// byLeader deals the leases into records by how often their shard had passed to another
-// node when they were received. A lease holds only until its shard changes leader.
+// byLeader divides the leases into records by how often their shard had changed leader when they
+// were received. A lease is exclusive only until its shard changes leader.
 func (w *world) byLeader(history record.Record) []record.Record {
 	var records []record.Record
 	for _, lease := range history.Leases {

@@ -10,8 +10,8 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// clientPatience is how long a client waits for an answer.
-const clientPatience = 20 * time.Second
+// clientTimeout is how long a client waits for an answer.
+const clientTimeout = 20 * time.Second
 
 // statusOf gives each code the status by which the record knows it.
 var statusOf = map[api.Code]int{
@@ -43,9 +43,9 @@ func (w *world) exchange(to *node, req *api.Request) (record.Exchange, *api.Resp
 
 func (p *process) submit(req *api.Request) *api.Response {
 	answered := false
-	response, inTime := await(&p.scheduler, clientPatience, func(give func(*api.Response)) {
-		p.mourners = append(p.mourners, func() { give(nil) })
-		p.door.Post(func() {
+	response, inTime := await(&p.scheduler, clientTimeout, func(give func(*api.Response)) {
+		p.onExit = append(p.onExit, func() { give(nil) })
+		p.listener.Post(func() {
 			p.backend.Submit(context.Background(), req, func(response *api.Response) {
 				if answered {
 					p.failf("%s answered %v twice", p.node, req)
@@ -55,7 +55,7 @@ func (p *process) submit(req *api.Request) *api.Response {
 			})
 		})
 	})
-	p.must(inTime || p.everPaused, "%s did not answer %v in %s", p.node, req, clientPatience)
+	p.must(inTime || p.everPaused, "%s did not answer %v in %s", p.node, req, clientTimeout)
 	return response
 }
 

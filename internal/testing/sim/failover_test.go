@@ -14,34 +14,38 @@ import (
 
 func TestTimersAreOnTimeThroughAFailover(t *testing.T) {
 	t.Parallel()
-	// The trouble outlasts the 5 s that a timer has, for all the timers.
-	const timers, timerGap, trouble = 150, 40 * time.Millisecond, 14 * time.Second
+	// The fault outlasts the 5 s that a timer has, for all the timers.
+	const timers, timerGap, faultLength = 150, 40 * time.Millisecond, 14 * time.Second
 	for name, strike := range map[string]func(w *world, leader, follower *node){
 		"killed": func(w *world, leader, _ *node) {
 			leader.kill()
-			w.keepDown(record.Kill, "", leader, trouble)
+			w.keepDown(record.Kill, "", leader, faultLength)
 		},
-		"paused": func(w *world, leader, _ *node) { w.pause(leader, trouble) },
-		"deaf":   func(w *world, leader, _ *node) { w.block(record.OneWay, w.others(leader), []*node{leader}, trouble) },
-		"mute":   func(w *world, leader, _ *node) { w.block(record.OneWay, []*node{leader}, w.others(leader), trouble) },
+		"paused": func(w *world, leader, _ *node) { w.pause(leader, faultLength) },
+		"deaf": func(w *world, leader, _ *node) {
+			w.block(record.OneWay, w.others(leader), []*node{leader}, faultLength)
+		},
+		"mute": func(w *world, leader, _ *node) {
+			w.block(record.OneWay, []*node{leader}, w.others(leader), faultLength)
+		},
 		"one-follower": func(w *world, leader, other *node) {
-			w.block(record.Partition, []*node{leader}, []*node{other}, trouble)
+			w.block(record.Partition, []*node{leader}, []*node{other}, faultLength)
 		},
-		"slow-disk":    func(w *world, leader, _ *node) { w.slowDisk(leader, 900*time.Millisecond, trouble) },
-		"stuck-disk":   func(w *world, leader, _ *node) { w.slowDisk(leader, 30*time.Second, trouble) },
-		"third-flaps":  func(w *world, _, follower *node) { w.flap(follower, trouble) },
-		"leader-flaps": func(w *world, leader, _ *node) { w.flap(leader, trouble) },
+		"slow-disk":    func(w *world, leader, _ *node) { w.slowDisk(leader, 900*time.Millisecond, faultLength) },
+		"stuck-disk":   func(w *world, leader, _ *node) { w.slowDisk(leader, 30*time.Second, faultLength) },
+		"third-flaps":  func(w *world, _, follower *node) { w.flap(follower, faultLength) },
+		"leader-flaps": func(w *world, leader, _ *node) { w.flap(leader, faultLength) },
 	} {
 		eachSeed(t, name, func(t *testing.T, seed uint64) {
 			p := plainPlan(seed, 3)
-			p.length = trouble
+			p.length = faultLength
 			v := mustHold(t, p, func(w *world) {
 				// Requests are only held to a cluster that has been live for 5 s.
 				w.sleep(5 * time.Second)
 				for i := range timers {
 					w.meanwhile(0, func() {
 						start := record.Request{Op: record.Start, Process: lateReader, Box: w.fresh("box"), Delay: time.Second + time.Duration(i)*timerGap}
-						w.follow(w.insist(w.identify(start)).Key, trouble)
+						w.follow(w.insist(w.identify(start)).Key, faultLength)
 					})
 				}
 				w.meanwhile(0, w.tellStories)
@@ -149,7 +153,7 @@ func TestLiveShardsDeliverASignalPastADeadOne(t *testing.T) {
 	})
 }
 
-func TestAReusedSignalIDIsRefusedAfterADetour(t *testing.T) {
+func TestAReusedSignalIDIsRefusedAfterAFallbackBroadcast(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 6), func(w *world) {
@@ -204,7 +208,7 @@ func TestADeadRelayCostsNoAnswer(t *testing.T) {
 			w.sleep(2 * time.Second)
 			for _, relay := range relays {
 				var restart func()
-				callers := crew{scheduler: &w.scheduler}
+				callers := taskGroup{scheduler: &w.scheduler}
 				for i := range 200 {
 					callers.spawn(func() {
 						c := w.call(outsider, w.waiter())
@@ -235,7 +239,7 @@ func TestLosingABusyRelayCostsAMoment(t *testing.T) {
 				return health.Relayed
 			}
 			startEverywhere := func(but *node) {
-				callers := crew{scheduler: &w.scheduler}
+				callers := taskGroup{scheduler: &w.scheduler}
 				for range 40 {
 					for _, n := range w.others(but) {
 						callers.spawn(func() {

@@ -111,12 +111,12 @@ func (f *families) run(w *world) {
 	}
 	w.employ(f.doChores)
 
-	vandals := crew{scheduler: &w.scheduler}
-	vandals.spawn(func() { w.keepSpawning(&vandals, w.faultGap, func() { oneOf(w.rand, w.deck...).strike(w) }) })
-	w.keepSpawning(&w.tellers, 2*w.storyGap, f.tell)
-	w.must(w.eventually(time.Hour, vandals.idle), "a fault never ended")
+	injectors := taskGroup{scheduler: &w.scheduler}
+	injectors.spawn(func() { w.keepSpawning(&injectors, w.faultGap, func() { oneOf(w.rand, w.deck...).strike(w) }) })
+	w.keepSpawning(&w.storyTasks, 2*w.storyGap, f.tell)
+	w.must(w.eventually(time.Hour, injectors.idle), "a fault never ended")
 	w.awaitReady()
-	w.must(w.eventually(2*time.Minute, w.tellers.idle), "requests are still under way two minutes after all nodes were ready")
+	w.must(w.eventually(2*time.Minute, w.storyTasks.idle), "requests are still under way two minutes after all nodes were ready")
 
 	// A shard that has only just come back has 5 s to take a ticker up, and its first turn is a second later.
 	w.sleep(6 * time.Second)
@@ -178,8 +178,8 @@ func (f *families) tell() {
 		f.tickerKeys = append(f.tickerKeys, key)
 		return
 	}
-	patience := oneOf(f.rand, f.millis(200*time.Millisecond), f.millis(2*time.Second), lasting, lasting)
-	doc := fmt.Appendf(nil, `{"items":%s,"patience":"PT%.3fS"}`, oneOf(f.rand, "[1]", "[1,2]", "[1,2,3]"), patience.Seconds())
+	timeLimit := oneOf(f.rand, f.millis(200*time.Millisecond), f.millis(2*time.Second), lasting, lasting)
+	doc := fmt.Appendf(nil, `{"items":%s,"patience":"PT%.3fS"}`, oneOf(f.rand, "[1]", "[1,2]", "[1,2,3]"), timeLimit.Seconds())
 	started := f.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "household", Variables: doc}}})
 	f.must(started.Code == api.Code_OK, "a start got %v", started)
 	f.households = append(f.households, started.Key)

@@ -13,9 +13,9 @@ import (
 // These rules are those of "Calls and start events" in docs/guarantees.md, for a run
 // that has come to rest.
 
-type complaints []string
+type violationList []string
 
-func (c *complaints) unless(ok bool, format string, args ...any) {
+func (c *violationList) unless(ok bool, format string, args ...any) {
 	if !ok {
 		*c = append(*c, fmt.Sprintf(format, args...))
 	}
@@ -25,7 +25,7 @@ func eventsOf(in *record.Instance, kind string) []record.Event {
 	return without(in.Events, func(e record.Event) bool { return e.Type != kind })
 }
 
-func judgeFamilies(instances []*record.Instance, silentFrom record.Time) (c complaints) {
+func judgeFamilies(instances []*record.Instance, silentFrom record.Time) (c violationList) {
 	children := map[record.Key][]*record.Instance{}
 	echoes := map[string]int{}
 	for _, in := range instances {
@@ -64,7 +64,7 @@ func judgeFamilies(instances []*record.Instance, silentFrom record.Time) (c comp
 	return c
 }
 
-func (c *complaints) judgeCalls(parent *record.Instance, children []*record.Instance) {
+func (c *violationList) judgeCalls(parent *record.Instance, children []*record.Instance) {
 	interrupted := len(eventsOf(parent, "ELEMENT_TERMINATED")) > 0
 	requested := len(eventsOf(parent, "CHILD_REQUESTED"))
 	c.unless(len(children) == requested || interrupted && len(children) < requested, "%d made %d calls and has %d children", parent.Key, requested, len(children))
@@ -93,7 +93,7 @@ func (c *complaints) judgeCalls(parent *record.Instance, children []*record.Inst
 }
 
 // judgeThrows knows that a chore gets to its job only once its escalation has come back.
-func (c *complaints) judgeThrows(household *record.Instance, chores []*record.Instance) {
+func (c *violationList) judgeThrows(household *record.Instance, chores []*record.Instance) {
 	var escalated, returned, failed int
 	for _, chore := range chores {
 		escalated += len(eventsOf(chore, "ESCALATION_THROWN"))
@@ -120,7 +120,7 @@ func ticksOf(instances []*record.Instance, process string) (ticks []record.Event
 }
 
 // judgeTicks tells a process's versions apart by their start events.
-func judgeTicks(ticks []record.Event, period time.Duration) (c complaints) {
+func judgeTicks(ticks []record.Event, period time.Duration) (c violationList) {
 	replaced := map[string]bool{}
 	for n, tick := range ticks {
 		c.unless(tick.Time >= tick.DueAt, "%s fired at %s for %s", tick.Element, tick.Time, tick.DueAt)

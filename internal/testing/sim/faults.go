@@ -21,13 +21,15 @@ var faults = []fault{
 	{1, func(w *world) { w.crash(record.Kill, w.anyNode()) }},
 	{1, func(w *world) { w.crash(record.Reboot, w.anyNode()) }},
 	{1, (*world).blackout},
-	{1, func(w *world) { w.pause(w.anyNode(), w.spell()) }},
-	{1, func(w *world) { w.slowDisk(w.anyNode(), w.between(100*time.Millisecond, 4*time.Second), w.spell()) }},
-	{1, func(w *world) { w.fillDisk(w.anyNode(), w.spell()) }},
+	{1, func(w *world) { w.pause(w.anyNode(), w.faultDuration()) }},
+	{1, func(w *world) {
+		w.slowDisk(w.anyNode(), w.between(100*time.Millisecond, 4*time.Second), w.faultDuration())
+	}},
+	{1, func(w *world) { w.fillDisk(w.anyNode(), w.faultDuration()) }},
 	{1, (*world).flood},
 	{3, (*world).partition},
 	{3, (*world).partitionOneWay},
-	{3, func(w *world) { w.flap(w.anyNode(), w.spell()) }},
+	{3, func(w *world) { w.flap(w.anyNode(), w.faultDuration()) }},
 	{3, (*world).spoilLinks},
 	{3, (*world).stepClock},
 	{3, func(w *world) { w.spoilDisk(record.Wipe) }},
@@ -36,8 +38,9 @@ var faults = []fault{
 	{3, (*world).spoilTwoDisks},
 }
 
-// spell draws the length of a fault: a blink, about an election, or past all patience.
-func (w *world) spell() time.Duration {
+// faultDuration draws the length of a fault: very short, about an election, or longer than all
+// timeouts.
+func (w *world) faultDuration() time.Duration {
 	return w.between(time.Millisecond, oneOf(w.rand, 300*time.Millisecond, 3*time.Second, 3*time.Second, 15*time.Second))
 }
 
@@ -83,7 +86,7 @@ func (w *world) crash(kind record.Kind, n *node) {
 	} else {
 		n.kill()
 	}
-	w.keepDown(kind, "", n, w.spell())
+	w.keepDown(kind, "", n, w.faultDuration())
 }
 
 // keepDown logs the fault that has just killed a node, and ends it after a while.
@@ -108,7 +111,7 @@ func (n *node) losePower() {
 // blackout cuts the power of all the machines in one instant.
 func (w *world) blackout() {
 	first := w.anyNode()
-	all := crew{scheduler: &w.scheduler}
+	all := taskGroup{scheduler: &w.scheduler}
 	first.ambush()
 	for _, n := range w.nodes {
 		if n != first {
@@ -123,7 +126,7 @@ func (w *world) pause(n *node, d time.Duration) {
 	if p := n.process; p != nil {
 		end := sync.OnceFunc(w.logFault(record.Pause, "", []*node{n}, nil))
 		defer end()
-		p.mourners = append(p.mourners, end)
+		p.onExit = append(p.onExit, end)
 		p.pauses = p.pauses + 1
 		p.everPaused = true
 		w.sleep(d)
@@ -132,28 +135,28 @@ func (w *world) pause(n *node, d time.Duration) {
 }
 
 func (w *world) slowDisk(n *node, syncTime, d time.Duration) {
-	if n.ailing {
+	if n.diskFaulty {
 		return
 	}
 	defer w.logFault(record.SlowDisk, "syncs take up to "+syncTime.String(), []*node{n}, nil)()
-	n.ailing = true
-	n.crawl = syncTime
-	n.crawlsUntil = w.now + d
+	n.diskFaulty = true
+	n.slowSync = syncTime
+	n.slowUntil = w.now + d
 	w.sleep(d)
-	n.ailing = false
+	n.diskFaulty = false
 }
 
 // fillDisk runs out of room in the middle of some piece of work. The log has it as
 // a slow disk, which excuses the replica for just as long.
 func (w *world) fillDisk(n *node, d time.Duration) {
-	if n.ailing || n.unsound {
+	if n.diskFaulty || n.unsound {
 		return
 	}
 	defer w.logFault(record.SlowDisk, "full", []*node{n}, nil)()
-	n.ailing = true
+	n.diskFaulty = true
 	n.space = space{scarce: true, filling: true, claims: w.rand.IntN(12)}
 	w.sleep(d)
-	n.ailing = false
+	n.diskFaulty = false
 	n.space = space{}
 }
 
@@ -162,17 +165,17 @@ func (w *world) fillDisk(n *node, d time.Duration) {
 func (w *world) flood() {
 	const starts = 40
 	defer w.logFault(record.Flood, "", nil, nil)()
-	if n := w.anyNode(); !n.ailing && w.chance(0.5) {
-		n.ailing = true
+	if n := w.anyNode(); !n.diskFaulty && w.chance(0.5) {
+		n.diskFaulty = true
 		n.space.scarce = true
 		defer func() {
-			n.ailing = false
+			n.diskFaulty = false
 			n.space.scarce = false
 		}()
 		w.sleep(time.Second)
 	}
 	via := w.anyNode()
-	senders := crew{scheduler: &w.scheduler}
+	senders := taskGroup{scheduler: &w.scheduler}
 	for range starts {
 		senders.spawn(func() {
 			w.call(via, w.identify(record.Request{Op: record.Start, Process: mailroom, Box: w.fresh("box")}))
@@ -183,7 +186,7 @@ func (w *world) flood() {
 
 func (w *world) partition() {
 	these, those := w.sides()
-	w.block(record.Partition, these, those, w.spell())
+	w.block(record.Partition, these, those, w.faultDuration())
 }
 
 func (w *world) partitionOneWay() {
@@ -191,7 +194,7 @@ func (w *world) partitionOneWay() {
 	if w.chance(0.5) {
 		these, those = those, these
 	}
-	w.block(record.OneWay, these, those, w.spell())
+	w.block(record.OneWay, these, those, w.faultDuration())
 }
 
 // block keeps what these nodes send from those, and in a partition the reverse too.
@@ -209,12 +212,12 @@ func (w *world) flap(n *node, d time.Duration) {
 	w.flapWithin(oneOf(w.rand, 200*time.Millisecond, time.Second, 3*time.Second), n, d)
 }
 
-// flapWithin cuts and mends a node's links in spells of up to beat.
-func (w *world) flapWithin(beat time.Duration, n *node, d time.Duration) {
+// flapWithin cuts and restores a node's links, each time for up to period.
+func (w *world) flapWithin(period time.Duration, n *node, d time.Duration) {
 	defer w.logFault(record.Flap, "", []*node{n}, nil)()
-	for end := w.now + d; w.now < end; w.sleep(w.between(0, beat)) {
+	for end := w.now + d; w.now < end; w.sleep(w.between(0, period)) {
 		heal := w.sever([]*node{n}, w.others(n))
-		w.sleep(w.between(0, beat))
+		w.sleep(w.between(0, period))
 		heal()
 	}
 }
@@ -224,17 +227,17 @@ func (w *world) flapWithin(beat time.Duration, n *node, d time.Duration) {
 func (w *world) spoilLinks() {
 	one := []*node{w.anyNode()}
 	defer w.logFault(record.Delay, "", one, nil)()
-	odds := &weather{
-		loss: oneOf(w.rand, 0, 0.05, 0.4), repeats: oneOf(w.rand, 0, 0.3), detours: oneOf(w.rand, 0.1, 0.5, 1),
+	odds := &linkQuality{
+		loss: oneOf(w.rand, 0, 0.05, 0.4), repeats: oneOf(w.rand, 0, 0.3), reorders: oneOf(w.rand, 0.1, 0.5, 1),
 		delay: oneOf(w.rand, 50*time.Millisecond, time.Second, 20*time.Second),
 	}
 	both := func(f func(*link)) {
 		w.eachLink(one, w.nodes, f)
 		w.eachLink(w.nodes, one, f)
 	}
-	both(func(l *link) { l.weather = odds })
-	w.sleep(w.spell())
-	both(func(l *link) { l.weather = nil })
+	both(func(l *link) { l.linkQuality = odds })
+	w.sleep(w.faultDuration())
+	both(func(l *link) { l.linkQuality = nil })
 }
 
 // clockRest is how long others may go on believing a clock's last reading, so
@@ -246,7 +249,7 @@ func (w *world) stepClock() {
 		return
 	}
 	n := w.anyNode()
-	d := w.spell()
+	d := w.faultDuration()
 	w.clockFreeAt = w.now + d + clockRest
 	n.clockError = oneOf(w.rand, 200*time.Millisecond, 2*time.Second, time.Minute, 30*time.Hour, 400*24*time.Hour) * oneOf[time.Duration](w.rand, -1, 1)
 	defer w.logFault(record.Clock, n.clockError.String(), []*node{n}, nil)()
@@ -262,16 +265,16 @@ func (w *world) spoilDisk(kind record.Kind) {
 	}
 	backup := n.backUp()
 	if kind == record.Rollback {
-		w.sleep(w.spell())
+		w.sleep(w.faultDuration())
 	}
 	w.returnWith(kind, n, backup)
 }
 
 func (w *world) returnWith(kind record.Kind, n *node, backup *inode) {
-	if n.ailing || backup == nil || kind == record.Rollback && w.trustDisks || slices.ContainsFunc(w.fellows(n), func(other *node) bool { return other.unsound }) {
+	if n.diskFaulty || backup == nil || kind == record.Rollback && w.trustDisks || slices.ContainsFunc(w.groupPeers(n), func(other *node) bool { return other.unsound }) {
 		return
 	}
-	n.ailing = true
+	n.diskFaulty = true
 	n.unsound = true
 	n.kill()
 	if w.chance(0.5) {
@@ -285,10 +288,10 @@ func (w *world) returnWith(kind record.Kind, n *node, backup *inode) {
 		n.disk.replace(dataDir, backup.clone())
 	default:
 		note = n.disk.corruptData(w.rand.Uint64())
-		n.rotten = true
+		n.corrupted = true
 	}
-	w.keepDown(kind, note, n, w.spell())
-	n.ailing = false
+	w.keepDown(kind, note, n, w.faultDuration())
+	n.diskFaulty = false
 }
 
 func (n *inode) corruptData(seed uint64) string {
@@ -307,9 +310,9 @@ func (n *node) backUp() *inode {
 	return root.entries[dataDir].clone()
 }
 
-// fellows returns the other nodes that hold a group together with n. Until the
+// groupPeers returns the other nodes that hold a group together with n. Until the
 // layout is known, or if it changes, that may be any.
-func (w *world) fellows(n *node) []*node {
+func (w *world) groupPeers(n *node) []*node {
 	if len(w.history.Layouts) == 0 || w.reshapes || w.catalog().Version() == 0 {
 		return w.others(n)
 	}
@@ -330,8 +333,8 @@ func (n *node) watchRecovery() {
 	// No deadline holds for a node before it has first been ready.
 	joined := sync.OnceFunc(w.logFault(record.Delay, joiningNote, []*node{n}, nil))
 	for ; ; w.sleep(200 * time.Millisecond) {
-		if p := n.process; n.unsound && !n.ailing && n.ready() && p == n.process {
-			n.unsound = n.rotten
+		if p := n.process; n.unsound && !n.diskFaulty && n.ready() && p == n.process {
+			n.unsound = n.corrupted
 			joined()
 		}
 	}

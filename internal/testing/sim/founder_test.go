@@ -12,7 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// The older disk has the only replica of groups that have ended since, and so no fellow to ask.
+// The older disk has the only replica of groups that have ended since, and so no peer to ask.
 func TestAFounderDoesNotReviveTheGroupsThatItHeldAlone(t *testing.T) {
 	t.Parallel()
 	for _, known := range []int{0, 3} {

@@ -13,11 +13,11 @@ import (
 // maxNodes bounds the machines of a run that has only its seed to go by.
 const maxNodes = 9
 
-// settleLimit is for a cluster with no fault in force. It allows for the longest rest
-// after a move that was given up.
+// settleLimit is for a cluster with no fault in force. It allows for the longest back-off after an
+// aborted move.
 const settleLimit = 3 * time.Minute
 
-// reshapings set shards splitting and moving, and strike while they do.
+// reshapings are the faults that make shards split and move, and inject failures meanwhile.
 var reshapings = []fault{
 	{1, (*world).grow},
 	{1, (*world).shrink},
@@ -98,7 +98,7 @@ func (w *world) shrink() {
 	n := w.anyNode()
 	w.reshape(record.Drain, []*node{n}, func() {
 		w.drain(n, false)
-		w.sleep(2*time.Second + w.spell())
+		w.sleep(2*time.Second + w.faultDuration())
 		if !w.drain(n, true) {
 			w.uncancelled = append(w.uncancelled, n)
 		}
@@ -143,7 +143,7 @@ func (w *world) outlastGrace() {
 	n := w.anyNode()
 	w.reshape(record.Replace, []*node{n}, func() {
 		n.kill()
-		w.keepDown(record.Kill, "", n, w.replaceAfter+3*time.Second+w.spell())
+		w.keepDown(record.Kill, "", n, w.replaceAfter+3*time.Second+w.faultDuration())
 	})
 }
 
@@ -158,30 +158,31 @@ func (w *world) joinBesideDeadNode() {
 			w.sleep(delay)
 			w.join(min(1, maxNodes-len(w.nodes)))
 		})
-		w.keepDown(record.Kill, "", n, delay+15*time.Second+w.spell())
+		w.keepDown(record.Kill, "", n, delay+15*time.Second+w.faultDuration())
 	})
 }
 
-// A handOver is the moment at which the first replica of a group has applied its seal.
-type handOver struct{ givers, takers []*node }
+// A handOver is the moment at which the first replica of a group has applied its seal. sources hold
+// the old group, and targets its successors.
+type handOver struct{ sources, targets []*node }
 
 // awaitHandOver returns a little after the next one, if that comes soon.
-func (w *world) awaitHandOver(patience time.Duration) (handOver, bool) {
-	h, ok := await(&w.scheduler, patience, func(give func(handOver)) { w.lookouts = append(w.lookouts, give) })
+func (w *world) awaitHandOver(timeout time.Duration) (handOver, bool) {
+	h, ok := await(&w.scheduler, timeout, func(give func(handOver)) { w.handOverWaiters = append(w.handOverWaiters, give) })
 	w.sleep(w.between(0, oneOf[time.Duration](w.rand, 1, 10, 50)*w.syncLatency))
 	return h, ok
 }
 
-// ambushHandOver strikes the node that gives a shard, one that takes it, or both.
+// ambushHandOver injects a fault into a source of a hand-over, a target, or both.
 func (w *world) ambushHandOver() {
 	h, ok := w.awaitHandOver(15 * time.Second)
 	if !ok {
 		return
 	}
-	giver := h.givers[0]
-	taker := oneOf(w.rand, h.takers...)
-	strikers := crew{scheduler: &w.scheduler}
-	for _, n := range slices.Compact(oneOf(w.rand, []*node{giver}, []*node{taker}, []*node{giver, taker}, h.takers, h.givers)) {
+	source := h.sources[0]
+	target := oneOf(w.rand, h.targets...)
+	strikers := taskGroup{scheduler: &w.scheduler}
+	for _, n := range slices.Compact(oneOf(w.rand, []*node{source}, []*node{target}, []*node{source, target}, h.targets, h.sources)) {
 		strikers.spawn(func() {
 			if kind := oneOf(w.rand, record.Kill, record.Kill, record.Reboot, record.Wipe, record.Rollback); !kind.BadDisk() {
 				w.crash(kind, n)

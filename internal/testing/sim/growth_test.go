@@ -24,10 +24,10 @@ func movingPlan(seed uint64, size int) plan {
 // underLoad runs a script while stories are told and instances wait on every shard.
 func (w *world) underLoad(script func()) {
 	starts := w.startWaiters()
-	teller := crew{scheduler: &w.scheduler}
-	teller.spawn(w.tellStories)
+	storyTask := taskGroup{scheduler: &w.scheduler}
+	storyTask.spawn(w.tellStories)
 	script()
-	w.eventually(time.Hour, teller.idle)
+	w.eventually(time.Hour, storyTask.idle)
 	w.mustKeep(starts)
 }
 
@@ -66,7 +66,7 @@ func TestAClusterGrows(t *testing.T) {
 }
 
 // An operator takes the next node down on this one's word.
-func TestAWipedNodeCountsTheHeirsOfASealedShard(t *testing.T) {
+func TestAWipedNodeCountsTheSuccessorsOfASealedShard(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-to-4", func(t *testing.T, seed uint64) {
 		mustHold(t, movingPlan(seed, 3), func(w *world) {
@@ -91,9 +91,9 @@ func TestAWipedNodeCountsTheHeirsOfASealedShard(t *testing.T) {
 			restart()
 			for range 3000 {
 				health, ok := n.health()
-				for _, heir := range move.To {
-					if ok && len(health.Replicas) > 0 && slices.Contains(heir.Replicas, w.catalog().MemberAt(n.address).Id) {
-						w.must(lists(health, heir.Id), "the readiness of %s leaves out group %d, which is in charge", n, heir.Id)
+				for _, successor := range move.To {
+					if ok && len(health.Replicas) > 0 && slices.Contains(successor.Replicas, w.catalog().MemberAt(n.address).Id) {
+						w.must(lists(health, successor.Id), "the readiness of %s leaves out group %d, which is in charge", n, successor.Id)
 					}
 				}
 				w.sleep(time.Millisecond)
@@ -249,10 +249,10 @@ func TestAHandOverNeedsNoCatalog(t *testing.T) {
 func TestEveryHandOverIsStruck(t *testing.T) {
 	t.Parallel()
 	victims := map[string]func(handOver) []*node{
-		"giver": func(h handOver) []*node { return h.givers[:1] },
-		"taker": func(h handOver) []*node { return h.takers[len(h.takers)-1:] },
+		"giver": func(h handOver) []*node { return h.sources[:1] },
+		"taker": func(h handOver) []*node { return h.targets[len(h.targets)-1:] },
 		"all": func(h handOver) []*node {
-			return append(without(h.takers, func(n *node) bool { return slices.Contains(h.givers, n) }), h.givers...)
+			return append(without(h.targets, func(n *node) bool { return slices.Contains(h.sources, n) }), h.sources...)
 		},
 	}
 	for name, victim := range victims {

@@ -43,21 +43,21 @@ func (w *world) plantBug(timer time.Duration) (instance, shard uint64) {
 }
 
 // awaitHalt waits until some nodes' replicas of a shard have halted, and returns what the last says.
-func (w *world) awaitHalt(limit time.Duration, shard uint64, nodes []*node) (trouble string) {
+func (w *world) awaitHalt(limit time.Duration, shard uint64, nodes []*node) (whyNotReady string) {
 	for _, n := range nodes {
 		hasHalted := func() bool {
 			health, _ := n.health()
 			for _, r := range health.Replicas {
 				if r.Group == shard {
-					trouble = r.Trouble
-					return r.Halted && strings.Contains(trouble, "has halted") && !n.ready()
+					whyNotReady = r.Trouble
+					return r.Halted && strings.Contains(whyNotReady, "has halted") && !n.ready()
 				}
 			}
 			return false
 		}
-		w.must(w.eventually(limit, hasHalted), "the replica on %s has not halted, and says %q", n, trouble)
+		w.must(w.eventually(limit, hasHalted), "the replica on %s has not halted, and says %q", n, whyNotReady)
 	}
-	return trouble
+	return whyNotReady
 }
 
 // panics returns how often a node's replicas have panicked since it started.
@@ -72,7 +72,7 @@ func (n *node) panics() (count uint64) {
 // setAside repeats the order until it has an answer, as the command line does.
 func (w *world) setAside(via *node, shard uint64, order *shardrecord.SetAside) (response *api.Response) {
 	w.eventually(time.Minute, func() bool {
-		response, _ = await(&w.scheduler, clientPatience, func(give func(*api.Response)) { via.process.engine.SetAside(shard, order, give) })
+		response, _ = await(&w.scheduler, clientTimeout, func(give func(*api.Response)) { via.process.engine.SetAside(shard, order, give) })
 		return response.Code != api.Code_UNKNOWN && response.Code != api.Code_UNAVAILABLE
 	})
 	return response
@@ -83,10 +83,10 @@ func (w *world) mustSetAside(via *node, shard uint64, order *shardrecord.SetAsid
 	w.must(response.Code == api.Code_OK, "setting %v aside got %v", order, response)
 }
 
-// named returns the number that a replica's trouble suggests for a flag.
-func (w *world) named(trouble, flag string) uint64 {
-	match := regexp.MustCompile(flag + ` (\d+)`).FindStringSubmatch(trouble)
-	w.must(match != nil, "%q does not suggest %s", trouble, flag)
+// named returns the number that a replica's status suggests for a flag.
+func (w *world) named(whyNotReady, flag string) uint64 {
+	match := regexp.MustCompile(flag + ` (\d+)`).FindStringSubmatch(whyNotReady)
+	w.must(match != nil, "%q does not suggest %s", whyNotReady, flag)
 	number, _ := strconv.ParseUint(match[1], 10, 64)
 	return number
 }
@@ -105,8 +105,8 @@ func TestAPanicHaltsOneShardUntilItsCauseIsSetAside(t *testing.T) {
 			}
 			e, _ := w.exchange(w.nodes[0], cancel())
 			w.must(e.Status == http.StatusGatewayTimeout, "the fatal request got %s", e)
-			trouble := w.awaitHalt(10*time.Second, shard, w.nodes)
-			w.must(strings.Contains(trouble, "unreadable row"), "%q does not give the cause", trouble)
+			whyNotReady := w.awaitHalt(10*time.Second, shard, w.nodes)
+			w.must(strings.Contains(whyNotReady, "unreadable row"), "%q does not give the cause", whyNotReady)
 			panics := w.nodes[0].panics()
 			for _, c := range others {
 				if w.catalog().Owner(keys.Slot(uint64(c.Key))).Id != shard {
@@ -119,7 +119,7 @@ func TestAPanicHaltsOneShardUntilItsCauseIsSetAside(t *testing.T) {
 			w.must(w.nodes[0].panics() == panics, "a halted replica keeps panicking")
 
 			// The request is set aside, also for a replica that is restarted before its next checkpoint.
-			w.mustSetAside(w.nodes[2], shard, &shardrecord.SetAside{Command: w.named(trouble, "--command")})
+			w.mustSetAside(w.nodes[2], shard, &shardrecord.SetAside{Command: w.named(whyNotReady, "--command")})
 			w.stop(record.Kill, w.nodes[0])()
 			w.awaitReady()
 			e, _ = w.ask(cancel())
@@ -127,8 +127,8 @@ func TestAPanicHaltsOneShardUntilItsCauseIsSetAside(t *testing.T) {
 			w.mustKeep(others)
 
 			// The instance's timer halts the shard again. It is set aside while one replica is away.
-			trouble = w.awaitHalt(timer, shard, w.nodes)
-			w.must(w.named(trouble, "--instance") == instance, "%q does not name instance %d", trouble, instance)
+			whyNotReady = w.awaitHalt(timer, shard, w.nodes)
+			w.must(w.named(whyNotReady, "--instance") == instance, "%q does not name instance %d", whyNotReady, instance)
 			restart := w.stop(record.Kill, w.nodes[2])
 			w.mustSetAside(w.nodes[0], shard, &shardrecord.SetAside{Instance: instance})
 			w.mustKeep(others)

@@ -23,7 +23,7 @@ func TestASnapshotThatCannotBeInstalledIsFetchedAgain(t *testing.T) {
 	})
 }
 
-// No heir could send another a snapshot, so each must fork its parent again.
+// No successor could send another a snapshot, so each must fork its parent again.
 func TestAForkThatCannotBeInstalledIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "1-to-2", func(t *testing.T, seed uint64) {

@@ -53,7 +53,7 @@ func TestShardsGoOnWithoutTheCatalog(t *testing.T) {
 	})
 }
 
-func TestALeaderIsReplacedWhileTheCatalogHasNoMajority(t *testing.T) {
+func TestALeaderIsReplacedWhileTheCatalogHasNoQuorum(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "9-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 9), func(w *world) {

@@ -38,7 +38,7 @@ func runRandomModels(t *testing.T, draw func(seed uint64) plan, count uint64) {
 		for _, seed := range seeds(count) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				p := troupe{acknowledged: map[uint64][]string{}}
+				p := randomClients{acknowledged: map[uint64][]string{}}
 				w := simulate(t, draw(seed), logs(), p.perform)
 				require.Empty(t, w.failures, "replay: go test ./internal/testing/sim -run %s$ -seed %d -log -v", name, seed)
 				mu.Lock()
@@ -57,8 +57,8 @@ func runRandomModels(t *testing.T, draw func(seed uint64) plan, count uint64) {
 	}
 }
 
-// A troupe is clients who improvise on whatever their instances wait for.
-type troupe struct {
+// randomClients are clients that improvise on whatever their instances wait for.
+type randomClients struct {
 	*world
 	families [][]version
 	// acknowledged has the ids of the requests that each instance's journal owes.
@@ -72,7 +72,7 @@ type version struct {
 	model *bpmn.Process
 }
 
-func (p *troupe) perform(w *world) {
+func (p *randomClients) perform(w *world) {
 	p.world = w
 	p.deploy("child", bpmntest.Random{Shape: p.rand.Uint64()})
 	for n := range 4 {
@@ -85,15 +85,15 @@ func (p *troupe) perform(w *world) {
 	}
 	p.persist(p.survey)
 
-	vandals := crew{scheduler: &p.scheduler}
-	vandals.spawn(func() { p.keepSpawning(&vandals, p.faultGap, func() { oneOf(p.rand, p.deck...).strike(p.world) }) })
-	p.keepSpawning(&p.tellers, 2*p.storyGap, p.improvise)
-	p.must(p.eventually(time.Hour, vandals.idle), "a fault never ended")
+	injectors := taskGroup{scheduler: &p.scheduler}
+	injectors.spawn(func() { p.keepSpawning(&injectors, p.faultGap, func() { oneOf(p.rand, p.deck...).strike(p.world) }) })
+	p.keepSpawning(&p.storyTasks, 2*p.storyGap, p.improvise)
+	p.must(p.eventually(time.Hour, injectors.idle), "a fault never ended")
 	p.awaitReady()
 	if p.reshapes {
 		p.settle(settleLimit)
 	}
-	p.must(p.eventually(5*time.Minute, p.tellers.idle), "requests are still under way long after all nodes were ready")
+	p.must(p.eventually(5*time.Minute, p.storyTasks.idle), "requests are still under way long after all nodes were ready")
 
 	p.judgeJournals()
 	p.endAll()
@@ -101,7 +101,7 @@ func (p *troupe) perform(w *world) {
 	p.mustLeaveNothing()
 }
 
-func (p *troupe) deploy(processID string, random bpmntest.Random) version {
+func (p *randomClients) deploy(processID string, random bpmntest.Random) version {
 	xml := bpmntest.Sketch(processID, random.Sketch())
 	models, err := bpmn.Parse("model.bpmn", xml)
 	p.must(err == nil, "%v", err)
@@ -109,7 +109,7 @@ func (p *troupe) deploy(processID string, random bpmntest.Random) version {
 }
 
 // tell sends a write until its answer is conclusive. The instance is zero if there is none to show it.
-func (p *troupe) tell(instance uint64, req *api.Request) *api.Response {
+func (p *randomClients) tell(instance uint64, req *api.Request) *api.Response {
 	req.RequestId = p.fresh("id")
 	_, response := p.ask(req)
 	if instance != 0 && response.Code == api.Code_OK {
@@ -118,18 +118,18 @@ func (p *troupe) tell(instance uint64, req *api.Request) *api.Response {
 	return response
 }
 
-func (p *troupe) instance(key uint64) *api.Instance {
+func (p *randomClients) instance(key uint64) *api.Instance {
 	_, response := p.ask(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}})
 	p.must(response.Code == api.Code_OK, "instance %d answers %s", key, response.Detail)
 	return response.GetInstance()
 }
 
 // document mostly has values that the random models' expressions accept.
-func (p *troupe) document() []byte {
+func (p *randomClients) document() []byte {
 	return fmt.Appendf(nil, `{"a":%s,"b":%s,"c":"PT0.5S","d":%t}`, oneOf(p.rand, `1`, `"x"`, `[1,2]`, `null`), oneOf(p.rand, `"j"`, `"y"`, `1`), p.chance(0.5))
 }
 
-func (p *troupe) improvise() {
+func (p *randomClients) improvise() {
 	family := oneOf(p.rand, p.families...)
 	start := &api.Start{DefinitionKey: oneOf(p.rand, family...).key, Variables: p.document()}
 	if p.chance(0.1) {
@@ -140,7 +140,7 @@ func (p *troupe) improvise() {
 	}
 }
 
-func (p *troupe) drive(key uint64, family []version) {
+func (p *randomClients) drive(key uint64, family []version) {
 	for range 12 {
 		p.sleep(p.between(0, 400*time.Millisecond))
 		waits := p.instance(key).Waits
@@ -165,7 +165,7 @@ func (p *troupe) drive(key uint64, family []version) {
 }
 
 // migration maps all ids that the versions share to themselves, but for some events.
-func (p *troupe) migration(key uint64, family []version) *api.Migrate {
+func (p *randomClients) migration(key uint64, family []version) *api.Migrate {
 	m := &api.Migrate{InstanceKey: key, DefinitionKey: oneOf(p.rand, family...).key}
 	for _, e := range family[0].model.Elements[1:] {
 		if family[1].model.Element(e.ID) != nil && e.Scope.Loop == nil && (!triggered(e.ID) || p.chance(0.5)) {
@@ -175,7 +175,7 @@ func (p *troupe) migration(key uint64, family []version) *api.Migrate {
 	return m
 }
 
-func (p *troupe) answer(key uint64, wait *api.Wait) {
+func (p *randomClients) answer(key uint64, wait *api.Wait) {
 	doc := p.document()
 	switch {
 	case wait.Kind == "JOB" && p.chance(0.25):
@@ -198,15 +198,15 @@ func (p *troupe) answer(key uint64, wait *api.Wait) {
 	}
 }
 
-func (p *troupe) send(key uint64, name string) {
+func (p *randomClients) send(key uint64, name string) {
 	p.tell(key, &api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: key, Name: name, Variables: p.document()}}})
 }
 
-func (p *troupe) broadcast(name string, doc []byte) {
+func (p *randomClients) broadcast(name string, doc []byte) {
 	p.tell(0, &api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: name, Variables: doc}}})
 }
 
-func (p *troupe) everyInstance(f func(key uint64)) {
+func (p *randomClients) everyInstance(f func(key uint64)) {
 	var keys []uint64
 	for _, key := range slices.Sorted(maps.Keys(p.list())) {
 		keys = append(keys, uint64(key))
@@ -215,22 +215,22 @@ func (p *troupe) everyInstance(f func(key uint64)) {
 }
 
 // endAll leaves children to end with their parents.
-func (p *troupe) endAll() {
+func (p *randomClients) endAll() {
 	p.everyInstance(func(key uint64) {
 		if p.instance(key).Summary.ParentInstanceKey == 0 {
 			p.tell(key, &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
 		}
 	})
-	// Mail that a fault has held back may be repeated this late.
+	// An envelope that a fault has held back may be repeated this late.
 	p.sleep(20 * time.Second)
 	p.everyInstance(func(key uint64) {
 		p.must(p.instance(key).Summary.State != api.State_ACTIVE, "instance %d has outlived its parent", key)
 	})
 }
 
-func (p *troupe) mustLeaveNothing() {
+func (p *randomClients) mustLeaveNothing() {
 	p.leap(time.Hour)
-	// Only a signal takes a shard out of a directory that a late copy of its mail has put it back in.
+	// Only a signal takes a shard out of a directory that a late copy of its envelope has put it back in.
 	for _, name := range []string{"x", "y", "z", "new", "1"} {
 		p.broadcast(name, nil)
 	}
@@ -246,7 +246,7 @@ func (p *troupe) mustLeaveNothing() {
 	}
 }
 
-func (p *troupe) judgeJournals() {
+func (p *randomClients) judgeJournals() {
 	listed := 0
 	p.seen = map[string]int{}
 	p.everyInstance(func(key uint64) {

@@ -10,16 +10,16 @@ import (
 type link struct {
 	// cuts counts the faults that block it.
 	cuts int
-	// weather is set while it is lossy and slow.
-	weather     *weather
+	// linkQuality is set while it is lossy and slow.
+	linkQuality *linkQuality
 	lastArrival time.Duration
 }
 
-// weather is the odds that a frame is lost, repeated or overtaken, and the most by
-// which a repeated or overtaken one is late.
-type weather struct {
-	loss, repeats, detours float64
-	delay                  time.Duration
+// linkQuality is the probabilities that a frame is lost, duplicated or reordered, and the longest
+// delay of a duplicated or reordered one.
+type linkQuality struct {
+	loss, repeats, reorders float64
+	delay                   time.Duration
 }
 
 func (w *world) link(from, to *node) *link {
@@ -38,9 +38,9 @@ func (w *world) transmit(from, to *node, frame []byte) {
 		return
 	}
 	l := w.link(from, to)
-	odds := &w.climate
-	if l.weather != nil {
-		odds = l.weather
+	odds := &w.baseLinkQuality
+	if l.linkQuality != nil {
+		odds = l.linkQuality
 	}
 	if l.cuts > 0 || w.chance(odds.loss) {
 		return
@@ -50,7 +50,7 @@ func (w *world) transmit(from, to *node, frame []byte) {
 	if w.chance(odds.repeats) {
 		w.deliver(to, bytes.Clone(frame), delay+w.between(0, odds.delay))
 	}
-	if w.chance(odds.detours) {
+	if w.chance(odds.reorders) {
 		delay += w.between(0, odds.delay)
 	}
 	w.deliver(to, frame, delay)

@@ -39,23 +39,23 @@ type node struct {
 	outages int
 	trap    *trap
 
-	spent spending
+	spent nodeUsage
 
 	skew, clockError time.Duration
 	// crawl is how long a sync takes on a slow disk.
-	crawl, crawlsUntil time.Duration
-	space              space
-	// ailing says that a fault of the disk is in force, and unsound that the disk may
-	// lack something that it once held. rotten says that a file has been damaged.
-	ailing, unsound, rotten bool
+	slowSync, slowUntil time.Duration
+	space               space
+	// diskFaulty says that a fault of the disk is in force, and unsound that the disk may
+	// lack something that it once held. corrupted says that a file has been damaged.
+	diskFaulty, unsound, corrupted bool
 	// keepsMark spares the log's mark when the power is lost, so that the node can notice an older disk.
 	keepsMark bool
 }
 
-// spending counts the frames that a node has sent and received, and the functions that its loops have run.
-type spending struct{ frames, bytes, functions int }
+// nodeUsage counts the frames that a node has sent and received, and the functions that its loops have run.
+type nodeUsage struct{ frames, bytes, functions int }
 
-func (s *spending) carry(frame []byte) {
+func (s *nodeUsage) carry(frame []byte) {
 	s.frames = s.frames + 1
 	s.bytes = s.bytes + len(frame)
 }
@@ -102,7 +102,7 @@ func (n *node) boot() {
 		return
 	}
 	p.backend = gateway.Checked(p.engine)
-	p.door = p.NewLoop(loop.Control)
+	p.listener = p.NewLoop(loop.Control)
 }
 
 // joinList is the node's own, but for the one start at which a node that founded its cluster
@@ -137,7 +137,7 @@ func (n *node) kill() {
 	n.process = nil
 	n.trap = nil
 	p.dead = true
-	for _, tell := range p.mourners {
+	for _, tell := range p.onExit {
 		tell()
 	}
 	p.release()

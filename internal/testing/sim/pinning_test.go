@@ -10,7 +10,7 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// A sealed shard stays until all its heirs have leaders, and shares the node's log with those that have.
+// A sealed shard stays until all its successors have leaders, and shares the node's log with those that have.
 func TestAMoveThatCannotEndDoesNotFillTheLog(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-to-6", func(t *testing.T, seed uint64) {

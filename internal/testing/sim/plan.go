@@ -35,7 +35,7 @@ type plan struct {
 
 	// These hold all the time, and excuse no deadline.
 	linkLatency, syncLatency time.Duration
-	climate                  weather
+	baseLinkQuality          linkQuality
 	lostReplies              float64
 
 	// For this long, stories and faults begin at random, so far apart on average.
@@ -52,12 +52,13 @@ type plan struct {
 	plantsRows bool
 }
 
-// patchedSeeds is where the seeds begin whose followers take their leaders' rows. Below it they
-// run all commands, since only then do the digests show that each gets the same rows from the log.
-const patchedSeeds = 1_000_000_000
+// writeSetSeeds is the first of the seeds whose followers apply their leaders' write sets. Below it
+// followers run all commands, since only then do the digests show that each gets the same rows from
+// the log.
+const writeSetSeeds = 1_000_000_000
 
-func patchPace(seed uint64) time.Duration {
-	if seed < patchedSeeds {
+func writeSetInterval(seed uint64) time.Duration {
+	if seed < writeSetSeeds {
 		return 0
 	}
 	return []time.Duration{400, 100, 10, 100}[seed%4] * time.Millisecond
@@ -69,7 +70,7 @@ func plainPlan(seed uint64, size int) plan {
 		seed: seed, size: size, joinList: min(size, 3), cores: 1, fenceAfter: time.Minute, archive: vfs.NewMem(),
 		sizes: engine.Sizes{
 			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,
-			LogSegment: 16 << 10, LogSpare: 64 << 10, RelayFrom: engine.DefaultSizes.RelayFrom, WriteSetEvery: patchPace(seed),
+			LogSegment: 16 << 10, LogSpare: 64 << 10, RelayFrom: engine.DefaultSizes.RelayFrom, WriteSetEvery: writeSetInterval(seed),
 			ScrubEvery: 20 * time.Second, CompareEvery: engine.DefaultSizes.CompareEvery, AuditOneIn: engine.DefaultSizes.AuditOneIn,
 		},
 		linkLatency: 500 * time.Microsecond, syncLatency: 2 * time.Millisecond,
@@ -97,7 +98,7 @@ func drawPlan(seed uint64) plan {
 	p.roughStart = r.IntN(6) == 0
 	p.linkLatency = oneOf(r, ms/5, ms, 10*ms)
 	p.syncLatency = oneOf(r, ms/2, 4*ms, 20*ms)
-	p.climate = oneOf(r, weather{}, weather{detours: 0.05, delay: 20 * ms}, weather{repeats: 0.02, delay: 15000 * ms})
+	p.baseLinkQuality = oneOf(r, linkQuality{}, linkQuality{reorders: 0.05, delay: 20 * ms}, linkQuality{repeats: 0.02, delay: 15000 * ms})
 	p.lostReplies = oneOf(r, 0.01, 0.05, 0.3)
 	p.length = oneOf[time.Duration](r, 20, 30, 60) * time.Second
 	p.storyGap = oneOf(r, 150*ms, 300*ms, 600*ms)
@@ -128,5 +129,5 @@ func drawRelayingPlan(seed uint64) plan {
 
 func (p plan) String() string {
 	return fmt.Sprintf("seed %d: %d nodes of %d cores, %+v, trust disks %t, rough start %t, links %s %+v, syncs %s, %s of stories %s and faults %s apart",
-		p.seed, p.size, p.cores, p.sizes, p.trustDisks, p.roughStart, p.linkLatency, p.climate, p.syncLatency, p.length, p.storyGap, p.faultGap)
+		p.seed, p.size, p.cores, p.sizes, p.trustDisks, p.roughStart, p.linkLatency, p.baseLinkQuality, p.syncLatency, p.length, p.storyGap, p.faultGap)
 }

@@ -21,10 +21,10 @@ type process struct {
 
 	engine  *engine.Engine
 	backend api.Backend
-	// door takes clients' requests, as the goroutines of a real node's servers do.
-	door loop.Loop
-	// mourners hear of the process's end: a client's connection breaks, a pause is over.
-	mourners []func()
+	// listener takes clients' requests, as the goroutines of a real node's servers do.
+	listener loop.Loop
+	// onExit is called when the process ends: a client's connection breaks, and a pause is over.
+	onExit []func()
 
 	loops   []*serial
 	running *serial
@@ -104,8 +104,8 @@ func (p *process) useDisk(op fileOp) {
 // diskTime is how long some syncs take. A slow disk finishes them when it recovers.
 func (p *process) diskTime(syncs time.Duration) time.Duration {
 	d := syncs * p.between(p.syncLatency/4, p.syncLatency)
-	if n := p.node; p.now < n.crawlsUntil {
-		d += min(syncs*p.between(n.crawl/4, n.crawl), n.crawlsUntil-p.now)
+	if n := p.node; p.now < n.slowUntil {
+		d += min(syncs*p.between(n.slowSync/4, n.slowSync), n.slowUntil-p.now)
 	}
 	return d
 }
@@ -115,7 +115,7 @@ type serial struct {
 	*process
 	kind  loop.Kind
 	queue []func()
-	// scheduled says that a step is on the agenda, or stalled by a pause.
+	// scheduled says that a step is in the event queue, or stalled by a pause.
 	scheduled bool
 	stepFunc  func()
 

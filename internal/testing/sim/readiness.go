@@ -106,5 +106,5 @@ func (w *world) calm() (death *record.Fault, calm bool) {
 		}
 	}
 	// Damage to a file may come to light at any later time.
-	return death, !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.rotten })
+	return death, !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.corrupted })
 }

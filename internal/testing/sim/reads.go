@@ -102,7 +102,7 @@ func (w *world) untilNextLook(due record.Time) time.Duration {
 	return w.between(10*time.Millisecond, 1500*time.Millisecond)
 }
 
-// survey records the layout that a node describes, if it is news.
+// survey records the layout that a node describes, if it has changed.
 func (w *world) survey(via *node) record.Exchange {
 	e, response := w.exchange(via, &api.Request{Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}})
 	cluster := response.GetCluster()

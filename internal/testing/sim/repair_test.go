@@ -117,7 +117,7 @@ func TestANodeThatIsCutOffSoonFailsItsProbe(t *testing.T) {
 					w.join(1)
 					h, ok := w.awaitHandOver(15 * time.Second)
 					w.must(ok, "no shard is handed over")
-					n = h.givers[0]
+					n = h.sources[0]
 				}
 				w.spawn(func() { w.block(record.Partition, []*node{n}, w.others(n), limit+time.Second) })
 				w.sleep(limit)

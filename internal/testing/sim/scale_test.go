@@ -16,8 +16,8 @@ var manyNodes = flag.Int("nodes", 200, "the larger of the two clusters whose cos
 // costs are what a node spends in a second.
 type costs struct{ frames, bytes, functions float64 }
 
-// A survival is what it cost a cluster to stand idle, and to lose a fiftieth of its nodes.
-type survival struct {
+// scaleCosts is what it cost a cluster to stand idle, and to lose a fiftieth of its nodes.
+type scaleCosts struct {
 	idle, idleCatalog costs
 	repair            time.Duration
 	changes           uint64
@@ -30,7 +30,7 @@ func (w *world) measure(f func()) (mean, ofCatalog costs) {
 	keepers := w.groups()[0].nodes
 	began := w.now
 	for _, n := range w.nodes {
-		n.spent = spending{}
+		n.spent = nodeUsage{}
 	}
 	f()
 	perSecond := func(n *node) costs {
@@ -50,7 +50,7 @@ func (w *world) measure(f func()) (mean, ofCatalog costs) {
 	return mean, ofCatalog
 }
 
-func survive(t *testing.T, size int) (s survival) {
+func survive(t *testing.T, size int) (s scaleCosts) {
 	p := movingPlan(1, size)
 	p.replaceAfter = 3 * time.Second
 	w := simulate(t, p, logs(), func(w *world) {

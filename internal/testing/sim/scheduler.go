@@ -10,10 +10,10 @@ import (
 // A scheduler owns a run's time and randomness. It runs one event at a time, in
 // the order of their times, and among equals in the order they were scheduled.
 type scheduler struct {
-	now    time.Duration
-	rand   *rand.Rand
-	agenda agenda
-	serial uint64
+	now        time.Duration
+	rand       *rand.Rand
+	eventQueue eventQueue
+	serial     uint64
 
 	// current is the task that is running, if any.
 	current *task
@@ -26,30 +26,30 @@ type event struct {
 	run    func()
 }
 
-// An agenda is a heap. It grows and shrinks by itself, because heap.Push and
+// An eventQueue is a heap. It grows and shrinks by itself, because heap.Push and
 // heap.Pop would allocate for each of a run's million events.
-type agenda []event
+type eventQueue []event
 
-func (a agenda) Len() int      { return len(a) }
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a agenda) Less(i, j int) bool {
+func (a eventQueue) Len() int      { return len(a) }
+func (a eventQueue) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a eventQueue) Less(i, j int) bool {
 	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].serial < a[j].serial
 }
-func (a *agenda) Push(e any) { *a = append(*a, *e.(*event)) }
-func (a *agenda) Pop() any {
+func (a *eventQueue) Push(e any) { *a = append(*a, *e.(*event)) }
+func (a *eventQueue) Pop() any {
 	*a = (*a)[:len(*a)-1]
 	return nil
 }
 
 func (s *scheduler) after(d time.Duration, f func()) {
 	s.serial++
-	s.agenda = append(s.agenda, event{s.now + max(0, d), s.serial, f})
-	heap.Fix(&s.agenda, len(s.agenda)-1)
+	s.eventQueue = append(s.eventQueue, event{s.now + max(0, d), s.serial, f})
+	heap.Fix(&s.eventQueue, len(s.eventQueue)-1)
 }
 
 func (s *scheduler) step() {
-	next := s.agenda[0]
-	heap.Pop(&s.agenda)
+	next := s.eventQueue[0]
+	heap.Pop(&s.eventQueue)
 	s.now = next.at
 	next.run()
 }
@@ -116,9 +116,8 @@ func (s *scheduler) sleep(d time.Duration) {
 	t.suspend()
 }
 
-// await runs begin, and suspends the current task until the first call of give, or
-// until its patience has run out.
-func await[T any](s *scheduler, patience time.Duration, begin func(give func(T))) (value T, ok bool) {
+// await runs begin, and suspends the current task until the first call of give or the timeout.
+func await[T any](s *scheduler, timeout time.Duration, begin func(give func(T))) (value T, ok bool) {
 	t := s.current
 	waiting := true
 	wake := func() {
@@ -127,7 +126,7 @@ func await[T any](s *scheduler, patience time.Duration, begin func(give func(T))
 			s.after(0, func() { s.resume(t) })
 		}
 	}
-	s.after(patience, wake)
+	s.after(timeout, wake)
 	begin(func(given T) {
 		if waiting {
 			value = given
@@ -140,8 +139,8 @@ func await[T any](s *scheduler, patience time.Duration, begin func(give func(T))
 }
 
 // eventually reports whether a condition comes to hold in time.
-func (s *scheduler) eventually(patience time.Duration, holds func() bool) bool {
-	for deadline := s.now + patience; !holds(); s.sleep(100 * time.Millisecond) {
+func (s *scheduler) eventually(timeout time.Duration, holds func() bool) bool {
+	for deadline := s.now + timeout; !holds(); s.sleep(100 * time.Millisecond) {
 		if s.now >= deadline {
 			return false
 		}
@@ -149,13 +148,13 @@ func (s *scheduler) eventually(patience time.Duration, holds func() bool) bool {
 	return true
 }
 
-// A crew counts tasks, so that another can wait for them.
-type crew struct {
+// A taskGroup counts tasks, so that another can wait for them.
+type taskGroup struct {
 	scheduler *scheduler
 	busy      int
 }
 
-func (c *crew) spawn(f func()) {
+func (c *taskGroup) spawn(f func()) {
 	c.busy++
 	c.scheduler.spawn(func() {
 		f()
@@ -163,4 +162,4 @@ func (c *crew) spawn(f func()) {
 	})
 }
 
-func (c *crew) idle() bool { return c.busy == 0 }
+func (c *taskGroup) idle() bool { return c.busy == 0 }

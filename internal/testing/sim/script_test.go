@@ -83,7 +83,7 @@ func (w *world) mustKeep(starts []*record.Call) {
 
 // all runs f for each item at once, and waits.
 func all[T any](w *world, items []T, f func(T)) {
-	c := crew{scheduler: &w.scheduler}
+	c := taskGroup{scheduler: &w.scheduler}
 	for _, item := range items {
 		c.spawn(func() { f(item) })
 	}

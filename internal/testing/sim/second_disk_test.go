@@ -20,13 +20,13 @@ func (n *node) waitsForNobody() bool {
 }
 
 func (w *world) mustSay(n *node, text string) {
-	var trouble string
+	var whyNotReady string
 	said := w.eventually(20*time.Second, func() bool {
 		health, _ := n.health()
-		trouble = health.Trouble
-		return strings.Contains(trouble, text)
+		whyNotReady = health.Trouble
+		return strings.Contains(whyNotReady, text)
 	})
-	w.must(said, "%s should say %q, and says %q", n, text, trouble)
+	w.must(said, "%s should say %q, and says %q", n, text, whyNotReady)
 }
 
 // C is stale and B is wiped. A has the only copy. It answers B's probes, and is then wiped too.
@@ -38,7 +38,7 @@ func TestASecondWipeAfterTheProbesMakesTheShardWait(t *testing.T) {
 				a := w.nodes[0]
 				b := w.nodes[1]
 				c := w.nodes[2]
-				starts, restartA := amnesia{stop: record.Kill, disk: record.Wipe}.befall(w)
+				starts, restartA := lostWrites{stop: record.Kill, disk: record.Wipe}.inject(w)
 				w.sleep(3 * time.Second)
 				heal := w.sever([]*node{a}, []*node{c})
 				restartA()
@@ -152,7 +152,7 @@ func TestEitherSurvivorRecoversBesideALongDeadReplica(t *testing.T) {
 	}
 }
 
-// Were B and C to acknowledge writes now, A would later vouch for a copy of B that lacks them.
+// Were B and C to acknowledge writes now, A would later verify a copy of B that lacks them.
 func TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers(t *testing.T) {
 	t.Parallel()
 	for _, released := range []bool{false, true} {

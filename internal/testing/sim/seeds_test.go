@@ -17,7 +17,7 @@ import (
 var (
 	onlySeed  = flag.Uint64("seed", 0, "run only this seed")
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed to run")
-	seedCount = flag.Uint64("seeds", 500, "how many seeds to run without patches, and with them")
+	seedCount = flag.Uint64("seeds", 500, "how many seeds to run without write sets, and with them")
 	showLogs  = flag.Bool("log", false, "print the logs of the nodes and the faults")
 )
 
@@ -34,13 +34,13 @@ func logs() io.Writer {
 	return nil
 }
 
-// seeds returns so many from -first-seed on and as many with patches, or the one that -seed names.
+// seeds returns so many from -first-seed on and as many with write sets, or the one that -seed names.
 func seeds(count uint64) (all []uint64) {
 	if *onlySeed != 0 {
 		return []uint64{*onlySeed}
 	}
 	for i := range count {
-		all = append(all, *firstSeed+i, patchedSeeds+*firstSeed+i)
+		all = append(all, *firstSeed+i, writeSetSeeds+*firstSeed+i)
 	}
 	return all
 }
@@ -106,7 +106,7 @@ func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 var scriptedRules = []string{"live-shards-deliver", "live-shards-keep-pace", "dead-shard-refuses-nothing", "dead-shard-means-unknown"}
 
 // The simulation's clients record nothing for these. It has rules of its own for most
-// of the same promises: judgeFamilies, and those of the onlooker.
+// of the same promises: judgeFamilies, and those of the viewChecker.
 var rulesOutOfReach = []string{
 	"signal-starts-once", "throw-broadcast-once",
 	"timer-start-once", "timer-start-never-early", "timer-start-within-5s", "timer-start-replaced",

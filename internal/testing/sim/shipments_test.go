@@ -57,7 +57,7 @@ func TestShipmentsLiveForDaysAndLeaveNothingBehind(t *testing.T) {
 			rows := w.spareRows()
 			w.must(len(w.list()) == 0 && !slices.ContainsFunc(rows, namesParcel), "after their retention, the shipments have left %q", rows)
 
-			// The news of their deletion is itself kept for views to follow.
+			// The record of their deletion is itself kept for views to follow.
 			w.leap(retention + time.Minute)
 			w.leap(retention + time.Minute)
 			rows = w.spareRows()
@@ -72,7 +72,7 @@ func TestShipmentsLiveForDaysAndLeaveNothingBehind(t *testing.T) {
 
 // leap steps all the wall clocks, and gives the cluster a moment to act on that.
 func (w *world) leap(d time.Duration) {
-	w.leapt += d
+	w.clockShift += d
 	w.sleep(2 * time.Second)
 }
 

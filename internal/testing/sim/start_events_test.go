@@ -221,8 +221,8 @@ func TestSeedsWithStartEvents(t *testing.T) {
 // changeStartEventsUnderFaults adds to the faults of the plan a pause or a partition around each
 // change, and sends triggers through the nodes that missed it.
 func changeStartEventsUnderFaults(w *world, h *processHistory) {
-	vandals := crew{scheduler: &w.scheduler}
-	vandals.spawn(func() { w.keepSpawning(&vandals, w.faultGap, func() { oneOf(w.rand, w.deck...).strike(w) }) })
+	injectors := taskGroup{scheduler: &w.scheduler}
+	injectors.spawn(func() { w.keepSpawning(&injectors, w.faultGap, func() { oneOf(w.rand, w.deck...).strike(w) }) })
 	for end := w.now + w.length; w.now < end; w.sleep(w.between(0, time.Second)) {
 		stale := []*node{w.anyNode()}
 		healthy := w.others()
@@ -231,10 +231,10 @@ func changeStartEventsUnderFaults(w *world, h *processHistory) {
 		case len(healthy) < 3:
 		case w.chance(0.5):
 			healthy = w.others(stale...)
-			vandals.spawn(func() { w.pause(stale[0], outage) })
+			injectors.spawn(func() { w.pause(stale[0], outage) })
 		default:
 			stale, healthy = w.sides()
-			vandals.spawn(func() { w.block(record.Partition, stale, healthy, outage) })
+			injectors.spawn(func() { w.block(record.Partition, stale, healthy, outage) })
 		}
 		fireSome := func(within time.Duration) {
 			for _, kind := range slices.Repeat(triggerKinds, 2) {
@@ -250,7 +250,7 @@ func changeStartEventsUnderFaults(w *world, h *processHistory) {
 		fireSome(0)
 		w.sleep(w.between(0, outage))
 	}
-	w.must(w.eventually(time.Hour, vandals.idle), "a fault never ended")
+	w.must(w.eventually(time.Hour, injectors.idle), "a fault never ended")
 }
 
 func TestAPausedNodeStartsWhatWasDeployedMeanwhile(t *testing.T) {
@@ -267,11 +267,11 @@ func TestAPausedNodeStartsWhatWasDeployedMeanwhile(t *testing.T) {
 					h.deploy(bothStartEvents, w.nodes...)
 				}
 				paused := w.anyNode()
-				w.tellers.spawn(func() { w.pause(paused, 12*time.Second) })
+				w.storyTasks.spawn(func() { w.pause(paused, 12*time.Second) })
 				w.sleep(time.Millisecond)
 				// These are sent before the change, but the node cannot store them until after it.
 				for _, kind := range triggerKinds {
-					w.tellers.spawn(func() {
+					w.storyTasks.spawn(func() {
 						t := h.fire(kind, paused)
 						t.from = h.changes[len(h.changes)-1].acknowledged
 					})
@@ -331,7 +331,7 @@ func TestANodeThatIsUnsureOfTheCatalogStillTakesMessages(t *testing.T) {
 			w.comeBack(record.Reboot, o.cell[0], o.older)
 			w.sleep(5 * time.Second)
 			for range 30 {
-				w.tellers.spawn(func() { h.fire(keyedMessage, o.cell[0]) })
+				w.storyTasks.spawn(func() { h.fire(keyedMessage, o.cell[0]) })
 			}
 			w.sleep(10 * time.Second)
 			w.must(len(h.triggers) > 0, "%s took no message for a live shard", o.cell[0])

@@ -23,7 +23,8 @@ const (
 	leaseLength = 3 * time.Second
 )
 
-// stories judge nothing. They make the races that the rules can then examine.
+// stories are the client scenarios. They check nothing themselves, but create the races that the
+// rules then examine.
 var stories = []func(*world){
 	(*world).deliverParcel, (*world).deliverParcel, (*world).contend, (*world).correspond, (*world).correspond,
 	(*world).writeDirectly, (*world).summon, (*world).alert, (*world).redeploy, (*world).repeatOne,
@@ -54,12 +55,12 @@ func (w *world) employ(shift func()) {
 }
 
 func (w *world) tellStories() {
-	w.keepSpawning(&w.tellers, w.storyGap, func() { oneOf(w.rand, stories...)(w) })
+	w.keepSpawning(&w.storyTasks, w.storyGap, func() { oneOf(w.rand, stories...)(w) })
 }
 
 // meanwhile runs f beside the caller, beginning at some time within d.
 func (w *world) meanwhile(d time.Duration, f func()) {
-	w.tellers.spawn(func() {
+	w.storyTasks.spawn(func() {
 		w.sleep(w.between(0, d))
 		f()
 	})

@@ -12,7 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// The catalog acknowledges the deployment while the shard that is to fire its timers has no majority.
+// The catalog acknowledges the deployment while the shard that is to fire its timers has no quorum.
 func TestTurnsThatPassBeforeTheShardHearsOfADeploymentFireLate(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "7-nodes", func(t *testing.T, seed uint64) {

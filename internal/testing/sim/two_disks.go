@@ -14,28 +14,28 @@ import (
 // package recovery says why nothing can make up for that beside a second bad disk.
 func (w *world) spoilTwoDisks() {
 	first := w.anyNode()
-	fellows := w.fellows(first)
+	groupPeers := w.groupPeers(first)
 	// A disk that is put back is an older copy for the shards that did not wait, which --trust-disks rules out.
-	if len(fellows) < 2 || w.trustDisks {
+	if len(groupPeers) < 2 || w.trustDisks {
 		return
 	}
-	second := oneOf(w.rand, fellows...)
-	if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.unsound || n.ailing || n.outages > 0 }) {
+	second := oneOf(w.rand, groupPeers...)
+	if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.unsound || n.diskFaulty || n.outages > 0 }) {
 		return
 	}
 	pair := []*node{first, second}
 	var older []*inode
 	for _, n := range pair {
-		n.ailing = true
+		n.diskFaulty = true
 		n.unsound = true
 		n.keepsMark = true
 		older = append(older, n.backUp())
 	}
 	// The third replica falls behind, so that the other two have the only copies of something.
 	if w.chance(0.7) {
-		w.block(record.Partition, pair, w.others(pair...), w.spell())
+		w.block(record.Partition, pair, w.others(pair...), w.faultDuration())
 	} else {
-		w.sleep(w.spell())
+		w.sleep(w.faultDuration())
 	}
 	w.loseNoticeably(first, older[0])
 	w.sleep(w.between(0, oneOf(w.rand, 200*time.Millisecond, time.Second, 3*time.Second)))
@@ -45,7 +45,7 @@ func (w *world) spoilTwoDisks() {
 		w.putBack(second, sound)
 	}
 	for _, n := range pair {
-		n.ailing = false
+		n.diskFaulty = false
 		n.keepsMark = false
 	}
 }

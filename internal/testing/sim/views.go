@@ -11,9 +11,9 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// An onlooker searches, counts and follows the feed through any node, one request at a
+// A viewChecker searches, counts and follows the feed through any node, one request at a
 // time, so each answer must reflect all that the ones before it did.
-type onlooker struct {
+type viewChecker struct {
 	*world
 	// reached has the furthest position seen for each range of slots.
 	reached map[keys.Range]uint64
@@ -25,11 +25,11 @@ type onlooker struct {
 	fed map[record.Key][]string
 }
 
-func newOnlooker(w *world) *onlooker {
-	return &onlooker{world: w, reached: map[keys.Range]uint64{}, cursors: []*api.FeedCursor{nil}, fed: map[record.Key][]string{}}
+func newViewChecker(w *world) *viewChecker {
+	return &viewChecker{world: w, reached: map[keys.Range]uint64{}, cursors: []*api.FeedCursor{nil}, fed: map[record.Key][]string{}}
 }
 
-func (o *onlooker) look() {
+func (o *viewChecker) look() {
 	switch o.rand.IntN(10) {
 	case 0:
 		o.disturb()
@@ -44,7 +44,7 @@ func (o *onlooker) look() {
 }
 
 // disturb stalls one replica's view for a moment, and then has it go on or begin anew.
-func (o *onlooker) disturb() {
+func (o *viewChecker) disturb() {
 	n := o.anyNode()
 	shard := oneOf(o.rand, o.layout().Shards...).ID
 	steer := func(order shardhost.ViewOrder) {
@@ -60,7 +60,7 @@ func (o *onlooker) disturb() {
 }
 
 // advance holds an answer to the earlier ones, and reports whether it covers every slot.
-func (o *onlooker) advance(e record.Exchange, c *api.Coverage) (whole bool) {
+func (o *viewChecker) advance(e record.Exchange, c *api.Coverage) (whole bool) {
 	covered := uint32(0)
 	for _, p := range c.GetPosition() {
 		for slots, change := range o.reached {
@@ -75,7 +75,7 @@ func (o *onlooker) advance(e record.Exchange, c *api.Coverage) (whole bool) {
 }
 
 // started returns the instances whose starts have been acknowledged.
-func (o *onlooker) started() map[record.Key]bool {
+func (o *viewChecker) started() map[record.Key]bool {
 	started := map[record.Key]bool{}
 	for _, c := range o.history.Calls {
 		if c.Op == record.Start && c.OK() && c.Key != 0 {
@@ -85,7 +85,7 @@ func (o *onlooker) started() map[record.Key]bool {
 	return started
 }
 
-func (o *onlooker) count() (whole bool) {
+func (o *viewChecker) count() (whole bool) {
 	least := max(o.instances, uint64(len(o.started())))
 	e, response := o.exchange(o.anyNode(), &api.Request{Op: &api.Request_Count{Count: new(api.Count)}})
 	if !o.advance(e, response.GetCounts().GetCoverage()) {
@@ -103,7 +103,7 @@ func (o *onlooker) count() (whole bool) {
 }
 
 // search turns all the pages, unless a shard goes missing.
-func (o *onlooker) search() {
+func (o *viewChecker) search() {
 	unseen := o.started()
 	seen := map[record.Key]bool{}
 	req := &api.Search{NewestFirst: o.chance(0.5), Limit: uint32(20 + o.rand.IntN(200))}
@@ -128,7 +128,7 @@ func (o *onlooker) search() {
 	o.must(len(unseen) == 0, "a search of all instances lacks %v, which were acknowledged before it", slices.Sorted(maps.Keys(unseen)))
 }
 
-func (o *onlooker) readFeed(cursor int) (caughtUp bool) {
+func (o *viewChecker) readFeed(cursor int) (caughtUp bool) {
 	req := &api.ReadFeed{Cursor: o.cursors[cursor], Limit: uint32(1 + o.rand.IntN(1000))}
 	e, response := o.exchange(o.anyNode(), &api.Request{Op: &api.Request_ReadFeed{ReadFeed: req}})
 	page := response.GetFeed()
@@ -151,7 +151,7 @@ func (o *onlooker) readFeed(cursor int) (caughtUp bool) {
 }
 
 // audit requires that the counts and the feed have all that the audited journals do, and no other instance.
-func (o *onlooker) audit() {
+func (o *viewChecker) audit() {
 	for cursor := 0; cursor < len(o.cursors); cursor++ {
 		o.must(o.eventually(time.Minute, func() bool { return o.readFeed(cursor) }), "the feed of a healthy cluster never ends")
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// The calls are more than the mail that may be under way. Where the children end at once, the
-// replies to their news are held for the calls that still have to get past that.
+// The calls are more than the envelopes that may be under way. Where the children end at once, the
+// replies to their updates are held for the calls that still have to get past that.
 func TestAStartWaitsForThousandsOfChildren(t *testing.T) {
 	t.Parallel()
 	const fleet = `

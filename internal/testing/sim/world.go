@@ -33,8 +33,8 @@ type world struct {
 	scheduler
 	plan
 	logger *slog.Logger
-	// leapt is how far all the wall clocks have been stepped together.
-	leapt time.Duration
+	// clockShift is how far all the wall clocks have been stepped together.
+	clockShift time.Duration
 
 	nodes     []*node
 	byAddress map[string]*node
@@ -50,10 +50,11 @@ type world struct {
 	clients
 	history   record.Record
 	elections []election
-	// lookouts hear of the next hand-over, and sealed has the groups that have had theirs.
-	lookouts []func(handOver)
-	sealed   map[uint64]bool
-	trace    *xxhash.Digest
+	// handOverWaiters are called at the next hand-over, and sealed has the groups that have had
+	// theirs.
+	handOverWaiters []func(handOver)
+	sealed          map[uint64]bool
+	trace           *xxhash.Digest
 	// failures are those that need no record to be seen. The first ends the run.
 	failures []string
 }
@@ -65,7 +66,7 @@ func simulate(t *testing.T, p plan, logs io.Writer, script func(*world)) *world 
 	w.rand = rand.New(rand.NewPCG(p.seed, 1))
 	w.logger = slog.New(electionWatch{Handler: w.newLogger(logs).Handler(), world: w})
 	w.history.Run = record.Run{Seed: p.seed, Began: w.moment(), Skew: maxSkew}
-	w.clients = clients{tellers: crew{scheduler: &w.scheduler}, workers: crew{scheduler: &w.scheduler}}
+	w.clients = clients{storyTasks: taskGroup{scheduler: &w.scheduler}, workers: taskGroup{scheduler: &w.scheduler}}
 	// The bubble is only there for synctest.Wait; see serial.step.
 	synctest.Test(t, func(*testing.T) {
 		defer w.end()
@@ -80,7 +81,7 @@ func simulate(t *testing.T, p plan, logs io.Writer, script func(*world)) *world 
 			w.spawn(w.keepBackups)
 			w.spawn((&readinessWatch{world: w}).run)
 		}
-		director := crew{scheduler: &w.scheduler}
+		director := taskGroup{scheduler: &w.scheduler}
 		director.spawn(func() { script(w) })
 		for !director.idle() && len(w.failures) == 0 {
 			w.step()
@@ -110,7 +111,7 @@ func (w *world) newLogger(logs io.Writer) *slog.Logger {
 	}}))
 }
 
-func (w *world) trueTime() time.Time { return epoch.Add(w.now + w.leapt) }
+func (w *world) trueTime() time.Time { return epoch.Add(w.now + w.clockShift) }
 func (w *world) moment() record.Time { return record.At(w.trueTime()) }
 
 func (w *world) note(what string, about ...any) { w.logger.Info("SIMULATION: "+what, "about", about) }
@@ -129,25 +130,25 @@ func (w *world) must(ok bool, format string, args ...any) {
 
 // storm is the script of a run that has only its seed to go by.
 func (w *world) storm() {
-	vandals := crew{scheduler: &w.scheduler}
-	vandalize := func() { w.keepSpawning(&vandals, w.faultGap, func() { oneOf(w.rand, w.deck...).strike(w) }) }
+	injectors := taskGroup{scheduler: &w.scheduler}
+	vandalize := func() { w.keepSpawning(&injectors, w.faultGap, func() { oneOf(w.rand, w.deck...).strike(w) }) }
 	if w.roughStart {
-		vandals.spawn(vandalize)
+		injectors.spawn(vandalize)
 	}
 	w.open()
 	if !w.roughStart {
-		vandals.spawn(vandalize)
+		injectors.spawn(vandalize)
 	}
-	onlooker := newOnlooker(w)
-	w.employ(onlooker.look)
+	viewChecker := newViewChecker(w)
+	w.employ(viewChecker.look)
 	w.tellStories()
-	w.must(w.eventually(time.Hour, vandals.idle), "a fault never ended")
+	w.must(w.eventually(time.Hour, injectors.idle), "a fault never ended")
 	w.close()
-	onlooker.audit()
+	viewChecker.audit()
 }
 
 // keepSpawning starts tasks at random for the length of the plan, however the earlier ones fare.
-func (w *world) keepSpawning(c *crew, gap time.Duration, f func()) {
+func (w *world) keepSpawning(c *taskGroup, gap time.Duration, f func()) {
 	for end := w.now + w.length; w.now < end; w.sleep(min(w.about(gap), end-w.now)) {
 		c.spawn(f)
 	}

@@ -20,8 +20,8 @@ var (
 
 // clients is what the clients of a run share.
 type clients struct {
-	tellers, workers crew
-	names            int
+	storyTasks, workers taskGroup
+	names               int
 	// settled has acknowledged requests, to be repeated much later.
 	settled []record.Request
 	// lastJobAt is when a worker last got a job.
@@ -135,7 +135,7 @@ func (w *world) write(r record.Request) (c *record.Call) {
 		r.ID = ""
 		return w.call(w.anyNode(), r)
 	case kind == 1:
-		w.tellers.spawn(func() { w.call(w.anyNode(), r) })
+		w.storyTasks.spawn(func() { w.call(w.anyNode(), r) })
 	case kind < 8:
 		c = w.call(w.anyNode(), r)
 	}

@@ -33,9 +33,9 @@ func (w *wait) spans(s *step) bool {
 func (h *history) soleTakers(judge func(in *instance, acknowledged []*request)) {
 	for _, box := range h.mailboxes() {
 		acknowledged := where(box.messages, func(m *request) bool { return m.ack != nil })
-		for _, takers := range box.takers {
-			if len(takers) == 1 {
-				judge(takers[0], acknowledged)
+		for _, receivers := range box.receivers {
+			if len(receivers) == 1 {
+				judge(receivers[0], acknowledged)
 			}
 		}
 	}
@@ -96,7 +96,7 @@ func (in *instance) keepsComingBack() bool {
 	return len(waits) > 1 && len(waits) == len(in.waits) && waits[len(waits)-1].closed == nil
 }
 
-// loopsTakeEveryMessage covers what takersGetTheirMessages cannot: a message that expired because
+// loopsTakeEveryMessage covers what receiversGetTheirMessages cannot: a message that expired because
 // the instance was still taking the ones before it, so that no wait opened in time for it.
 func loopsTakeEveryMessage(h *history, t *tally) {
 	h.soleTakers(func(in *instance, messages []*request) {

@@ -46,7 +46,7 @@ type stop struct{ from, until record.Time }
 // A group is a set of replicas.
 type group struct {
 	members []string
-	// live holds each member's liveness, which depends on its fellows.
+	// live holds each member's liveness, which depends on its peers.
 	live map[string]track
 	// up marks a live majority, and down a majority that was not even running.
 	up, down track
@@ -171,8 +171,8 @@ func (l *liveness) group(layout *record.Layout, replicas []int, faults []*record
 }
 
 // replicaLife applies the grace periods that run only while a replica can reach
-// all its fellows. An only replica cannot tell its disk from a copy that was made before its shard
-// moved on to other nodes, so all of those count as its fellows.
+// all its peers. An only replica cannot tell its disk from a copy that was made before its shard
+// moved on to other nodes, so all of those count as its peers.
 func (l *liveness) replicaLife(n string, members []string, faults []*record.Fault) track {
 	if len(members) == 1 {
 		members = l.nodes
@@ -203,13 +203,13 @@ func (l *liveness) replicaLife(n string, members []string, faults []*record.Faul
 // members, themselves included.
 func (l *liveness) quorate(g *group, i int) []string {
 	return where(g.members, func(n string) bool {
-		fellows := 0
+		groupPeers := 0
 		for _, other := range g.members {
 			if g.live[other][i] && l.linked(n, other, i) {
-				fellows++
+				groupPeers++
 			}
 		}
-		return g.live[n][i] && 2*fellows > len(g.members)
+		return g.live[n][i] && 2*groupPeers > len(g.members)
 	})
 }
 
@@ -274,7 +274,7 @@ func (l *liveness) connected(from, until record.Time) bool {
 	return l.everyUp(from, until) && !l.anySlowed(from, until)
 }
 
-// keptMajority reports whether leader and the same fellows made a majority of
+// keptMajority reports whether leader and the same peers made a majority of
 // key's shard, all unharmed and linked with it, from one time to another.
 func (l *liveness) keptMajority(leader string, key record.Key, from, until record.Time) bool {
 	groups := l.groupsOf(key, from, until)

@@ -16,8 +16,8 @@ const drift = 100 * time.Millisecond
 // the instances that have that key.
 type mailbox struct {
 	messages []*request
-	// takers has the instances of each process.
-	takers [][]*instance
+	// receivers has the instances of each process.
+	receivers [][]*instance
 }
 
 func (b mailbox) starts() bool { return strings.HasSuffix(b.messages[0].Name, record.StartMessage) }
@@ -47,28 +47,28 @@ func oneTakerPerProcess(h *history, t *tally) {
 	}
 }
 
-// takersGetTheirMessages looks for a wait that was open before a message can
+// receiversGetTheirMessages looks for a wait that was open before a message can
 // have expired, and that either still waits or took a later message instead.
 // Among several instances of a process, only the first proves a loss: the message
 // may have been on its way to another, which then left.
-func takersGetTheirMessages(h *history, t *tally) {
+func receiversGetTheirMessages(h *history, t *tally) {
 	for _, box := range h.mailboxes() {
 		for _, m := range where(box.messages, func(r *request) bool { return r.ack != nil }) {
-			for _, takers := range box.takers {
+			for _, receivers := range box.receivers {
 				var inTime, slighted []*step
-				for _, in := range takers {
+				for _, in := range receivers {
 					for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
 						if w.opened.by > m.offered.Add(m.TTL) {
 							continue
 						}
 						inTime = append(inTime, w.opened)
-						if w.closed == nil || len(takers) == 1 && w.tookOneSentAfter(m.acked) {
+						if w.closed == nil || len(receivers) == 1 && w.tookOneSentAfter(m.acked) {
 							slighted = append(slighted, w.opened)
 						}
 					}
 				}
 				if len(inTime) > 0 {
-					t.expect(m.reached(takers[0].Process) || len(slighted) == 0, m.acked, "%s reached no instance of %s, despite %v", m, takers[0].Process, slighted)
+					t.expect(m.reached(receivers[0].Process) || len(slighted) == 0, m.acked, "%s reached no instance of %s, despite %v", m, receivers[0].Process, slighted)
 				}
 			}
 		}
@@ -90,7 +90,7 @@ func (w *wait) took() *request {
 // messagesStartInstances excuses a message only while another holds its key.
 func messagesStartInstances(h *history, t *tally) {
 	for _, box := range where(h.mailboxes(), mailbox.starts) {
-		held := slices.ContainsFunc(slices.Concat(box.takers...), func(in *instance) bool { return in.end() == nil })
+		held := slices.ContainsFunc(slices.Concat(box.receivers...), func(in *instance) bool { return in.end() == nil })
 		for _, m := range box.messages {
 			if m.ack != nil && m.offered.Add(m.TTL) > h.Audit.Ended {
 				t.expect(len(m.effects) > 0 || held, m.acked, "%s started no instance, although none with its key is active", m)
@@ -101,7 +101,7 @@ func messagesStartInstances(h *history, t *tally) {
 
 func expiredMessagesReachNoLaterWait(h *history, t *tally) {
 	for _, box := range h.mailboxes() {
-		for _, in := range slices.Concat(box.takers...) {
+		for _, in := range slices.Concat(box.receivers...) {
 			for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
 				for _, m := range box.messages {
 					if w.opened.after > m.acked.Add(m.TTL+drift+h.slack) {
@@ -168,21 +168,21 @@ func (h *history) statuses(op record.Op, judge func(*request, *record.Status)) {
 
 func messageStatusesAreTrue(h *history, t *tally) {
 	h.statuses(record.Publish, func(m *request, status *record.Status) {
-		var takers []record.Key
+		var receivers []record.Key
 		for _, s := range m.effects {
-			takers = append(takers, s.in.Key)
+			receivers = append(receivers, s.in.Key)
 		}
-		slices.Sort(takers)
+		slices.Sort(receivers)
 		var ok bool
 		switch status.State {
 		case "DELIVERED":
-			ok = len(takers) > 0
+			ok = len(receivers) > 0
 		case "BUFFERED":
-			ok = len(takers) == 0 && status.Sent < h.lastAcknowledgedLife(m).Add(m.TTL+deadline)
+			ok = len(receivers) == 0 && status.Sent < h.lastAcknowledgedLife(m).Add(m.TTL+deadline)
 		case "EXPIRED":
-			ok = len(takers) == 0 && status.Done.Add(h.slack) >= m.offered.Add(m.TTL)
+			ok = len(receivers) == 0 && status.Done.Add(h.slack) >= m.offered.Add(m.TTL)
 		}
-		t.expect(ok && slices.Equal(takers, slices.Sorted(slices.Values(status.Takers))), m.acked,
-			"%s was taken by %v, but its status %s is %q, delivered to %v", m, takers, &status.Exchange, status.State, status.Takers)
+		t.expect(ok && slices.Equal(receivers, slices.Sorted(slices.Values(status.Takers))), m.acked,
+			"%s was taken by %v, but its status %s is %q, delivered to %v", m, receivers, &status.Exchange, status.State, status.Takers)
 	})
 }

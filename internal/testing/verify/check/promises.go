@@ -54,7 +54,7 @@ var promises = []struct {
 	{"P2", "Messages", []rule{
 		{"message-meets-wait", prompted(record.MessageReceived)},
 		{"one-taker-a-process", oneTakerPerProcess},
-		{"taker-gets-message", takersGetTheirMessages},
+		{"taker-gets-message", receiversGetTheirMessages},
 		{"expired-reaches-nobody", expiredMessagesReachNoLaterWait},
 		{"message-order", messagesKeepTheirOrder},
 		{"message-starts", messagesStartInstances},

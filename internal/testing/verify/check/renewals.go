@@ -6,7 +6,7 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// P1 says that repeating a message which expired with no taker renews its time to live. So a message
+// P1 says that repeating a message which expired with no receiver renews its time to live. So a message
 // has a first life, which begins with its first call, and may have later ones, each begun by a repeat.
 // Rules that forbid a delivery use the repeats that may have renewed it. Rules that demand one use
 // only the repeats that must have.
@@ -72,7 +72,7 @@ func (h *history) aliveAfter(m *request, repeat *record.Call) record.Time {
 func repeatsRenewExpiredMessages(h *history, t *tally) {
 	for _, box := range h.mailboxes() {
 		var waits []*wait
-		for _, in := range slices.Concat(box.takers...) {
+		for _, in := range slices.Concat(box.receivers...) {
 			waits = append(waits, in.waitsOpenedBy(record.MessageWaitOpened)...)
 		}
 		for _, m := range box.messages {

@@ -216,9 +216,9 @@ func (s script) businessIDs() {
 	s.start(10_300, 21, "sentry", r)
 }
 
-func (s script) publish(sent int, token, name, box string, ttl time.Duration, key record.Key, state string, takers ...record.Key) {
+func (s script) publish(sent int, token, name, box string, ttl time.Duration, key record.Key, state string, receivers ...record.Key) {
 	s.send(sent, token, record.Request{Op: record.Publish, Name: name, Box: box, TTL: ttl}, 200, key)
-	s.Statuses = append(s.Statuses, &record.Status{Exchange: exchange(auditAt, 200), Op: record.Publish, Key: key, State: state, Takers: takers})
+	s.Statuses = append(s.Statuses, &record.Status{Exchange: exchange(auditAt, 200), Op: record.Publish, Key: key, State: state, Takers: receivers})
 }
 
 // letters has instance 30 come too late for one message and take two, while 31 waits in vain.

@@ -18,7 +18,7 @@ type audience struct {
 	owed *wait
 }
 
-// audiences calls judge for each acknowledged signal and each of its possible takers.
+// audiences calls judge for each acknowledged signal and each of its possible receivers.
 func (h *history) audiences(judge func(audience)) {
 	listeners := map[string][][]*wait{}
 	for _, in := range h.instances {

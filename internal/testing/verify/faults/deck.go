@@ -46,8 +46,8 @@ var plainPlans = []plan{
 	{record.Rollback, "one", processes, (*strike).damageDisk},
 	{record.Tear, "one", processes, (*strike).damageDisk},
 	{record.Corrupt, "one", processes, (*strike).damageDisk},
-	{record.Wipe, "amnesia", processes, (*strike).amnesia},
-	{record.Rollback, "amnesia", processes, (*strike).amnesia},
+	{record.Wipe, "amnesia", processes, (*strike).loseWrites},
+	{record.Rollback, "amnesia", processes, (*strike).loseWrites},
 
 	{record.Join, "one", processes, reshape((*strike).join)},
 	{record.Drain, "one", processes, reshape((*strike).drain)},

@@ -138,7 +138,7 @@ func (s *scene) raceDeadlines(during func(race func(via nodes))) {
 	})
 }
 
-// raceDeadlinesAcrossPartition parts the majority of one shard from the other nodes. With five
+// raceDeadlinesAcrossPartition parts the quorum of one shard from the other nodes. With five
 // nodes or more, other shards have their majority on the far side.
 func (s *scene) raceDeadlinesAcrossPartition() error {
 	s.raceDeadlines(func(race func(via nodes)) {

@@ -25,11 +25,11 @@ const (
 	spareNodes = 3
 	// replaceAfter is the nodes' period of grace, which no other fault outlasts.
 	replaceAfter = 20 * time.Second
-	// handOverPatience covers the catalog's wait for a lull, and the copying of a shard.
-	handOverPatience = 15 * time.Second
+	// handOverTimeout covers the catalog's wait for a lull, and the copying of a shard.
+	handOverTimeout = 15 * time.Second
 )
 
-// What a node logs when it has stopped serving a shard, and when it begins to serve an heir.
+// What a node logs when it has stopped serving a shard, and when it begins to serve a successor.
 const givingLine, takingLine = "sealed for a move", "taking over from its parent"
 
 // join starts a spare node, or drains one if there is none left.
@@ -83,9 +83,9 @@ func (s *strike) orderDrain(victim *localcluster.Node, cancel bool) (accepted bo
 
 // insist tries until it succeeds, even past the end of the run, whose audit needs the shards at rest.
 func (s *strike) insist(try func() bool) {
-	patience, stop := context.WithTimeout(context.WithoutCancel(s.ctx), time.Minute)
+	bounded, stop := context.WithTimeout(context.WithoutCancel(s.ctx), time.Minute)
 	defer stop()
-	for !try() && nap.For(patience, 100*time.Millisecond) {
+	for !try() && nap.For(bounded, 100*time.Millisecond) {
 	}
 }
 
@@ -158,7 +158,7 @@ func (s *strike) followLogs() (logs followedLogs) {
 
 // await returns a running node that has logged a line, or nil.
 func (logs followedLogs) await(ctx context.Context, line string) *localcluster.Node {
-	ctx, cancel := context.WithTimeout(ctx, handOverPatience)
+	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
 	for nap.For(ctx, time.Millisecond) {
 		for _, log := range logs {

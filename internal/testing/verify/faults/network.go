@@ -64,14 +64,14 @@ func (n *network) front(index int, host, peer string) (string, error) {
 				return
 			}
 			if err == nil {
-				go n.relay(conn, index, peer)
+				go n.proxy(conn, index, peer)
 			}
 		}
 	}()
 	return listener.Addr().String(), nil
 }
 
-func (n *network) relay(in net.Conn, to int, peer string) {
+func (n *network) proxy(in net.Conn, to int, peer string) {
 	n.mu.Lock()
 	from, known := n.hosts[in.RemoteAddr().(*net.TCPAddr).IP.String()]
 	n.mu.Unlock()

@@ -192,10 +192,10 @@ func (s *strike) damageDisk() error {
 	return errors.Join(err, restart())
 }
 
-// amnesia leaves a shard with two replicas that both lack acknowledged writes:
+// loseWrites leaves a shard with two replicas that both lack acknowledged writes:
 // one was cut off when they were made, and one has lost them. If those two elect
 // a leader before the third returns, the writes are gone.
-func (s *strike) amnesia() error {
+func (s *strike) loseWrites() error {
 	replicas := s.replicas()
 	keeper := replicas[:1]
 	forgetter := replicas[1]

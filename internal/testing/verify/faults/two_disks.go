@@ -72,8 +72,8 @@ func (s *scene) damage(d doomedDisk, f *record.Fault) (err error) {
 	return err
 }
 
-// outrunThird picks a shard and two of its disks, and lets those acknowledge writes that the third replica lacks.
-func (s *scene) outrunThird(firstKind, secondKind record.Kind) (first, second doomedDisk, heal func(), err error) {
+// leaveThirdBehind picks a shard and two of its disks, and lets those acknowledge writes that the third replica lacks.
+func (s *scene) leaveThirdBehind(firstKind, secondKind record.Kind) (first, second doomedDisk, heal func(), err error) {
 	replicas := s.replicas()
 	if s.coin() {
 		slices.Reverse(replicas[:2])
@@ -90,7 +90,7 @@ func (s *scene) anyBadDisk() record.Kind { return badDisks[s.random.IntN(len(bad
 
 // ruinTwoDisksTogether harms both disks at once, and restarts the nodes a moment apart.
 func (s *scene) ruinTwoDisksTogether() error {
-	first, second, heal, err := s.outrunThird(s.anyBadDisk(), s.anyBadDisk())
+	first, second, heal, err := s.leaveThirdBehind(s.anyBadDisk(), s.anyBadDisk())
 	firstFault, restartFirst := s.kill(first.kind, nodes{first.node})
 	secondFault, restartSecond := s.kill(second.kind, nodes{second.node})
 	err = errors.Join(err, s.damage(first, firstFault), s.damage(second, secondFault))
@@ -103,7 +103,7 @@ func (s *scene) ruinTwoDisksTogether() error {
 // ruinTwoDisksInTurn harms the second disk just after its node has told the first what it holds,
 // and before the first can have fetched that. The first then has an answer that is no longer true.
 func (s *scene) ruinTwoDisksInTurn() error {
-	first, second, heal, err := s.outrunThird(s.mostlyWipe(), s.mostlyWipe())
+	first, second, heal, err := s.leaveThirdBehind(s.mostlyWipe(), s.mostlyWipe())
 	_, restartSecond := s.kill(record.Kill, nodes{second.node})
 	firstFault, restartFirst := s.kill(first.kind, nodes{first.node})
 	err = errors.Join(err, s.damage(first, firstFault), restartFirst())

@@ -43,6 +43,6 @@ func (a *actor) millis(least, most time.Duration) time.Duration {
 
 func (a *actor) linger(most time.Duration) { nap.For(a.ctx, a.between(0, most)) }
 
-func (a *actor) anyNode() node { return oneOf(a, *a.doors.Load()...) }
+func (a *actor) anyNode() node { return oneOf(a, *a.endpoints.Load()...) }
 
 func oneOf[T any](a *actor, choices ...T) T { return choices[a.random.IntN(len(choices))] }

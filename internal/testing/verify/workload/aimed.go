@@ -25,11 +25,11 @@ type AimedClients struct {
 
 // Aim returns the aimed clients, which probe every node's /readyz and deploy new start events until ctx ends.
 func (w *Workload) Aim(ctx context.Context) *AimedClients {
-	c := &AimedClients{w.troupe(aimedStream), ctx}
+	c := &AimedClients{w.numberedActor(aimedStream), ctx}
 	for _, n := range w.nodes {
 		c.probe(n)
 	}
-	w.running.Go(func() { w.troupe(20).tell(ctx, newStartEventRate, []func(*actor){(*actor).useNewStartEvents}) })
+	w.running.Go(func() { w.numberedActor(20).tell(ctx, newStartEventRate, []func(*actor){(*actor).useNewStartEvents}) })
 	return c
 }
 
@@ -58,8 +58,8 @@ func (c *AimedClients) Readiness(ctx context.Context, address string) record.Exc
 
 // inBackground runs a story that may outlast its episode.
 func (c *AimedClients) inBackground(story func(*actor)) {
-	teller := c.fork()
-	c.running.Go(func() { story(teller) })
+	storyActor := c.fork()
+	c.running.Go(func() { story(storyActor) })
 }
 
 // times runs a story as n actors at once, and waits for them all.
@@ -212,7 +212,7 @@ func (a *actor) searchDefinitions(via node, process string) {
 	a.log.Write(record.Entry{Definitions: &search})
 }
 
-// RepeatExpiredMessages lets messages expire with no taker and publishes them again under their ids.
+// RepeatExpiredMessages lets messages expire with no receiver and publishes them again under their ids.
 // An instance begins to wait before the repeat, within the renewed life or after it. It would take
 // a second copy too, and further repeats offer it one.
 func (c *AimedClients) RepeatExpiredMessages() {
@@ -303,7 +303,7 @@ func (c *AimedClients) RepeatStartsUnderOverload() {
 		repeaters.Go(func() {
 			for nap.For(flooding, a.between(5*time.Millisecond, 30*time.Millisecond)) {
 				r := a.withID(record.Request{Op: record.Start, Process: a.prefix + relay, Name: a.fresh("signal")})
-				a.times(len(*a.doors.Load()), func(a *actor) { a.call(a.anyNode(), r) })
+				a.times(len(*a.endpoints.Load()), func(a *actor) { a.call(a.anyNode(), r) })
 			}
 		})
 	}

@@ -15,8 +15,8 @@ import (
 
 const (
 	auditors = 64
-	// auditPatience is how long the audit repeats a read before it records the failure.
-	auditPatience = 20 * time.Second
+	// auditTimeout is how long the audit repeats a read before it records the failure.
+	auditTimeout = 20 * time.Second
 )
 
 // noteKey remembers what the audit must look up.
@@ -35,11 +35,11 @@ type subject struct {
 }
 
 // persist repeats a read until it is conclusive. Once one read has outlasted
-// its patience the cluster is plainly broken, and the others try only once.
+// that timeout the cluster is plainly broken, and the others try only once.
 func (a *actor) persist(read func() record.Exchange) {
 	began := record.Now()
 	for !read().Conclusive() && !a.exasperated.Load() && nap.For(a.ctx, 100*time.Millisecond) {
-		if a.auditing.Load() && record.Now().Sub(began) > auditPatience {
+		if a.auditing.Load() && record.Now().Sub(began) > auditTimeout {
 			a.exasperated.Store(true)
 		}
 	}

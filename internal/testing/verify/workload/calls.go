@@ -26,7 +26,7 @@ func (a *actor) delegate() {
 	}
 }
 
-// cancelCaller cancels a parent while the mail of its call is on the way, or after a fault has had time to strike.
+// cancelCaller cancels a parent while the envelope of its call is on the way, or after a fault has had time to strike.
 func (a *actor) cancelCaller() {
 	if key := a.startCaller(forever, helper, bungler, idler, idler); key != 0 {
 		a.linger(oneOf(a, 20*time.Millisecond, 200*time.Millisecond, 10*time.Second))

@@ -92,8 +92,8 @@ func (w *Workload) Welcome(address string) {
 		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		doors := append(slices.Clone(*w.doors.Load()), n)
-		w.doors.Store(&doors)
+		endpoints := append(slices.Clone(*w.endpoints.Load()), n)
+		w.endpoints.Store(&endpoints)
 	})
 }
 

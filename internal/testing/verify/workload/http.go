@@ -14,14 +14,14 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// patience is how long a client waits for an answer.
-const patience = 30 * time.Second
+// clientTimeout is how long a client waits for an answer.
+const clientTimeout = 30 * time.Second
 
 func newHTTPClient() *http.Client {
-	return &http.Client{Timeout: patience, Transport: &http.Transport{
+	return &http.Client{Timeout: clientTimeout, Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 		MaxIdleConnsPerHost: 256,
-		IdleConnTimeout:     patience,
+		IdleConnTimeout:     clientTimeout,
 	}}
 }
 

@@ -15,8 +15,8 @@ var startStories = []func(*actor){(*actor).windClock, (*actor).soundReveille, (*
 
 const (
 	// The turns of a cycle fit into the quiet period at the end of a run.
-	beat  = 800 * time.Millisecond
-	turns = 5
+	cyclePeriod = 800 * time.Millisecond
+	turns       = 5
 	// manyTurns outlast the 5 s within which a cycle must be replaced.
 	manyTurns = 20
 )
@@ -26,7 +26,7 @@ func (a *actor) windClock() {
 	process := a.fresh(chime)
 	revision := func(n, turns int) record.Request {
 		first := record.At(record.Now().Add(a.between(0, 2*time.Second)).UTC().Truncate(time.Millisecond))
-		return record.Request{Op: record.Deploy, Token: a.fresh("t"), Process: process, Revision: n, Due: first, Delay: beat, Turns: turns}
+		return record.Request{Op: record.Deploy, Token: a.fresh("t"), Process: process, Revision: n, Due: first, Delay: cyclePeriod, Turns: turns}
 	}
 	if a.chance(0.6) {
 		a.insist(revision(1, turns))
@@ -37,7 +37,7 @@ func (a *actor) windClock() {
 		a.linger(5 * time.Second)
 		a.insist(revision(2, turns))
 	} else {
-		nap.For(a.ctx, manyTurns*beat) // The audit needs it to have run down.
+		nap.For(a.ctx, manyTurns*cyclePeriod) // The audit needs it to have run down.
 	}
 }
 
@@ -60,7 +60,7 @@ func (a *actor) useNewStartEvents() {
 		return
 	}
 	var sends []func(*actor)
-	for _, to := range *a.doors.Load() {
+	for _, to := range *a.endpoints.Load() {
 		message := record.Request{Op: record.Publish, Name: process + summons, Box: a.fresh("box"), TTL: forever}
 		for _, r := range []record.Request{message, {Op: record.Signal, Name: process}} {
 			sends = append(sends, func(a *actor) { a.call(to, a.identify(r)) })

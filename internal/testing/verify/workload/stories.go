@@ -53,7 +53,7 @@ func (a *actor) send(key record.Key, last bool) {
 
 func (a *actor) cancel(key record.Key) { a.write(record.Request{Op: record.Cancel, Target: key}) }
 
-// finish ends an instance that is waiting for mail, one way or the other.
+// finish ends an instance that is waiting for a message, one way or the other.
 func (a *actor) finish(key record.Key) {
 	if a.chance(0.5) {
 		a.cancel(key)
@@ -173,18 +173,18 @@ func (a *actor) raceExpiry() {
 // while it is on its way.
 func (a *actor) leaveMessage() {
 	r := record.Request{Box: a.fresh("box"), Delay: forever}
-	takers := []record.Key{a.start(sentry, r), a.start(sentry, r)}
-	if slices.Contains(takers, 0) {
+	receivers := []record.Key{a.start(sentry, r), a.start(sentry, r)}
+	if slices.Contains(receivers, 0) {
 		return
 	}
-	for _, key := range takers {
+	for _, key := range receivers {
 		a.readJournal(key, 1)
 	}
 	a.together(
 		func(a *actor) { a.publish(r.Box, oneOf(a, 0, forever), true) },
 		func(a *actor) {
 			a.linger(4 * time.Millisecond)
-			a.cancel(oneOf(a, takers[0], takers[0], takers[1]))
+			a.cancel(oneOf(a, receivers[0], receivers[0], receivers[1]))
 		})
 }
 
@@ -293,7 +293,7 @@ func (a *actor) redeploy(revision int) {
 	if !a.insist(record.Request{Op: record.Deploy, Token: a.fresh("t"), Process: process, Revision: revision}).OK() {
 		return
 	}
-	for _, to := range *a.doors.Load() {
+	for _, to := range *a.endpoints.Load() {
 		starter := a.fork()
 		a.running.Go(func() {
 			starter.call(to, starter.identify(record.Request{Op: record.Start, Process: process, Delay: 3 * time.Second}))

@@ -32,13 +32,13 @@ type Workload struct {
 	nodes []node
 	// joined are the nodes that came later. Each gets requests once it has been ready.
 	joined []node
-	// doors are the nodes that the clients choose from.
-	doors atomic.Pointer[[]node]
-	log   *record.Writer
-	http  *http.Client
+	// endpoints are the nodes that the clients choose from.
+	endpoints atomic.Pointer[[]node]
+	log       *record.Writer
+	http      *http.Client
 	// prefix begins every name, which keeps runs on one cluster apart.
 	prefix string
-	// director forks every actor but those of a troupe.
+	// director forks every actor but the numbered ones.
 	director *actor
 	seed     uint64
 	// abort ends ctx and so everything, when an answer cannot even be recorded.
@@ -75,15 +75,15 @@ func New(ctx context.Context, addresses []string, seed uint64, log *record.Write
 	for _, address := range addresses {
 		w.nodes = append(w.nodes, node{dial: address, name: address})
 	}
-	w.doors.Store(&w.nodes)
+	w.endpoints.Store(&w.nodes)
 	w.ctx, w.abort = context.WithCancelCause(ctx)
 	ctx, w.giveUp = context.WithCancel(w.ctx)
 	w.director = &actor{w, ctx, rand.New(rand.NewPCG(seed, 1))}
 	return w
 }
 
-// troupe returns an actor with a numbered stream of choices, which leaves the others' alone.
-func (w *Workload) troupe(stream uint64) *actor {
+// numberedActor returns an actor with a numbered stream of choices, which leaves the others' alone.
+func (w *Workload) numberedActor(stream uint64) *actor {
 	return &actor{w, w.director.ctx, rand.New(rand.NewPCG(w.seed, stream))}
 }
 
@@ -138,19 +138,19 @@ func (w *Workload) employ() {
 // Run begins rate stories a second, however the earlier ones fare, until ctx ends.
 func (w *Workload) Run(ctx context.Context, rate float64) {
 	deployer := w.director.fork()
-	gremlin := w.director.fork()
-	w.running.Go(func() { gremlin.makeMischief(ctx) })
+	injector := w.director.fork()
+	w.running.Go(func() { injector.injectClientFaults(ctx) })
 	w.running.Go(func() {
 		for revision := 1; nap.For(ctx, deployInterval); revision++ {
 			deployer.redeploy(revision)
 		}
 	})
-	w.running.Go(func() { w.troupe(2).tell(ctx, rate*signalShare, signalStories) })
-	w.running.Go(func() { w.troupe(3).tell(ctx, rate*callShare, callStories) })
-	w.running.Go(func() { w.troupe(4).tell(ctx, startRate, startStories) })
-	w.running.Go(func() { w.troupe(5).tell(ctx, surveyRate, surveys) })
-	w.running.Go(func() { w.troupe(6).meddleWithViews(ctx) })
-	w.working.Go(func() { w.troupe(7).consume(&w.feed) })
+	w.running.Go(func() { w.numberedActor(2).tell(ctx, rate*signalShare, signalStories) })
+	w.running.Go(func() { w.numberedActor(3).tell(ctx, rate*callShare, callStories) })
+	w.running.Go(func() { w.numberedActor(4).tell(ctx, startRate, startStories) })
+	w.running.Go(func() { w.numberedActor(5).tell(ctx, surveyRate, surveys) })
+	w.running.Go(func() { w.numberedActor(6).meddleWithViews(ctx) })
+	w.working.Go(func() { w.numberedActor(7).consume(&w.feed) })
 	w.director.tell(ctx, rate, stories)
 }
 
@@ -158,11 +158,11 @@ func (a *actor) tell(ctx context.Context, rate float64, repertoire []func(*actor
 	slots := make(chan struct{}, int(rate*backlog.Seconds())+1)
 	for next := time.Now(); nap.For(ctx, time.Until(next)) && a.ctx.Err() == nil; {
 		next = next.Add(time.Duration(a.random.ExpFloat64() / rate * float64(time.Second)))
-		teller := a.fork()
+		storyActor := a.fork()
 		select {
 		case slots <- struct{}{}:
 			a.running.Go(func() {
-				oneOf(teller, repertoire...)(teller)
+				oneOf(storyActor, repertoire...)(storyActor)
 				<-slots
 			})
 		default:
@@ -188,7 +188,7 @@ func (w *Workload) Finish() error {
 	}
 	// A sick node must not make data look lost that the others can read.
 	a.ctx = w.ctx
-	w.doors.Store(&ready)
+	w.endpoints.Store(&ready)
 	w.awaitRest(a.ctx, ready)
 	err := a.audit()
 	return cmp.Or(context.Cause(w.ctx), err)

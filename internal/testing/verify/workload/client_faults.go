@@ -33,8 +33,8 @@ func (w *Workload) lossRate() float64 {
 	return usualLossRate
 }
 
-// makeMischief injects the faults that need no access to the nodes, until ctx ends.
-func (a *actor) makeMischief(ctx context.Context) {
+// injectClientFaults injects the faults that need no access to the nodes, until ctx ends.
+func (a *actor) injectClientFaults(ctx context.Context) {
 	for turn := 0; nap.For(ctx, a.between(2*time.Second, 8*time.Second)); turn++ {
 		fault := record.Fault{From: record.Now().UTC()}
 		switch turn % 3 {

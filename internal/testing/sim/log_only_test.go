@@ -23,9 +23,9 @@ func slowSnapshots(seed uint64) plan {
 	return p
 }
 
-// hollowOut has C come back far behind just as B goes, so that A and C are the majority.
+// makeLogOnly has C come back far behind just as B goes, so that A and C are the quorum.
 // It returns starts that only those two have logged, while C is still without its state.
-func (w *world) hollowOut() (starts []*record.Call, restartB func()) {
+func (w *world) makeLogOnly() (starts []*record.Call, restartB func()) {
 	b := w.nodes[1]
 	c := w.nodes[2]
 	restartC := w.stop(record.Kill, c)
@@ -34,11 +34,11 @@ func (w *world) hollowOut() (starts []*record.Call, restartB func()) {
 	restartB = w.stop(record.Kill, b)
 	restartC()
 	starts = w.startWaiters()
-	w.must(len(hollowGroups(c)) > 0, "the starts waited for C's snapshots")
+	w.must(len(logOnlyGroups(c)) > 0, "the starts waited for C's snapshots")
 	return starts, restartB
 }
 
-func hollowGroups(n *node) (groups []uint64) {
+func logOnlyGroups(n *node) (groups []uint64) {
 	health, _ := n.health()
 	for _, r := range health.Replicas {
 		if strings.Contains(r.Trouble, "has the log") {
@@ -52,7 +52,7 @@ func TestAReplicaCountsBeforeItsSnapshotHasCome(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, slowSnapshots(seed), func(w *world) {
-			starts, restartB := w.hollowOut()
+			starts, restartB := w.makeLogOnly()
 			w.stop(record.Kill, w.nodes[2])()
 			starts = append(starts, w.startWaiters()...)
 			restartB()
@@ -62,13 +62,13 @@ func TestAReplicaCountsBeforeItsSnapshotHasCome(t *testing.T) {
 }
 
 // B has the state and C the end of the log. B must get that from C, and not skip it.
-func TestAHollowReplicaPassesItsLogOn(t *testing.T) {
+func TestALogOnlyReplicaPassesItsLogOn(t *testing.T) {
 	t.Parallel()
 	for _, wiped := range []bool{false, true} {
 		eachSeed(t, map[bool]string{false: "killed", true: "wiped"}[wiped], func(t *testing.T, seed uint64) {
 			mustHold(t, slowSnapshots(seed), func(w *world) {
 				a := w.nodes[0]
-				starts, restartB := w.hollowOut()
+				starts, restartB := w.makeLogOnly()
 				restartA := w.stop(record.Kill, a)
 				restartB()
 				w.mustKeep(starts)
@@ -97,13 +97,13 @@ func (w *world) stallBackground(n *node) {
 }
 
 // If B skipped as well, A would have the only copy of what C has skipped.
-func TestOnlyOneReplicaIsHollowAtATime(t *testing.T) {
+func TestOnlyOneReplicaIsLogOnlyAtATime(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, slowSnapshots(seed), func(w *world) {
 			b := w.nodes[1]
 			c := w.nodes[2]
-			starts, restartB := w.hollowOut()
+			starts, restartB := w.makeLogOnly()
 			// C's snapshots never come, so A lets go of the log that B lacks.
 			w.stallBackground(c)
 			for range 8 {
@@ -112,15 +112,15 @@ func TestOnlyOneReplicaIsHollowAtATime(t *testing.T) {
 				w.stallBackground(c)
 			}
 			w.startWaiters()
-			hollow := hollowGroups(c)
-			w.must(len(hollow) > 0, "C has had all its snapshots too soon")
+			logOnly := logOnlyGroups(c)
+			w.must(len(logOnly) > 0, "C has had all its snapshots too soon")
 			restartC := w.stop(record.Kill, c)
 			restartB()
 			w.meanwhile(0, func() { w.startWaiters() })
 			for range 100 {
 				w.sleep(100 * time.Millisecond)
-				for _, group := range hollowGroups(b) {
-					w.must(!slices.Contains(hollow, group), "B has skipped in group %d too", group)
+				for _, group := range logOnlyGroups(b) {
+					w.must(!slices.Contains(logOnly, group), "B has skipped in group %d too", group)
 				}
 			}
 			restartC()
@@ -130,7 +130,7 @@ func TestOnlyOneReplicaIsHollowAtATime(t *testing.T) {
 }
 
 // C has the others' word on what it may have promised, and loses B before its snapshots have come.
-func TestAReplicaWithAnUnprovenDiskCountsBeforeItsSnapshotHasCome(t *testing.T) {
+func TestAReplicaWithAnUnverifiedDiskCountsBeforeItsSnapshotHasCome(t *testing.T) {
 	t.Parallel()
 	for _, founders := range []int{3, 1} {
 		for _, wiped := range []bool{false, true} {
@@ -140,7 +140,7 @@ func TestAReplicaWithAnUnprovenDiskCountsBeforeItsSnapshotHasCome(t *testing.T) 
 				p.joinList = founders
 				p.reshapes = founders < 3
 				mustHold(t, p, func(w *world) {
-					if p.reshapes { // All groups are then heirs.
+					if p.reshapes { // All groups are then successors.
 						w.join(2)
 						w.sleep(time.Second)
 						w.settle(settleLimit)
@@ -159,7 +159,7 @@ func TestAReplicaWithAnUnprovenDiskCountsBeforeItsSnapshotHasCome(t *testing.T) 
 					w.must(w.eventually(10*time.Second, c.votesEverywhere), "C does not hear from the others")
 					restartB := w.stop(record.Kill, b)
 					starts := w.startWaiters()
-					w.must(len(hollowGroups(c)) > 0, "the starts waited for C's snapshots")
+					w.must(len(logOnlyGroups(c)) > 0, "the starts waited for C's snapshots")
 
 					// Only C can tell B of those.
 					restartA := w.stop(record.Kill, a)

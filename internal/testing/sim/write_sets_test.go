@@ -7,23 +7,23 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// patchedShare runs f, and returns for how many of the entries that a node applied meanwhile
+// writeSetShare runs f, and returns for how many of the entries that a node applied meanwhile
 // as a follower of the shards it took rows.
-func (n *node) patchedShare(f func()) float64 {
-	count := func() (patched, applied float64) {
+func (n *node) writeSetShare(f func()) float64 {
+	count := func() (written, applied float64) {
 		health, _ := n.health()
 		for _, r := range health.Replicas[1:] {
 			if !r.Leading {
-				patched = patched + float64(r.WriteSetEntries)
+				written = written + float64(r.WriteSetEntries)
 				applied = applied + float64(r.Applied)
 			}
 		}
-		return patched, applied
+		return written, applied
 	}
-	patchedBefore, appliedBefore := count()
+	writtenBefore, appliedBefore := count()
 	f()
-	patched, applied := count()
-	return (patched - patchedBefore) / (applied - appliedBefore)
+	written, applied := count()
+	return (written - writtenBefore) / (applied - appliedBefore)
 }
 
 func TestFollowersTakeRowsAgainAfterBeingCutOff(t *testing.T) {
@@ -39,10 +39,10 @@ func TestFollowersTakeRowsAgainAfterBeingCutOff(t *testing.T) {
 			w.sleep(time.Second)
 			n := w.nodes[2]
 			awhile := func() { w.sleep(5 * time.Second) }
-			before := n.patchedShare(awhile)
+			before := n.writeSetShare(awhile)
 			w.block(record.Partition, []*node{n}, w.others(n), 3*time.Second)
 			w.sleep(10 * time.Second) // It takes its own shard back meanwhile.
-			after := n.patchedShare(awhile)
+			after := n.writeSetShare(awhile)
 			w.must(before > 0.9 && after > 0.9, "it took rows for %.2f of its entries, and afterwards for %.2f", before, after)
 		})
 	})

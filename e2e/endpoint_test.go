@@ -24,10 +24,10 @@ import (
 //go:embed testdata/order.bpmn
 var orderModel string
 
-var web = &http.Client{Timeout: patience, Transport: &http.Transport{MaxIdleConnsPerHost: 16}}
+var web = &http.Client{Timeout: hangTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 16}}
 
-// A door is one node's HTTP address.
-type door struct {
+// An endpoint is one node's HTTP address.
+type endpoint struct {
 	t       *testing.T
 	address string
 }
@@ -78,7 +78,7 @@ func deploymentOf(files ...file) request {
 }
 
 // try makes one attempt. Without a reply the status is zero.
-func (d door) try(r request) response {
+func (d endpoint) try(r request) response {
 	req, err := http.NewRequestWithContext(d.t.Context(), r.method, "http://"+d.address+r.path, bytes.NewBufferString(r.body))
 	if err != nil {
 		panic(err)
@@ -101,7 +101,7 @@ func (d door) try(r request) response {
 func (r response) final() bool { return r.status != 0 && r.status != 503 && r.status != 504 }
 
 // send repeats a request until its answer is final.
-func (d door) send(r request) (resp response) {
+func (d endpoint) send(r request) (resp response) {
 	d.t.Helper()
 	await(d.t, r.method+" "+r.path+" is answered", func() bool {
 		resp = d.try(r)
@@ -110,7 +110,7 @@ func (d door) send(r request) (resp response) {
 	return resp
 }
 
-func (d door) must(r request) response {
+func (d endpoint) must(r request) response {
 	d.t.Helper()
 	resp := d.send(r)
 	require.Less(d.t, resp.status, 300, "%s %s: %s", r.method, r.path, resp.body)
@@ -123,23 +123,23 @@ func decode[T any](t *testing.T, text string) (value T) {
 	return value
 }
 
-func answer[T any](d door, r request) T {
+func answer[T any](d endpoint, r request) T {
 	d.t.Helper()
 	return decode[T](d.t, d.must(r).body)
 }
 
-func read[T any](d door, path string, args ...any) T {
+func read[T any](d endpoint, path string, args ...any) T {
 	d.t.Helper()
 	return answer[T](d, get(path, args...))
 }
 
-func (d door) cluster() rest.Cluster { return read[rest.Cluster](d, "/api/v1/cluster") }
+func (d endpoint) cluster() rest.Cluster { return read[rest.Cluster](d, "/api/v1/cluster") }
 
-func (d door) instance(key rest.Key) rest.Instance {
+func (d endpoint) instance(key rest.Key) rest.Instance {
 	return read[rest.Instance](d, "/api/v1/instances/%d", key)
 }
 
-func (d door) journal(key rest.Key) (events []rest.Event) {
+func (d endpoint) journal(key rest.Key) (events []rest.Event) {
 	for {
 		page := read[rest.Journal](d, "/api/v1/instances/%d/journal?from=%d", key, len(events)+1)
 		events = append(events, page.Events...)
@@ -151,7 +151,7 @@ func (d door) journal(key rest.Key) (events []rest.Event) {
 }
 
 // census lists every instance of every shard.
-func (d door) census() (all []rest.Key) {
+func (d endpoint) census() (all []rest.Key) {
 	for _, shard := range d.cluster().Shards {
 		for after := rest.Key(0); ; after = all[len(all)-1] {
 			page := read[rest.Keys](d, "/api/v1/shards/%d/instances?after=%d", shard.ID, after).Keys
@@ -165,7 +165,7 @@ func (d door) census() (all []rest.Key) {
 }
 
 // waitOf returns an instance's wait of a kind, once it has one.
-func (d door) waitOf(key rest.Key, kind string) (found rest.Wait) {
+func (d endpoint) waitOf(key rest.Key, kind string) (found rest.Wait) {
 	d.t.Helper()
 	await(d.t, fmt.Sprintf("instance %d waits for a %s", key, kind), func() bool {
 		waits := d.instance(key).Waits
@@ -178,7 +178,7 @@ func (d door) waitOf(key rest.Key, kind string) (found rest.Wait) {
 	return found
 }
 
-func (d door) awaitState(key rest.Key, state string) {
+func (d endpoint) awaitState(key rest.Key, state string) {
 	d.t.Helper()
 	await(d.t, fmt.Sprintf("instance %d is %s", key, state), func() bool { return d.instance(key).State == state })
 }
@@ -208,17 +208,19 @@ func (o order) payment(variables object) request {
 	return post(object{"name": "paid", "correlationKey": o.ref, "timeToLive": 3_600_000, "variables": variables}, "/v2/messages/publication")
 }
 
-func (d door) start(o order) rest.Key { return answer[rest.Started](d, o.start()).ProcessInstanceKey }
+func (d endpoint) start(o order) rest.Key {
+	return answer[rest.Started](d, o.start()).ProcessInstanceKey
+}
 
 func completion(job rest.Key) request {
 	return post(object{"variables": object{"packed": true, "label": "local"}}, "/v2/jobs/%d/completion", job)
 }
 
 // pack completes an order's job.
-func (d door) pack(key rest.Key) { d.must(completion(d.waitOf(key, "JOB").Key)) }
+func (d endpoint) pack(key rest.Key) { d.must(completion(d.waitOf(key, "JOB").Key)) }
 
 // finish takes an order that waits for its job to its end.
-func (d door) finish(key rest.Key, o order) {
+func (d endpoint) finish(key rest.Key, o order) {
 	d.pack(key)
 	d.must(o.payment(object{"price": 2}))
 	d.awaitState(key, "COMPLETED")
@@ -230,12 +232,12 @@ type job struct {
 	Variables                  object
 }
 
-func (d door) activate(queue string, wait int) []job {
+func (d endpoint) activate(queue string, wait int) []job {
 	ask := object{"type": queue, "timeout": 30_000, "maxJobsToActivate": 8, "requestTimeout": wait}
 	return answer[struct{ Jobs []job }](d, post(ask, "/v2/jobs/activation")).Jobs
 }
 
-func (d door) nextJob(queue string) job {
+func (d endpoint) nextJob(queue string) job {
 	d.t.Helper()
 	var jobs []job
 	await(d.t, "there is a job of type "+queue, func() bool {
