@@ -204,8 +204,8 @@ func TestOffLoopbackANodeNeedsCredentialsOrLeave(t *testing.T) {
 			{}: false, {Auth: tokens}: false, {Certs: "certs"}: forPeers, {PublicCerts: "certs", Auth: tokens}: !forPeers,
 			{Certs: "certs", Auth: tokens}: true, {Insecure: true}: true,
 		} {
-			c.MaxConnections = 1
 			c.Security = security
+			c.MaxConnections = 1
 			require.Equal(t, allowed, c.check() == nil, "%+v", c)
 		}
 	}
