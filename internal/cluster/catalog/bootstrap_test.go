@@ -15,8 +15,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
-// A lobby is a network of Bootstraps.
-type lobby struct {
+// A bootstrapNetwork delivers greetings between nodes.
+type bootstrapNetwork struct {
 	looptest.Manual
 	t        *testing.T
 	nodes    map[string]*Bootstrap
@@ -24,11 +24,11 @@ type lobby struct {
 	boots    uint64
 }
 
-func newLobby(t *testing.T) *lobby {
-	return &lobby{t: t, nodes: map[string]*Bootstrap{}, admitted: map[string]bool{}}
+func newBootstrapNetwork(t *testing.T) *bootstrapNetwork {
+	return &bootstrapNetwork{t: t, nodes: map[string]*Bootstrap{}, admitted: map[string]bool{}}
 }
 
-func (l *lobby) Send(address string, frame []byte) {
+func (l *bootstrapNetwork) Send(address string, frame []byte) {
 	l.After(time.Millisecond, func() {
 		if g := l.nodes[address]; g != nil {
 			g.Receive(frame)
@@ -37,7 +37,7 @@ func (l *lobby) Send(address string, frame []byte) {
 }
 
 // boot starts blank nodes, and gives them time to settle.
-func (l *lobby) boot(expect int, join []string, addresses ...string) {
+func (l *bootstrapNetwork) boot(expect int, join []string, addresses ...string) {
 	for _, address := range addresses {
 		l.boots++
 		l.nodes[address] = NewBootstrap(BootstrapConfig{
@@ -50,9 +50,11 @@ func (l *lobby) boot(expect int, join []string, addresses ...string) {
 	l.Advance(2 * blankFor)
 }
 
-func (l *lobby) cluster(address string) uint64 { return l.nodes[address].Cache.Map().Cluster }
+func (l *bootstrapNetwork) cluster(address string) uint64 {
+	return l.nodes[address].Cache.Map().Cluster
+}
 
-func (l *lobby) requireOneCluster(cluster uint64) {
+func (l *bootstrapNetwork) requireOneCluster(cluster uint64) {
 	l.t.Helper()
 	for address := range l.nodes {
 		require.Equal(l.t, cluster, l.cluster(address), address)
@@ -61,7 +63,7 @@ func (l *lobby) requireOneCluster(cluster uint64) {
 
 func TestFoundingNeedsTheWholeListAndEnoughNodes(t *testing.T) {
 	for last, early := range map[string][]string{"c": {"a", "b"}, "a": {"b", "c", "d"}} {
-		l := newLobby(t)
+		l := newBootstrapNetwork(t)
 		join := []string{"b", "a"}
 		l.boot(3, join, early...)
 		l.requireOneCluster(0)
@@ -72,7 +74,7 @@ func TestFoundingNeedsTheWholeListAndEnoughNodes(t *testing.T) {
 }
 
 func TestAWipedFounderFindsItsClusterAgain(t *testing.T) {
-	l := newLobby(t)
+	l := newBootstrapNetwork(t)
 	join := []string{"a", "b"}
 	l.boot(2, join, "a", "b")
 	cluster := l.cluster("a")
@@ -88,14 +90,14 @@ func TestAWipedFounderFindsItsClusterAgain(t *testing.T) {
 }
 
 func TestANodeOfAnotherClusterIsNotAdmitted(t *testing.T) {
-	l := newLobby(t)
+	l := newBootstrapNetwork(t)
 	l.boot(1, nil, "a")
 	l.nodes["a"].Receive(greeting(wire.Greeting_HELLO, "stranger", &wire.Gossip{Version: 1, Cluster: l.cluster("a") + 1}))
 	require.Empty(t, l.admitted)
 }
 
 func TestOnlyALoneFounderStopsForAnotherClustersInvitation(t *testing.T) {
-	l := newLobby(t)
+	l := newBootstrapNetwork(t)
 	l.boot(1, nil, "alone")
 	l.boot(2, []string{"a"}, "a", "b")
 	for _, address := range []string{"alone", "a", "b"} {
@@ -110,7 +112,7 @@ func greeting(kind wire.Greeting_Kind, from string, gossip *wire.Gossip) []byte 
 }
 
 func TestABlankNodeDoesNotHoardStrangers(t *testing.T) {
-	l := newLobby(t)
+	l := newBootstrapNetwork(t)
 	l.boot(2, []string{"a", "b"}, "a")
 	g := l.nodes["a"]
 	for i := range 10_000 {
@@ -131,7 +133,7 @@ func FuzzGreetings(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		const self = "kestrel-1:7400"
-		l := newLobby(t)
+		l := newBootstrapNetwork(t)
 		l.boot(2, []string{self, "b"}, self)
 		for _, frame := range [][]byte{first, second} {
 			if len(frame) > 0 {

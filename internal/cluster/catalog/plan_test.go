@@ -13,8 +13,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// A chronicle is a catalog whose moves all succeed, in any order.
-type chronicle struct {
+// A plannedCatalog is a catalog whose moves all succeed, in any order.
+type plannedCatalog struct {
 	*Map
 	t       *testing.T
 	summary summary
@@ -23,14 +23,14 @@ type chronicle struct {
 	moves, rounds int
 }
 
-func newChronicle(t *testing.T, nodes []*record.Member) *chronicle {
-	h := &chronicle{Map: new(Map), t: t, random: rand.New(rand.NewPCG(1, uint64(len(nodes))))}
+func newPlannedCatalog(t *testing.T, nodes []*record.Member) *plannedCatalog {
+	h := &plannedCatalog{Map: new(Map), t: t, random: rand.New(rand.NewPCG(1, uint64(len(nodes))))}
 	h.commit(Found(1, nodes))
 	require.True(t, h.Settled(), "a new cluster of %d calls for moves", len(nodes))
 	return h
 }
 
-func (h *chronicle) commit(change *record.Change) {
+func (h *plannedCatalog) commit(change *record.Change) {
 	var err error
 	h.summary, err = h.summary.with(change)
 	require.NoError(h.t, err)
@@ -39,13 +39,13 @@ func (h *chronicle) commit(change *record.Change) {
 	require.Len(h.t, h.Moves, before+len(change.Moves)-len(change.Finished)-len(change.Abandoned), "a move does not fit")
 }
 
-func (h *chronicle) join(nodes ...*record.Member) {
+func (h *plannedCatalog) join(nodes ...*record.Member) {
 	for _, node := range nodes {
 		h.commit(&record.Change{Members: []*record.Member{h.Listing(node)}})
 	}
 }
 
-func (h *chronicle) lose(ids ...uint64) {
+func (h *plannedCatalog) lose(ids ...uint64) {
 	for _, id := range ids {
 		member := proto.CloneOf(h.Member(id))
 		member.Draining = true
@@ -53,7 +53,7 @@ func (h *chronicle) lose(ids ...uint64) {
 	}
 }
 
-func (h *chronicle) settle() {
+func (h *plannedCatalog) settle() {
 	for h.moves, h.rounds = 0, 0; !h.Settled(); h.rounds++ {
 		require.Less(h.t, h.rounds, 2000, "the moves never end")
 		if change := h.Plan(Conditions{}); change != nil {
@@ -72,7 +72,7 @@ func (h *chronicle) settle() {
 	h.requireInShape()
 }
 
-func (h *chronicle) requireThrottled() {
+func (h *plannedCatalog) requireThrottled() {
 	busy := map[uint64]int{}
 	for _, move := range h.Moves {
 		for _, node := range NodesOf(append(slices.Clip(move.To), h.Placement(move.From))...) {
@@ -83,7 +83,7 @@ func (h *chronicle) requireThrottled() {
 }
 
 // shares returns the least and the most that a node leads, in shares of the mean.
-func (h *chronicle) shares() (least, most float64) {
+func (h *plannedCatalog) shares() (least, most float64) {
 	led := map[uint64]float64{}
 	active := h.active()
 	for _, shard := range h.Shards {
@@ -97,7 +97,7 @@ func (h *chronicle) shares() (least, most float64) {
 	return least, most
 }
 
-func (h *chronicle) requireInShape() {
+func (h *plannedCatalog) requireInShape() {
 	next := uint32(0)
 	active := h.active()
 	for _, shard := range h.Shards {
@@ -119,7 +119,7 @@ func (h *chronicle) requireInShape() {
 	require.True(h.t, least >= lowShare-0.01 && most <= 1.26, "%d nodes lead from %.2f to %.2f of the mean", len(active), least, most)
 }
 
-func (h *chronicle) String() string {
+func (h *plannedCatalog) String() string {
 	least, most := h.shares()
 	return fmt.Sprintf("%d nodes, %d shards, shares %.2f to %.2f, after %d moves in %d rounds", len(h.active()), len(h.Shards), least, most, h.moves, h.rounds)
 }
@@ -130,7 +130,7 @@ func TestAClusterThatMultipliesIsAsEvenAsANewOne(t *testing.T) {
 		cores    uint32
 	}{{3, 9, 1}, {3, 9, 16}, {12, 24, 1}, {12, 24, 8}, {3, 48, 1}, {500, 1000, 1}} {
 		nodes := founders(c.to, c.cores, layouts["three zones"])
-		h := newChronicle(t, nodes[:c.from])
+		h := newPlannedCatalog(t, nodes[:c.from])
 		h.join(nodes[c.from:]...)
 		h.settle()
 		t.Logf("from %d of %d cores: %s", c.from, c.cores, h)
@@ -144,7 +144,7 @@ func TestAClusterThatMultipliesIsAsEvenAsANewOne(t *testing.T) {
 
 func TestGrowingANodeAtATimeMakesFewShards(t *testing.T) {
 	nodes := founders(100, 1, layouts["no zones"])
-	h := newChronicle(t, nodes[:1])
+	h := newPlannedCatalog(t, nodes[:1])
 	for n, node := range nodes[1:] {
 		h.join(node)
 		h.settle()
@@ -157,7 +157,7 @@ func TestGrowingANodeAtATimeMakesFewShards(t *testing.T) {
 
 func TestASpareNodeTakesALostOnesPlace(t *testing.T) {
 	nodes := founders(31, 1, layouts["no zones"])
-	h := newChronicle(t, nodes[:30])
+	h := newPlannedCatalog(t, nodes[:30])
 	h.lose(7)
 	h.join(nodes[30])
 	h.settle()
@@ -166,7 +166,7 @@ func TestASpareNodeTakesALostOnesPlace(t *testing.T) {
 }
 
 func TestNoReplicaIsDroppedForWantOfANode(t *testing.T) {
-	h := newChronicle(t, founders(3, 1, layouts["no zones"]))
+	h := newPlannedCatalog(t, founders(3, 1, layouts["no zones"]))
 	h.lose(2)
 	require.True(t, h.Settled())
 }
@@ -180,7 +180,7 @@ func TestEveryLayoutComesToRest(t *testing.T) {
 				nodes := founders(40, 1+7*uint32(seed%2), where)
 				random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 				n := 1 + random.IntN(12)
-				h := newChronicle(t, nodes[:n])
+				h := newPlannedCatalog(t, nodes[:n])
 				for nodes = nodes[n:]; len(nodes) > 0; nodes = nodes[n:] {
 					n = min(random.IntN(5), len(nodes))
 					h.join(nodes[:n]...)
@@ -201,7 +201,7 @@ func TestNoReplicaIsPlacedOnASilentNode(t *testing.T) {
 	for size := 3; size <= 12; size++ {
 		nodes := founders(size+2, 1, layouts["no zones"])
 		for dead := uint64(1); dead <= uint64(size); dead++ {
-			h := newChronicle(t, nodes[:size])
+			h := newPlannedCatalog(t, nodes[:size])
 			h.join(nodes[size:]...)
 			conditions := Conditions{Silent: map[uint64]bool{dead: true}}
 			for change := h.Plan(conditions); change != nil; change = h.Plan(conditions) {
@@ -219,7 +219,7 @@ func TestNoReplicaIsPlacedOnASilentNode(t *testing.T) {
 
 func TestANewNodeReplacesOnlyOneSilentNode(t *testing.T) {
 	nodes := founders(32, 1, layouts["no zones"])
-	h := newChronicle(t, nodes[:30])
+	h := newPlannedCatalog(t, nodes[:30])
 	conditions := Conditions{Silent: map[uint64]bool{7: true, 8: true, 9: true, 32: true}, ReplaceSilent: true}
 	require.Nil(t, h.Plan(conditions), "silence alone moves nothing")
 

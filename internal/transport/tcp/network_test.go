@@ -70,21 +70,21 @@ func noise(size int) []byte {
 	return frame
 }
 
-// A relay forwards connections, and lets a test meddle with what they carry.
-type relay struct {
+// A proxy forwards connections, and lets a test meddle with what they carry.
+type proxy struct {
 	address string
 	// senders gets the source address of each connection.
 	senders chan netip.Addr
 	count   atomic.Int64
 }
 
-// startRelay passes each read to meddle, with its connection's number from 1, and
+// startProxy passes each read to meddle, with its connection's number from 1, and
 // forwards what meddle returns.
-func startRelay(t *testing.T, target string, meddle func(connection int64, data []byte) []byte) *relay {
+func startProxy(t *testing.T, target string, meddle func(connection int64, data []byte) []byte) *proxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
-	r := &relay{address: listener.Addr().String(), senders: make(chan netip.Addr, 1024)}
+	r := &proxy{address: listener.Addr().String(), senders: make(chan netip.Addr, 1024)}
 	go func() {
 		for {
 			in, err := listener.Accept()
@@ -140,7 +140,7 @@ func TestFramesOfEverySizeArriveWhole(t *testing.T) {
 func TestDialsFromTheListeningAddress(t *testing.T) {
 	from := listen(t, "127.0.0.7:0")
 	to := listen(t, "127.0.0.1:0")
-	r := startRelay(t, to.Address(), unchanged)
+	r := startProxy(t, to.Address(), unchanged)
 	from.Send(r.address, noise(1))
 	require.Equal(t, "127.0.0.7", next(t, r.senders).String())
 }
@@ -160,7 +160,7 @@ func TestReconnectsToARestartedPeer(t *testing.T) {
 func TestBlackHoleIsReplaced(t *testing.T) {
 	from, to := pair(t)
 	var deadUpTo atomic.Int64
-	r := startRelay(t, to.Address(), func(connection int64, data []byte) []byte {
+	r := startProxy(t, to.Address(), func(connection int64, data []byte) []byte {
 		if connection <= deadUpTo.Load() {
 			return nil
 		}
@@ -176,7 +176,7 @@ func TestBlackHoleIsReplaced(t *testing.T) {
 func TestFrameMayTakeLongerThanTheAckTimeout(t *testing.T) {
 	from, to := pair(t)
 	const size = 2 << 20
-	r := startRelay(t, to.Address(), func(_ int64, data []byte) []byte {
+	r := startProxy(t, to.Address(), func(_ int64, data []byte) []byte {
 		time.Sleep(ackTimeout * 3 / 2 * time.Duration(len(data)) / size)
 		return data
 	})
@@ -186,7 +186,7 @@ func TestFrameMayTakeLongerThanTheAckTimeout(t *testing.T) {
 
 func TestQuietLinkIsKept(t *testing.T) {
 	from, to := pair(t)
-	r := startRelay(t, to.Address(), unchanged)
+	r := startProxy(t, to.Address(), unchanged)
 	from.Send(r.address, noise(1))
 	next(t, to.inbox)
 	require.Never(t, func() bool {
@@ -197,7 +197,7 @@ func TestQuietLinkIsKept(t *testing.T) {
 
 func TestCorruptFrameIsNotDelivered(t *testing.T) {
 	from, to := pair(t)
-	r := startRelay(t, to.Address(), func(_ int64, data []byte) []byte {
+	r := startProxy(t, to.Address(), func(_ int64, data []byte) []byte {
 		return bytes.ReplaceAll(data, []byte("pay 100"), []byte("pay 900"))
 	})
 	from.Send(r.address, []byte("pay 100"))
@@ -206,7 +206,7 @@ func TestCorruptFrameIsNotDelivered(t *testing.T) {
 
 func TestUnusedLinkIsClosedAndReopened(t *testing.T) {
 	from, to := pair(t)
-	r := startRelay(t, to.Address(), unchanged)
+	r := startProxy(t, to.Address(), unchanged)
 	for range 3 {
 		from.Send(r.address, noise(1))
 		next(t, to.inbox)
@@ -226,7 +226,7 @@ func TestSendAndCloseDoNotWaitForAStuckPeer(t *testing.T) {
 	from, to := pair(t)
 	stuck := make(chan struct{})
 	defer close(stuck)
-	r := startRelay(t, to.Address(), func(_ int64, data []byte) []byte {
+	r := startProxy(t, to.Address(), func(_ int64, data []byte) []byte {
 		if len(data) > 10_000 {
 			<-stuck
 		}
