@@ -26,6 +26,8 @@ type liveness struct {
 	began record.Time
 	ticks int
 	nodes []string
+	// layouts are the descriptions of the cluster, oldest first.
+	layouts []*record.Layout
 	// stopped and unfit are by node, cut by sender and receiver.
 	stopped, unfit map[string]track
 	cut            map[pair]track
@@ -56,7 +58,7 @@ type group struct {
 
 func newLiveness(r *record.Record) *liveness {
 	l := &liveness{
-		began: r.Run.Began, ticks: int(r.Audit.Ended.Sub(r.Run.Began)/tick) + 1, nodes: r.Addresses(),
+		began: r.Run.Began, ticks: int(r.Audit.Ended.Sub(r.Run.Began)/tick) + 1, nodes: r.Addresses(), layouts: r.Layouts,
 		stopped: map[string]track{}, unfit: map[string]track{}, slowed: map[string]track{},
 		stops: map[string][]stop{}, cut: map[pair]track{}, served: map[string]track{},
 	}
@@ -172,11 +174,8 @@ func (l *liveness) group(layout *record.Layout, replicas []int, faults []*record
 
 // replicaLife applies the grace periods that run only while a replica can reach
 // all its peers. An only replica cannot tell its disk from a copy that was made before its shard
-// moved on to other nodes, so all of those count as its peers.
+// moved on to other nodes, so all that can have joined before the fault count as its peers.
 func (l *liveness) replicaLife(n string, members []string, faults []*record.Fault) track {
-	if len(members) == 1 {
-		members = l.nodes
-	}
 	live := l.newTrack()
 	for i := range live {
 		live[i] = !l.stopped[n][i] && !l.unfit[n][i]
@@ -185,18 +184,33 @@ func (l *liveness) replicaLife(n string, members []string, faults []*record.Faul
 		if !slices.Contains(f.Nodes, n) || f.Kind != record.Reboot && !f.Kind.BadDisk() {
 			continue
 		}
+		peers := members
+		if len(members) == 1 {
+			peers = l.mayHaveJoinedBy(record.At(f.From))
+		}
 		left := restartGrace
 		if f.Kind.BadDisk() {
 			left = badDiskGrace
 		}
 		for i := l.tickOf(record.At(f.Until)); i < l.ticks && left > 0; i++ {
 			live[i] = false
-			if !slices.ContainsFunc(members, func(other string) bool { return !l.linked(n, other, i) }) {
+			if !slices.ContainsFunc(peers, func(other string) bool { return !l.linked(n, other, i) }) {
 				left -= tick
 			}
 		}
 	}
 	return live
+}
+
+// mayHaveJoinedBy returns the nodes that were listed no later than in the first layout that is surely newer than a moment.
+func (l *liveness) mayHaveJoinedBy(moment record.Time) []string {
+	newer := slices.IndexFunc(l.layouts, func(layout *record.Layout) bool { return layout.At > moment.Add(staleLayout) })
+	if newer < 0 {
+		return l.nodes
+	}
+	return where(l.nodes, func(n string) bool {
+		return slices.ContainsFunc(l.layouts[:newer+1], func(layout *record.Layout) bool { return layout.ID(n) != 0 })
+	})
 }
 
 // quorate returns the live members that are linked with a majority of live

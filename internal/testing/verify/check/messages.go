@@ -121,7 +121,7 @@ func messagesKeepTheirOrder(h *history, t *tally) {
 				a := earlier.cause
 				b := later.cause
 				if a.Op == b.Op && (a.acked < b.sent || b.acked < a.sent) {
-					t.expect(a.acked < b.sent || h.mayHaveRenewedAfter(b, a.sent), a.sent, "instance %d took %s at v%d, before %s at v%d", in.Key, a, earlier.Version, b, later.Version)
+					t.expect(a.acked < b.sent || h.mayHaveBeenOvertaken(b, earlier), a.sent, "instance %d took %s at v%d, before %s at v%d", in.Key, a, earlier.Version, b, later.Version)
 				}
 			}
 		}

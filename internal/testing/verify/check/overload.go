@@ -56,11 +56,16 @@ func (h *history) wouldStart(c *record.Call) bool {
 	case record.Start:
 		return true
 	case record.Publish:
-		return strings.HasSuffix(c.Name, record.StartMessage) || h.startedByName[c.Name] != nil
+		return strings.HasSuffix(c.Name, record.StartMessage) || h.mayFindStartEvent(c)
 	case record.Signal:
-		return h.startedByName[c.Name] != nil
+		return h.mayFindStartEvent(c)
 	}
 	return false
+}
+
+// mayFindStartEvent reports whether a process that c's name starts can have been deployed by the time c was answered.
+func (h *history) mayFindStartEvent(c *record.Call) bool {
+	return slices.ContainsFunc(h.startedByName[c.Name], func(d *request) bool { return d.offered <= c.Done })
 }
 
 // busyKeyBacklog is how many messages of one key must be on their way before P2 lets its sender be refused.

@@ -36,12 +36,14 @@ func (h *history) mayHaveRenewedFor(m *request, w *wait) bool {
 	})
 }
 
-// mayHaveRenewedAfter reports whether m can have begun a new life after the given moment.
-func (h *history) mayHaveRenewedAfter(m *request, moment record.Time) bool {
-	if m.Op != record.Publish || m.offered.Add(m.TTL) > h.Audit.Ended {
+// mayHaveBeenOvertaken reports whether a renewal explains why a later message was taken before m:
+// m can have expired by that delivery, and can have begun a new life after the other was sent.
+func (h *history) mayHaveBeenOvertaken(m *request, delivery *step) bool {
+	deliveredBy := min(delivery.by, delivery.Time).Add(drift + h.slack)
+	if m.Op != record.Publish || m.offered.Add(m.TTL) > deliveredBy {
 		return false
 	}
-	return slices.ContainsFunc(h.possibleRenewals(m), func(c *record.Call) bool { return appliedBy(c) > moment })
+	return slices.ContainsFunc(h.possibleRenewals(m), func(c *record.Call) bool { return appliedBy(c) > delivery.cause.sent })
 }
 
 // lastAcknowledgedLife is the time by which the last life of m that a client was told of had begun.

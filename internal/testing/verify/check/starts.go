@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
@@ -97,12 +98,29 @@ func timerStartsArePunctual(h *history, t *tally) {
 
 // turnOwedBy returns when a turn must have fired if its shard is live, or Never. The turns that were
 // due before the first one fired may have passed before the shard could know of the deployment.
+// Once the first has fired, the shard does know.
 func (h *history) turnOwedBy(c *cycle, s *step) record.Time {
 	by := s.DueAt.Add(deadline)
-	if s.DueAt <= c.firings[0].Time {
-		return max(by, h.inForceBy(c))
+	first := c.firings[0]
+	if s.DueAt > first.Time {
+		return by
 	}
-	return by
+	caughtUp := min(h.inForceBy(c), h.spreadBy(c))
+	if s != first {
+		caughtUp = min(caughtUp, first.Time.Add(deadline))
+	}
+	return max(by, caughtUp)
+}
+
+// spreadBy is when a deployment must have reached even the nodes that it missed at first, or Never:
+// the end of the first 5 s after its acknowledgement in which the whole cluster was connected.
+func (h *history) spreadBy(c *cycle) record.Time {
+	for from := c.acked; from < h.Audit.Ended; from = from.Add(time.Second) {
+		if until := from.Add(deadline); h.live.connected(from, until) {
+			return until
+		}
+	}
+	return record.Never
 }
 
 func newVersionsReplaceTimers(h *history, t *tally) {

@@ -1,0 +1,64 @@
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// Each of these rules has an excuse, which must reach no further than its reason does.
+func TestExcusesEndWithTheirReasons(t *testing.T) {
+	overtake := func(ttl time.Duration) func(script) {
+		return func(s script) {
+			plants["message-order"](s)
+			s.call("first").TTL = ttl
+			s.repeat(20_120, "first", 504, 0)
+		}
+	}
+	lateTurn := func(key record.Key, stamp, cutOffUntil int) func(script) {
+		return func(s script) {
+			s.call("wind2").Unreached = []int{5}
+			s.fault(172_000, cutOffUntil, record.Partition, "e")
+			s.event(key, 2).Time = at(stamp)
+		}
+	}
+	for _, c := range []struct {
+		name, rule string
+		plant      func(script)
+		excused    bool
+	}{
+		{"a repeated message is overtaken after it may have expired", "message-order", overtake(time.Millisecond), true},
+		{"a repeated message is overtaken while it is alive", "message-order", overtake(time.Minute), false},
+		{"a first turn is late while its deployment cannot spread", "timer-start-within-5s", lateTurn(802, 179_600, 178_000), true},
+		{"a first turn is late long after its deployment could spread", "timer-start-within-5s", lateTurn(802, 179_600, 173_000), false},
+		{"a second turn is late long after the first has fired", "timer-start-within-5s", func(s script) {
+			lateTurn(802, 174_510, 178_000)(s)
+			s.event(803, 2).Time = at(179_600)
+		}, false},
+		{"a signal is shed before its start event is deployed", "only-starts-shed", func(s script) { s.repeat(42_000, "bugle", 503, 0).Title = exhausted }, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := clean()
+			c.plant(s)
+			require.Equal(t, c.excused, !slices.Contains(broken(s), c.rule))
+		})
+	}
+}
+
+func TestAnOnlyReplicaWaitsOnlyForNodesThatHadJoined(t *testing.T) {
+	for rebootAt, wantLive := range map[int]bool{1000: true, 9000: false} {
+		shards := []record.Shard{{ID: 1, Replicas: []int{1}, FirstKey: 1, LastKey: 1000}}
+		nodes := []record.Node{{ID: 1, Address: "a"}, {ID: 2, Address: "b"}}
+		s := script{&record.Record{
+			Run: record.Run{Began: at(0)}, Audit: record.Audit{Ended: at(60_000)},
+			Layouts: []*record.Layout{{At: at(4000), Nodes: nodes[:1], Shards: shards}, {At: at(8000), Nodes: nodes, Shards: shards}},
+		}}
+		s.fault(rebootAt, rebootAt+100, record.Reboot, "a")
+		s.fault(8500, 50_000, record.Kill, "b")
+		require.Equal(t, wantLive, newLiveness(s.Record).keyUp(1, at(30_000), at(31_000)), rebootAt)
+	}
+}
