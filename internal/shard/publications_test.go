@@ -53,7 +53,7 @@ func (o *observer) sawCommit(r *replica, now int64) {
 
 // mayFollow reports whether m was published, or renewed, no earlier than another message first was.
 func (m *seenMessage) mayFollow(earlier *seenMessage) bool {
-	if len(m.publishedAt) == 1 && len(earlier.publishedAt) == 1 {
+	if len(m.publishedAt) == 1 {
 		return m.key > earlier.key
 	}
 	return m != earlier && slices.Max(m.publishedAt) >= earlier.publishedAt[0]

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -188,8 +189,25 @@ func TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers(t *testing.T) {
 	}
 }
 
+// withRebootsAfterOutages logs a reboot of no length for each node that a fault can have silenced, as the fault ends.
+// A fenced replica counts again once it has reached both others, which is what the rules allow a rebooted one.
+func (w *world) withRebootsAfterOutages() *world {
+	for _, f := range w.history.Faults {
+		if f.Kind.OfClients() {
+			continue
+		}
+		silenced := f.Nodes
+		if f.Kind == record.Partition || f.Kind == record.OneWay || f.Kind == record.Flap {
+			silenced = w.history.Addresses()
+		}
+		w.history.Faults = append(w.history.Faults, &record.Fault{From: f.Until, Until: f.Until, Kind: record.Reboot, Nodes: silenced, Note: "may be fenced"})
+	}
+	return w
+}
+
 // With fences this quick, most outages bring one. A returning replica then counts only once both
-// others have been up, which the rules on deadlines do not know, so those are excused here.
+// others have been up, which the rules on deadlines do not know. So a run is judged twice: with no
+// deadlines at all, and with those that remain if every return is taken for a reboot.
 func TestSeedsWithFences(t *testing.T) {
 	t.Parallel()
 	for _, seed := range seeds(max(1, *seedCount/8)) {
@@ -197,10 +215,16 @@ func TestSeedsWithFences(t *testing.T) {
 			t.Parallel()
 			p := drawPlan(seed)
 			p.fenceAfter = 1500 * time.Millisecond
-			v := simulate(t, p, logs(), func(w *world) {
+			w := simulate(t, p, logs(), func(w *world) {
 				w.logFault(record.Delay, "fences", w.nodes, nil)
 				w.storm()
-			}).judge()
+			})
+			v := w.judge()
+			if v.details == "" {
+				w.history.Faults = slices.DeleteFunc(w.history.Faults, func(f *record.Fault) bool { return f.Note == "fences" })
+				v = w.withRebootsAfterOutages().judge()
+				t.Log("timers held to their deadline:", v.rules["timer-within-5s"].Cases)
+			}
 			if v.details != "" {
 				t.Fatalf("%s\n%s\nreplay: go test ./internal/testing/sim -run 'TestSeedsWithFences$' -seed %d -log -v", p, v.details, seed)
 			}
