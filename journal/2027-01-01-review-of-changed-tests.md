@@ -1,0 +1,75 @@
+# Review of the tests that were changed
+
+Date: 2027-01-01
+Status: current
+
+## Problem
+
+A fault test may only be replaced by one as strict, and someone who did not write the change must check that. This is that check, for every
+existing test, rule and fault that changed between `d6824da` and `f0dd7f8`. The verdicts come from reading the changes against the old and the new contract.
+
+## Looser than necessary, and now tightened
+
+| rule | what was excused | what is excused now |
+|---|---|---|
+| `timer-start-within-5s` | Turns that were due before the first one fired had no deadline if the deployment had missed a node, or if any shard was down just after it. | The first turn is owed once the cluster has been connected for 5 s. The others are owed 5 s after the first at the latest. |
+| `message-order` | One attempt of unknown outcome let a message be overtaken, even while it was still alive. P1 renews only a message that has expired. | The message must also have been able to expire before it was overtaken. |
+| `only-starts-shed`, `live-work-goes-on` | A message or a signal could be shed if its name started a process at any time in the run. | That process must have been sent for deployment by then. |
+| A rebooted only replica (`f0dd7f8`) | It could wait for every node of the run, even one that joined later. | It may wait for nodes that can have joined before the reboot. |
+| `FuzzStorm`, order | A message that was never renewed could follow a renewed one that was first published after it, in the same tick. | It is held to the order of publication, as before. |
+| `TestSeedsWithFences` (a new test) | No deadline held at any time. | Each run is judged a second time, with each return from a fault taken for a reboot. That held 1,336 timers to their deadline in 122 runs. |
+
+For the first four, `verify/check/excuses_test.go` has five records that the rules wrongly excused before. The last two have no planted case.
+
+P8 allows the only replica's wait by its sentence on replicas that "cannot prove that they hold all that was acknowledged". Its sentence on reboots speaks of
+"all the others", which more naturally means the other replicas.
+
+## Looser, because the contract changed
+
+| change | clause |
+|---|---|
+| `expired-reaches-nobody`, `message-status`, the rest of `message-order`, and the script `ids_of_messages_and_signals` | P1: a repeat renews an expired message. The script still shows that ids are forgotten and no rows are left. |
+| `FuzzStorm`, expiry | P2: a publication may be held, and does not expire meanwhile. `verify` always counted from the acknowledgement. |
+| Shedding a message or a signal that would start an instance, or a message on a busy key | P7 and P2. Starts that are shed are now held to `shedStartsCostNothing` as well. |
+| `ready-does-not-blink` (a new rule) excuses "catching up" during a flood | `/readyz` must say when a replica has not caught up. Other reasons are not excused. |
+| The tests of skipped turns and of waits that an overfull instance closed are gone | P5 and P1 forbid both behaviours. Tests of catching up and of overfull instances replace them. |
+
+Two excuses remain wider than the engine needs. The checker lets a busy key refuse at a backlog of 16, while the engine refuses at 2,048; the contract
+gives no figure. A message whose name starts a process may be shed even if an active instance holds its key.
+
+## As strict or stricter
+
+- `judgeTicks` and `timer-start-once` demand consecutive turns. `signal-starts-once` and the simulation's `message-starts` no longer excuse unreached nodes.
+- The founder's case `knowing-1` demanded that it stop after serving alone. Its replacement demands that it never serve alone, and that nothing be lost.
+- `TestADrainThatAMoveUnderWayWouldThwartIsRefused` kills the node after the move begins, since no move onto a dead node begins any more. Its assertion is the same.
+- `TestFollowersTakeRowsAgainAfterBeingCutOff` is unchanged, and runs with the default rates of comparison.
+- `spareRows` and `rowCounts` leave out only the sweep's cursors and the start events, which do not grow with instances.
+- The scripts `message_order` and `message_non_interrupting` still deliver late copies. The first was reordered so that its offer holds one message.
+  The second no longer shows a message that stays buffered for the next instance, because both now arrive in one offer.
+- `TestRecoverExplainsTheLossBeforeItAcceptsIt` keeps its assertions for one shard, and adds the command for all shards.
+- An audit that is abandoned was an error, and is now a violation. A panic that a replica survives still fails the simulation and `verify`.
+- `TestAPanicOutsideAnyEntry…` and the planted rules of `recovery/exhaustive_test.go` are new, and their assertions have one committed version. Each planted rule
+  must end in a lost entry or two leaders. Drafts that were never committed could not be reviewed.
+
+New faults, a new story and new background work change what each seed of the simulation draws. No seed was removed, but a seed is no longer the run that it was.
+
+## Where the tests ask less than the contract
+
+- **The two-disk fault avoids one case.** It keeps the marks through a loss of power (`3c868ee`), after five of 5,000 runs had failed. That narrows a new fault, and no old
+  one. But P8 says that two bad disks never make a shard forget, and a copy that is restored during a reboot beside a second bad disk does.
+  [Disk recovery](2027-01-01-disk-recovery.md#what-cannot-be-done) argues that no design can prevent it. Leaving the fault out under `--trust-disks` is right, since P8 rules out copies there.
+- **A fenced replica can take longer than P8's 10 s** to count again. That is why `TestSeedsWithFences` needs an excuse at all, and the contract does not grant it.
+
+## Failures that the review met
+
+`TestSeedsWithFences` fails for seeds 1000000053 and 1000000055, with or without the changes above. One node is wiped and another is rolled back. The second gets its own
+disk again, yet a minute after the last fault the shard still waits for `millrace recover`. Both seeds pass before `eb6de02` and fail from it on. That commit changed
+the mark, and also stopped the simulation from erasing the mark when it puts a disk back. The test was left as it is.
+
+Seed 148 of the same test, beyond those that run by default, fails too, also without the changes above. Both holders of a fence are rolled back, one gets its disk again, and the catalog
+then has no leader for good. `/readyz` says only "has no leader", though P8 demands that a shard which waits says why.
+
+One aimed run of `verify` (seed 13, on a machine with twice as much load as cores) broke `ready-does-not-blink` once: a shard had no leader during a flood. That rule was not changed.
+
+`TestSeeds` fails for seed 1000000370, also without the changes above: shard 1 has no leader a minute after the last fault. At full size, it and `TestSeedsWithMoves` also fail
+because several of the new rules get no case in the simulation, and are not listed as out of its reach.
