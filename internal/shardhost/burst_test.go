@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const storm = 40_000
+const burst = 40_000
 
-func TestAStormTakesFewRounds(t *testing.T) {
+func TestABurstTakesFewGroupsOfBatches(t *testing.T) {
 	r := newRig(t)
-	r.store(storm)
+	r.store(burst)
 	r.clock.Advance(midnight + 4*roundTrip)
 	require.True(t, r.timersLeft(), "requests have had no turn")
 	r.clock.Advance(6 * roundTrip)
@@ -19,14 +19,14 @@ func TestAStormTakesFewRounds(t *testing.T) {
 	require.NotZero(t, r.bursts)
 
 	r.store(1)
-	for r.bursts = 0; r.steward.lead.chores.batches > 1; r.store(1) {
-		require.Less(t, r.requests, storm+20, "the rounds stay large")
+	for r.bursts = 0; r.host.leader.timers.batches > 1; r.store(1) {
+		require.Less(t, r.requests, burst+20, "the groups stay large")
 		r.clock.Advance(midnight + roundTrip)
 	}
 	require.Zero(t, r.bursts)
 }
 
-func TestRoundsAreSizedByTheClock(t *testing.T) {
+func TestGroupsOfBatchesAreSizedByTheClock(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		batches             int
@@ -41,32 +41,32 @@ func TestRoundsAreSizedByTheClock(t *testing.T) {
 		"the dearest batch is still logged": {8, 2 * time.Second, 30 * ms, 0, 1},
 		"the cheapest are bounded":          {16, 0, 30 * ms, 0, maxBatches},
 	} {
-		require.Equal(t, c.want, nextRound(c.batches, c.ran, c.waited, c.behind), name)
+		require.Equal(t, c.want, nextBatchCount(c.batches, c.ran, c.waited, c.behind), name)
 	}
 }
 
-func TestAStormsJobsGoOutAsTheNodeHasRoom(t *testing.T) {
+func TestABurstsJobsGoOutAsTheNodeHasRoom(t *testing.T) {
 	r := newRig(t)
-	r.store(storm)
+	r.store(burst)
 	r.crowded = true
 	r.clock.Advance(midnight + time.Second)
 	saved := r.work(time.Millisecond)
 	crowded := r.work(2 * time.Second)
-	require.InDelta(t, 2*shortRation, crowded, leastOffered)
+	require.InDelta(t, 2*crowdedRate, crowded, leastOffered)
 
 	r.crowded = false
-	require.Equal(t, storm-saved-crowded, r.work(1100*time.Millisecond))
+	require.Equal(t, burst-saved-crowded, r.work(1100*time.Millisecond))
 }
 
-func TestANodeThatStaysCrowdedStopsRationing(t *testing.T) {
+func TestANodeThatStaysCrowdedLiftsTheRateLimit(t *testing.T) {
 	r := newRig(t)
-	r.store(storm)
+	r.store(burst)
 	r.crowded = true
-	r.clock.Advance(midnight + rationFor - time.Second)
-	require.Equal(t, storm, r.work(2*time.Second))
+	r.clock.Advance(midnight + limitFor - time.Second)
+	require.Equal(t, burst, r.work(2*time.Second))
 }
 
-func TestOrdinaryJobsAreNotRationed(t *testing.T) {
+func TestOrdinaryJobsHaveNoRateLimit(t *testing.T) {
 	r := newRig(t)
 	r.crowded = true
 	const commits, each = 50, 400
@@ -92,7 +92,7 @@ func TestTimersThatAreOnlyHeldUpAreNoBurst(t *testing.T) {
 	require.Equal(t, commits*each, r.work(time.Millisecond))
 }
 
-func TestANodeIsWarnedOfAStormAndOfNothingElse(t *testing.T) {
+func TestANodeIsWarnedOfABurstAndOfNothingElse(t *testing.T) {
 	r := newRig(t)
 	for range 100 {
 		r.store(200)
@@ -100,11 +100,11 @@ func TestANodeIsWarnedOfAStormAndOfNothingElse(t *testing.T) {
 	r.clock.Advance(2 * midnight)
 	require.Zero(t, r.expected)
 
-	r.store(storm)
-	r.clock.Advance(midnight - warning - time.Second)
+	r.store(burst)
+	r.clock.Advance(midnight - forecastHorizon - time.Second)
 	require.Zero(t, r.expected)
-	r.clock.Advance(warning / 2)
-	require.Equal(t, storm/timersPerLook*timersPerLook*bytesPerTimer, r.expected)
+	r.clock.Advance(forecastHorizon / 2)
+	require.Equal(t, burst/timersPerCount*timersPerCount*bytesPerTimer, r.expected)
 	r.expected = 0
 	r.clock.Advance(midnight)
 	require.Zero(t, r.expected)

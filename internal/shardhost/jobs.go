@@ -14,81 +14,85 @@ import (
 const (
 	// maxLeases bounds the leader's memory. Jobs beyond it wait on disk.
 	maxLeases = 200_000
-	// The most that one activation takes.
+	// These bound one activation.
 	maxJobs, maxJobBytes = 512, 2 << 20
 )
 
-// jobs leases a shard's queued jobs to workers. Leases are not logged: a job is
-// promised to one worker only until the shard changes leader. The steward keeps them
-// from term to term, since an election may bring the same leader back.
-type jobs struct {
+// A jobLeaser leases a shard's queued jobs to workers. Leases are not logged, so a job is promised to one
+// worker only until the shard has another leader.
+type jobLeaser struct {
 	*leaderState
 	// queues has the types that may have a job without a lease.
-	queues map[string]*queue
+	queues map[string]*jobQueue
 	// nextExpiry is no later than the end of any lease.
 	nextExpiry time.Duration
 }
 
-// A queue's jobs before from are all leased.
-type queue struct {
+// A jobQueue is the leader's cursor into the stored jobs of one type.
+type jobQueue struct {
+	// from is where an activation begins to read. All jobs before it are leased.
 	from shard.JobPlace
-	// ration is nil unless a burst has filled the queue. While it is withheld, no worker is told of it.
-	ration   *ration
-	withheld bool
-	// counted jobs were queued by the change countedIn.
+	// rateLimit is nil unless a burst has filled the queue. withheld says that the limit is used up, and that
+	// no worker is told of the queue meanwhile.
+	rateLimit *jobRateLimit
+	withheld  bool
+	// counted is how many jobs the commit countedIn has queued.
 	counted   int
 	countedIn uint64
 }
 
+// A lease reserves a job for one worker until a time on the runtime's clock.
 type lease struct {
 	jobType string
 	place   shard.JobPlace
 	until   time.Duration
 }
 
-func newJobs(l *leaderState) *jobs {
-	j := &jobs{leaderState: l, queues: map[string]*queue{}}
+func newJobLeaser(l *leaderState) *jobLeaser {
+	j := &jobLeaser{leaderState: l, queues: map[string]*jobQueue{}}
 	for _, jobType := range l.shard.JobTypes() {
 		j.offer(jobType, shard.JobPlace{})
 	}
 	return j
 }
 
-func (j *jobs) end() {
+func (j *jobLeaser) end() {
 	for _, jobType := range slices.Sorted(maps.Keys(j.queues)) {
 		j.Node.Supply(j.ID, jobType, false)
 	}
 }
 
 // offer notes that the job at a place has no lease.
-func (j *jobs) offer(jobType string, place shard.JobPlace) {
+func (j *jobLeaser) offer(jobType string, place shard.JobPlace) {
 	if q := j.queues[jobType]; q == nil {
-		j.queues[jobType] = &queue{from: place}
+		j.queues[jobType] = &jobQueue{from: place}
 		j.Node.Supply(j.ID, jobType, true)
 	} else if place.Compare(q.from) < 0 {
 		q.from = place
 	}
 }
 
-func (s *Host) jobsChanged(changes []shard.JobChange) {
+// jobsChanged brings the leases and the queues up to date with a commit.
+func (h *Host) jobsChanged(changes []shard.JobChange) {
 	for _, c := range changes {
 		switch {
 		case c.Lease == nil && !c.Queued:
-			delete(s.leases, c.Place.Key)
-		case s.lead == nil:
+			delete(h.leases, c.Place.Key)
+		case h.leader == nil:
 		case c.Lease != nil:
-			s.lead.jobs.renew(c)
+			h.leader.jobs.renew(c)
 		default:
-			s.lead.jobs.offer(c.Type, c.Place)
-			if c.Unasked && s.lead.chores.bursting {
-				s.lead.jobs.noteBurst(s.lead.jobs.queues[c.Type])
+			h.leader.jobs.offer(c.Type, c.Place)
+			if c.Unasked && h.leader.timers.bursting {
+				h.leader.jobs.countBurstJob(h.leader.jobs.queues[c.Type])
 			}
 		}
 	}
 }
 
-// renew also serves a worker whose lease was lost with an earlier leader.
-func (j *jobs) renew(c shard.JobChange) {
+// renew sets a lease's timeout as its worker has asked. It also restores a lease that was lost with an
+// earlier leader.
+func (j *jobLeaser) renew(c shard.JobChange) {
 	if _, leased := j.leases[c.Place.Key]; leased || len(j.leases) < maxLeases {
 		until := j.Runtime.Now() + time.Duration(*c.Lease)*time.Millisecond
 		j.leases[c.Place.Key] = lease{c.Type, c.Place, until}
@@ -96,7 +100,8 @@ func (j *jobs) renew(c shard.JobChange) {
 	}
 }
 
-func (j *jobs) lease(req *wire.Lease) *wire.Reply {
+// lease serves a LEASE call, which gives jobs back, asks for jobs, or both.
+func (j *jobLeaser) lease(req *wire.Lease) *wire.Reply {
 	for _, key := range req.Release {
 		j.release(key)
 	}
@@ -110,14 +115,15 @@ func (j *jobs) lease(req *wire.Lease) *wire.Reply {
 	}
 }
 
-func (j *jobs) onOffer(jobType string) bool {
+func (j *jobLeaser) onOffer(jobType string) bool {
 	q := j.queues[jobType]
 	return q != nil && !q.withheld
 }
 
-func (j *jobs) activate(ask *api.ActivateJobs, q *queue) (found []*api.Job) {
+// activate leases the first free jobs of a queue, and drops the queue if none is left.
+func (j *jobLeaser) activate(ask *api.ActivateJobs, q *jobQueue) (found []*api.Job) {
 	until := j.Runtime.Now() + time.Duration(ask.Timeout)*time.Millisecond
-	deadline := j.seat.Now() + ask.Timeout
+	deadline := j.env.Now() + ask.Timeout
 	limit := min(int(ask.MaxJobs), j.allowance(q), maxLeases-len(j.leases))
 
 	var instances []uint64
@@ -151,7 +157,7 @@ func (j *jobs) activate(ask *api.ActivateJobs, q *queue) (found []*api.Job) {
 		job.Worker = ask.Worker
 		job.Deadline = deadline
 		found = append(found, job)
-		size = size + job.SizeVT()
+		size += job.SizeVT()
 		j.leases[place.Key] = lease{ask.Type, place, until}
 		j.nextExpiry = min(j.nextExpiry, until)
 	}
@@ -164,14 +170,15 @@ func (j *jobs) activate(ask *api.ActivateJobs, q *queue) (found []*api.Job) {
 	return found
 }
 
-func (j *jobs) release(key uint64) {
+func (j *jobLeaser) release(key uint64) {
 	if l, ok := j.leases[key]; ok {
 		delete(j.leases, key)
 		j.offer(l.jobType, l.place)
 	}
 }
 
-func (j *jobs) expire(now time.Duration) {
+// expire offers again the jobs whose leases have timed out.
+func (j *jobLeaser) expire(now time.Duration) {
 	if now < j.nextExpiry {
 		return
 	}

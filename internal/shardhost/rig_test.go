@@ -27,12 +27,12 @@ const (
 	midnight = time.Minute
 )
 
-// A rig is a leader's seat and node, on a clock that the test moves.
+// A rig is a leader's replica.Env and Node, on a clock that the test moves.
 type rig struct {
-	t       *testing.T
-	clock   *looptest.Manual
-	rows    *store.Store
-	steward *Host
+	t     *testing.T
+	clock *looptest.Manual
+	rows  *store.Store
+	host  *Host
 
 	latency  time.Duration
 	commands [][]byte
@@ -49,9 +49,9 @@ func newRig(t *testing.T) *rig {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, rows.Close()) })
 	r := &rig{t: t, clock: new(looptest.Manual), rows: rows, latency: roundTrip, supplied: map[string]bool{}}
-	r.steward, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Counters: new(Counters)})
+	r.host, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Counters: new(Counters)})
 	require.NoError(t, err)
-	r.steward.Lead()
+	r.host.Lead()
 	r.log(&record.Command{Model: &record.Model{
 		Definition: &api.Definition{Key: 1, ProcessId: "parcel", Version: 1},
 		Xml: bpmntest.Sketch("parcel", `
@@ -77,18 +77,18 @@ func (r *rig) store(parcels int) {
 	r.clock.Advance(roundTrip)
 }
 
-// work takes all the jobs that are on offer, every millisecond for a while, and returns how many there were.
+// poll takes all the jobs that are on offer, every millisecond for a while, and returns how many there were.
 func (r *rig) work(span time.Duration) (jobs int) {
 	body, _ := (&wire.Lease{Activate: &api.ActivateJobs{Type: "release", MaxJobs: 256, Timeout: time.Hour.Milliseconds()}}).MarshalVT()
 	for range span / time.Millisecond {
 		for r.clock.Advance(time.Millisecond); r.supplied["release"]; {
-			r.steward.Query(&wire.Call{Kind: wire.Call_LEASE, Body: body}, func(reply *wire.Reply) { jobs += len(reply.Response.GetJobs().Jobs) })
+			r.host.Query(&wire.Call{Kind: wire.Call_LEASE, Body: body}, func(reply *wire.Reply) { jobs += len(reply.Response.GetJobs().Jobs) })
 		}
 	}
 	return jobs
 }
 
-func (r *rig) timersLeft() bool { return r.steward.shard.Backlog().NextTimer != shard.Never }
+func (r *rig) timersLeft() bool { return r.host.shard.Backlog().NextTimer != shard.Never }
 
 func (r *rig) Propose(command []byte, reply replica.Reply) {
 	if r.commands == nil {
@@ -103,7 +103,7 @@ func (r *rig) commit() {
 	replies := r.replies
 	r.commands = nil
 	r.replies = nil
-	r.steward.Apply(replica.Stamp{Earliest: r.Now(), Latest: r.Now()}, commands, replies)
+	r.host.Apply(replica.Stamp{Earliest: r.Now(), Latest: r.Now()}, commands, replies)
 }
 
 func (r *rig) Loop() loop.Loop            { return r.clock }
@@ -120,7 +120,7 @@ func (*rig) ReportLateness(time.Duration) {}
 func (*rig) Owner(uint32) keys.Range { return keys.Range{Last: keys.Slots - 1} }
 
 func (r *rig) Deliver(uint32, *record.Binding, []byte, func(*record.Receipt, Outcome)) {
-	r.t.Error("a shard that has every slot has sent mail")
+	r.t.Error("a shard that has every slot has sent an envelope")
 }
 
 func (*rig) Schedules(keys.Range, uint64) ([]*record.Schedule, uint64) { return nil, 0 }

@@ -2,22 +2,22 @@ package shardhost
 
 import "github.com/millrace-io/millrace/internal/schema/record"
 
-// The bounds of one command's schedules.
+// These bound the schedules in one command.
 const maxSchedules, maxScheduleBytes = 256, 1 << 20
 
-// newSchedules returns what the node's catalog says of timer start events that the
-// shard has yet to log. Nobody sends it: each leader looks for its own.
-func (l *leaderState) newSchedules() (news []*record.Schedule) {
-	all, version := l.Node.Schedules(l.shard.Slots, l.scheduledAt)
+// newSchedules returns the timer start events in the node's catalog that the shard has not logged yet.
+// Nobody sends them to a shard: each leader looks for its own.
+func (l *leaderState) newSchedules() (changed []*record.Schedule) {
+	all, version := l.Node.Schedules(l.shard.Slots, l.schedulesVersion)
 	size := 0
 	for _, schedule := range all {
-		if len(news) < maxSchedules && size < maxScheduleBytes && l.shard.Outdates(schedule) {
-			news = append(news, schedule)
-			size = size + schedule.SizeVT()
+		if len(changed) < maxSchedules && size < maxScheduleBytes && l.shard.Outdates(schedule) {
+			changed = append(changed, schedule)
+			size += schedule.SizeVT()
 		}
 	}
-	if news == nil {
-		l.scheduledAt = version
+	if changed == nil {
+		l.schedulesVersion = version
 	}
-	return news
+	return changed
 }

@@ -10,22 +10,22 @@ const (
 	viewPause = 2 * time.Millisecond
 )
 
-// tendView has the view advanced, if it has anything to do.
-func (s *Host) tendView() {
-	s.Counters.noteViewLag(s.ID, s.view.Lag())
-	if s.viewPosted || s.viewPaused || s.view.Lag() == 0 && !s.view.Busy() {
+// scheduleView arranges for the view to advance, if it has anything to do.
+func (h *Host) scheduleView() {
+	h.Counters.setViewLag(h.ID, h.view.Lag())
+	if h.viewScheduled || h.viewPaused || h.view.Lag() == 0 && !h.view.Busy() {
 		return
 	}
 	wait := viewEvery
-	if s.view.Busy() {
+	if h.view.Busy() {
 		wait = viewPause
 	}
-	s.viewPosted = true
-	s.loop.After(wait, func() {
-		s.viewPosted = false
-		if !s.viewPaused {
-			s.view.Advance()
-			s.tendView()
+	h.viewScheduled = true
+	h.loop.After(wait, func() {
+		h.viewScheduled = false
+		if !h.viewPaused {
+			h.view.Advance()
+			h.scheduleView()
 		}
 	})
 }
@@ -33,7 +33,8 @@ func (s *Host) tendView() {
 // A ViewOrder is what an operator wants of one replica's view.
 type ViewOrder string
 
-// A pause lasts until another of these, or until the replica is reopened. No order only asks.
+// A pause lasts until the next order, or until the replica is reopened. The empty order only asks for the
+// status.
 const (
 	PauseView   ViewOrder = "pause"
 	ResumeView  ViewOrder = "resume"
@@ -42,19 +43,19 @@ const (
 
 // ViewStatus says how a replica's view is.
 type ViewStatus struct {
-	// Lag is in changes.
+	// Lag counts the commits that the view has yet to take in.
 	Lag                uint64
 	Paused, Rebuilding bool
 }
 
-// SteerView carries out an order.
-func (s *Host) SteerView(order ViewOrder) ViewStatus {
+// SteerView carries out an operator's order, and returns the view's status.
+func (h *Host) SteerView(order ViewOrder) ViewStatus {
 	if order != "" {
-		s.viewPaused = order == PauseView
+		h.viewPaused = order == PauseView
 	}
 	if order == RebuildView {
-		s.view.Rebuild()
+		h.view.Rebuild()
 	}
-	s.tendView()
-	return ViewStatus{s.view.Lag(), s.viewPaused, s.view.Rebuilding()}
+	h.scheduleView()
+	return ViewStatus{h.view.Lag(), h.viewPaused, h.view.Rebuilding()}
 }

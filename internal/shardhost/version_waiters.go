@@ -11,27 +11,28 @@ import (
 )
 
 const (
-	// readerWait is how long one attempt waits for a version. The router makes more
-	// attempts, for as long as its patience lasts.
+	// readerWait is how long one attempt waits for a version. The router makes more attempts until its
+	// deadline.
 	readerWait = 2 * time.Second
 	maxReaders = 10_000
 )
 
-// readers sums up instances, once their journals are long enough.
-type readers struct {
+// versionWaiters answers GetView reads. A read waits until its instance's journal has reached the version
+// that it asks for, which lets a client read its own writes.
+type versionWaiters struct {
 	*leaderState
-	waiting []reader
+	waiting []versionWaiter
 	changes []shard.Change
 }
 
-type reader struct {
+type versionWaiter struct {
 	*api.GetView
 	reply replica.Reply
 	since time.Duration
 }
 
-func (r *readers) read(req *api.GetView, reply replica.Reply) {
-	switch one := (reader{req, reply, r.Runtime.Now()}); {
+func (r *versionWaiters) read(req *api.GetView, reply replica.Reply) {
+	switch one := (versionWaiter{req, reply, r.Runtime.Now()}); {
 	case r.answer(one):
 	case len(r.waiting) < maxReaders:
 		r.waiting = append(r.waiting, one)
@@ -40,7 +41,8 @@ func (r *readers) read(req *api.GetView, reply replica.Reply) {
 	}
 }
 
-func (r *readers) answer(one reader) bool {
+// answer replies to a read if it can, and reports whether it did.
+func (r *versionWaiters) answer(one versionWaiter) bool {
 	var summary *api.View
 	switch kept := r.shard.Visit(one.InstanceKey, func(kept shard.Kept) { summary = kept.View() }); {
 	case !kept:
@@ -54,8 +56,8 @@ func (r *readers) answer(one reader) bool {
 	return true
 }
 
-// committed answers those whose instances the last commit moved.
-func (r *readers) committed() {
+// committed answers the reads whose instances the last commit advanced far enough.
+func (r *versionWaiters) committed() {
 	if len(r.waiting) == 0 {
 		return
 	}
@@ -64,16 +66,16 @@ func (r *readers) committed() {
 	for _, c := range r.changes {
 		reached[c.Instance] = c.Version
 	}
-	r.waiting = slices.DeleteFunc(r.waiting, func(one reader) bool { return reached[one.InstanceKey] >= one.MinVersion && r.answer(one) })
+	r.waiting = slices.DeleteFunc(r.waiting, func(one versionWaiter) bool { return reached[one.InstanceKey] >= one.MinVersion && r.answer(one) })
 }
 
-func (r *readers) expire(now time.Duration) {
+func (r *versionWaiters) expire(now time.Duration) {
 	for ; len(r.waiting) > 0 && now-r.waiting[0].since > readerWait; r.waiting = r.waiting[1:] {
 		r.waiting[0].reply(&wire.Reply{Status: wire.Reply_NOT_YET})
 	}
 }
 
-func (r *readers) end() {
+func (r *versionWaiters) end() {
 	for _, one := range r.waiting {
 		one.reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 	}

@@ -1,0 +1,67 @@
+package shardhost
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+// barrierTimeout is how long one attempt waits at a barrier. A router that still wants the answer asks again.
+const barrierTimeout = 2 * time.Second
+
+// ackBarriers holds the replies that wait at acknowledgement barriers.
+//
+// A client that has been told "done" may broadcast a signal next, and expects its instance to get it.
+// But a signal wait is open only once the directory, usually on another shard, has confirmed it. So
+// the shard raises a barrier on the instance's key, and releases it in a later commit. The barrier
+// is in the shard's rows. Only the waiting replies are kept here, and a caller whose reply is dropped
+// repeats its request and meets the same barrier.
+type ackBarriers struct {
+	// held has the replies for each key, oldest first.
+	held map[uint64][]heldReply
+}
+
+type heldReply struct {
+	reply replica.Reply
+	with  *wire.Reply
+	since time.Duration
+}
+
+func (b *ackBarriers) hold(key uint64, h heldReply) { b.held[key] = append(b.held[key], h) }
+
+func (b *ackBarriers) holds(key uint64) bool { return b.held[key] != nil }
+
+// release sends the replies that waited for a key.
+func (b *ackBarriers) release(key uint64) {
+	held := b.held[key]
+	delete(b.held, key)
+	for _, h := range held {
+		h.reply(h.with)
+	}
+}
+
+func (b *ackBarriers) expire(now time.Duration) {
+	b.drop(func(h heldReply) bool { return now-h.since > barrierTimeout })
+}
+
+func (b *ackBarriers) dropAll() {
+	b.drop(func(heldReply) bool { return true })
+}
+
+// drop tells the oldest callers of each key to ask again, for as long as which selects them.
+func (b *ackBarriers) drop(which func(heldReply) bool) {
+	for _, key := range slices.Sorted(maps.Keys(b.held)) {
+		held := b.held[key]
+		for len(held) > 0 && which(held[0]) {
+			held[0].reply(&wire.Reply{Status: wire.Reply_NOT_YET})
+			held = held[1:]
+		}
+		b.held[key] = held
+		if len(held) == 0 {
+			delete(b.held, key)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package shardhost
+
+import (
+	"sync"
+
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+// Counters sum what a node's shards did while it led them, so the counters of all nodes add up to the
+// cluster's work. They are safe on any goroutine.
+type Counters struct {
+	mu    sync.Mutex
+	tally shard.Tally
+	// viewLags has the replicas whose views are behind, by shard, led here or not.
+	viewLags map[uint64]uint64
+}
+
+func (c *Counters) add(t *shard.Tally) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tally.Add(t)
+}
+
+// Tally returns the sum since the node started.
+func (c *Counters) Tally() shard.Tally {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.tally
+}
+
+func (c *Counters) setViewLag(shard, changes uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.viewLags == nil {
+		c.viewLags = map[uint64]uint64{}
+	}
+	c.viewLags[shard] = changes
+	if changes == 0 {
+		delete(c.viewLags, shard)
+	}
+}
+
+// ViewLag returns how many commits the view of a replica has yet to take in.
+func (c *Counters) ViewLag(shard uint64) uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.viewLags[shard]
+}

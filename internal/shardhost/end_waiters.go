@@ -1,0 +1,90 @@
+package shardhost
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+// endWaiters holds the reads that wait for an instance to end. It checks each commit's list of changed
+// instances, so an instance that nobody waits for costs nothing.
+type endWaiters struct {
+	*leaderState
+	waiting map[uint64][]endWaiter
+	count   int
+	changes []shard.Change
+}
+
+type endWaiter struct {
+	req   *api.Request
+	reply replica.Reply
+	until time.Duration
+}
+
+func (e *endWaiters) await(req *api.Request, reply replica.Reply) {
+	op := req.GetGetInstance()
+	one := endWaiter{req, reply, e.Runtime.Now() + min(readerWait, time.Duration(op.Await.Timeout)*time.Millisecond)}
+	switch {
+	case !e.shard.Active(op.InstanceKey):
+		e.answer(one)
+	case e.count < maxReaders:
+		e.waiting[op.InstanceKey] = append(e.waiting[op.InstanceKey], one)
+		e.count++
+	default:
+		reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many callers wait for its instances to end"})
+	}
+}
+
+func (e *endWaiters) answer(one endWaiter) {
+	one.reply(&wire.Reply{Response: e.shard.Read(one.req, e.env.Now())})
+}
+
+func (e *endWaiters) committed() {
+	if e.count == 0 {
+		return
+	}
+	e.changes = e.shard.AppendChanges(e.changes[:0], e.shard.LastChange())
+	for _, c := range e.changes {
+		if e.waiting[c.Instance] != nil && !e.shard.Active(c.Instance) {
+			e.release(c.Instance, func(endWaiter) bool { return true }, e.answer)
+		}
+	}
+}
+
+func (e *endWaiters) expire(now time.Duration) {
+	for _, key := range slices.Sorted(maps.Keys(e.waiting)) {
+		e.release(key, func(one endWaiter) bool { return one.until <= now }, e.answer)
+	}
+}
+
+func (e *endWaiters) end() {
+	for _, key := range slices.Sorted(maps.Keys(e.waiting)) {
+		e.release(key, func(endWaiter) bool { return true }, func(one endWaiter) { one.reply(&wire.Reply{Status: wire.Reply_NOT_LEADER}) })
+	}
+}
+
+// release answers and removes those of an instance's waiters that which selects.
+func (e *endWaiters) release(key uint64, which func(endWaiter) bool, answer func(endWaiter)) {
+	var staying []endWaiter
+	for _, one := range e.waiting[key] {
+		if which(one) {
+			e.count--
+			answer(one)
+		} else {
+			staying = append(staying, one)
+		}
+	}
+	if e.count < 0 {
+		panic(fmt.Sprintf("shard %d: %d callers wait for instances to end, after those of instance %d left", e.ID, e.count, key))
+	}
+	e.waiting[key] = staying
+	if staying == nil {
+		delete(e.waiting, key)
+	}
+}

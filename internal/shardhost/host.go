@@ -1,0 +1,234 @@
+// Package shardhost runs one shard on one replica. Package shard is a pure state machine, and this package
+// connects it to Raft, to the clock and to the other shards.
+//
+// On every replica, a Host applies committed commands (or takes the leader's write sets) and keeps the
+// view up to date. On the leader it also acts on the effects of each commit: it answers callers
+// (leader.go), sends the outbox (outbox_sender.go), leases jobs (jobs.go) and proposes the firing of
+// timers (timer_scheduler.go).
+//
+// Everything that a leader keeps in memory may be lost at any moment. The next leader finds the unfinished
+// work in the shard's rows. All code here runs on the replica's apply loop.
+package shardhost
+
+import (
+	"fmt"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/view"
+)
+
+// commandsPerYield is how many commands Apply runs before it lets more urgent loops have the core.
+const commandsPerYield = 100
+
+// A Node is what a Host needs of the node around it. Its methods are safe on any loop.
+type Node interface {
+	// Owner returns the slots of the shard that owns a slot, or is about to.
+	Owner(slot uint32) keys.Range
+	// Deliver asks the owner of a slot to log a command. If there is a binding, the node first resolves it in
+	// the catalog and adds the result to the command. done may run on any loop.
+	Deliver(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, Outcome))
+	// Schedules returns the node's version of the catalog. If that differs from known, it also returns the
+	// timer start events that belong to the slots.
+	Schedules(slots keys.Range, known uint64) (schedules []*record.Schedule, version uint64)
+	// StartEvents returns the message and signal start events that the node's catalog has for some
+	// slots, or nil unless they have changed since a version.
+	StartEvents(slots keys.Range, since uint64) *record.StartEvents
+	// Model returns a definition that StartEvents has named.
+	Model(definition uint64) *record.Model
+	// Supply says whether a shard that this node leads has jobs of a type to hand out.
+	Supply(shard uint64, jobType string, available bool)
+	// Expect warns that a burst of timers will soon need this many more bytes of memory.
+	Expect(bytes int)
+}
+
+// An Outcome is the result of one attempt to deliver an envelope.
+type Outcome uint8
+
+// Unless the outcome is Logged, the envelope must be sent again.
+const (
+	Unconfirmed Outcome = iota
+	Logged
+	// Postponed says that the envelope would start an instance, and that the receiver refuses starts for now.
+	Postponed
+)
+
+// Config describes a shard to its Host.
+type Config struct {
+	ID       uint64
+	Shard    shard.Config
+	Node     Node
+	Runtime  loop.Runtime
+	Counters *Counters
+	// Successor says that a move created the shard, so it began with its predecessor's rows.
+	Successor bool
+	// Inherits has the leases of the shard's predecessor, and is nil unless that was on this node. Leaves is
+	// where the shard puts its own leases when it is sealed.
+	Inherits, Leaves *LeaseHandoff
+}
+
+// A Host is one replica's shard, as a replica.StateMachine.
+type Host struct {
+	Config
+	env   replica.Env
+	loop  loop.Loop
+	shard *shard.Shard
+	view  *view.View
+
+	// viewScheduled says that a call of view.Advance is due, and viewPaused that an operator has stopped the
+	// view.
+	viewScheduled, viewPaused bool
+	// results is a buffer that Apply reuses.
+	results []shard.Result
+
+	// leases has the leased jobs by key. It outlives a term, because an election may bring the same leader
+	// back.
+	leases map[uint64]lease
+	// leader is nil on a follower.
+	leader *leaderState
+}
+
+// Open returns the Host of the shard whose rows are in env's store.
+func Open(env replica.Env, config Config) (*Host, error) {
+	owner := uint64(0)
+	if config.Successor {
+		owner = uint64(config.Shard.Slots.First)<<32 | uint64(config.Shard.Slots.Last+1)
+	}
+	env.Store().Confine(owner, config.Shard.Keeps)
+	state, err := shard.Open(env.Store(), config.Shard)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{Config: config, env: env, loop: env.Loop(), shard: state, view: view.Open(state, env.Store()), leases: map[uint64]lease{}}
+	h.scheduleView()
+	h.inheritLeases()
+	if env.Store().Durable().Index > 0 {
+		h.loop.Post(h.purge)
+	}
+	return h, nil
+}
+
+// Apply implements replica.StateMachine. It runs the commands of one log entry and commits their rows
+// together. replies is empty unless this replica proposed the entry, and then has one for each command.
+func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Reply) {
+	if len(replies) > len(commands) {
+		panic(fmt.Sprintf("shard %d: an entry has %d commands but %d replies", h.ID, len(commands), len(replies)))
+	}
+	h.shard.ClusterVersion = h.env.ClusterVersion()
+	h.shard.Begin(at.Earliest, at.Latest)
+	h.results = h.results[:0]
+	var cmd record.Command
+	for i, command := range commands {
+		if i%commandsPerYield == commandsPerYield-1 {
+			h.env.Yield()
+		}
+		cmd = record.Command{}
+		if err := cmd.UnmarshalVT(command); err != nil {
+			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
+		} else {
+			h.results = append(h.results, h.apply(at, &cmd))
+		}
+	}
+	effects := h.shard.Commit()
+	h.jobsChanged(effects.Jobs)
+	if h.leader != nil {
+		h.leader.committed(at, h.results, replies, effects)
+	}
+	h.scheduleView()
+}
+
+// apply runs one command. On the leader, the timer scheduler measures the batches of the shard's own work.
+func (h *Host) apply(at replica.Stamp, cmd *record.Command) shard.Result {
+	if cmd.Work == nil {
+		return h.shard.Apply(cmd)
+	}
+	h.env.Yield()
+	if h.leader != nil {
+		return h.leader.timers.apply(at, cmd)
+	}
+	return h.shard.Apply(cmd)
+}
+
+// Query implements replica.StateMachine. The replica calls it on the leader only.
+func (h *Host) Query(call *wire.Call, reply replica.Reply) {
+	var req api.Request
+	var lease wire.Lease
+	switch {
+	case call.Kind == wire.Call_LEASE && lease.UnmarshalVT(call.Body) == nil:
+		reply(h.leader.jobs.lease(&lease))
+	case call.Kind == wire.Call_FIRST_ANSWER:
+		reply(h.firstAnswer(call.Body))
+	case req.UnmarshalVT(call.Body) != nil:
+		reply(&wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")})
+	case req.GetGetInstance().GetAwait() != nil:
+		h.leader.endWaiters.await(&req, reply)
+	case req.GetSearch() != nil || req.GetCount() != nil:
+		h.leader.searches.ask(&req, reply)
+	case req.GetReadFeed() != nil:
+		reply(&wire.Reply{Response: h.view.Feed(req.GetReadFeed())})
+	case req.GetGetView() != nil:
+		h.leader.versionWaiters.read(req.GetGetView(), reply)
+	default:
+		reply(&wire.Reply{Response: h.shard.Read(&req, h.env.Now())})
+	}
+}
+
+// firstAnswer looks up what a start's request id was answered before, and logs nothing.
+func (h *Host) firstAnswer(body []byte) *wire.Reply {
+	var cmd record.Command
+	if cmd.UnmarshalVT(body) != nil || cmd.Request.GetStart() == nil {
+		return &wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")}
+	}
+	return replyTo(h.shard.FirstAnswer(&cmd))
+}
+
+// Lead implements replica.StateMachine.
+func (h *Host) Lead() {
+	if h.leader != nil {
+		panic(fmt.Sprintf("shard %d: told to lead at change %d, but it leads already", h.ID, h.shard.LastChange()))
+	}
+	h.leader = newLeaderState(h)
+}
+
+// Follow implements replica.StateMachine.
+func (h *Host) Follow() {
+	h.leader.end()
+	h.leader = nil
+}
+
+// Suspect implements replica.Suspecter.
+func (h *Host) Suspect() string {
+	const remedy = "`millrace set-aside --shard %d --%s %d`"
+	suspect := h.shard.Suspect()
+	command := fmt.Sprintf(remedy, h.ID, "command", suspect.Command)
+	instance := fmt.Sprintf(remedy, h.ID, "instance", suspect.Instance)
+	switch {
+	case suspect.Command != 0 && suspect.Instance != 0:
+		return "To go on without the command that was running, run " + command + ", or without its instance, " + instance
+	case suspect.Command != 0:
+		return "To go on without the command that was running, run " + command
+	case suspect.Instance != 0:
+		return "To go on without the instance that was used last, run " + instance
+	default:
+		return "No command or instance is to blame, so this needs a mended build"
+	}
+}
+
+// Record implements replica.WriteSetSource.
+func (h *Host) Record(on bool) { h.view.Tell(on) }
+
+// TakeIndexDelta implements replica.WriteSetSource.
+func (h *Host) TakeIndexDelta() []byte { return h.view.TakeIndexDelta() }
+
+// WriteSetApplied implements replica.WriteSetSource.
+func (h *Host) WriteSetApplied(delta []byte) {
+	clear(h.leases) // The shard has had another leader, and this replica no longer hears which jobs end.
+	h.shard.Reload()
+	h.view.ApplyIndexDelta(delta)
+	h.scheduleView()
+}

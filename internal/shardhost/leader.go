@@ -1,0 +1,139 @@
+package shardhost
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+const (
+	// tick is how often a leader looks for work that no commit has prompted, and for waits that have timed
+	// out.
+	tick = 250 * time.Millisecond
+)
+
+// leaderState is what a Host keeps during one term as leader. It is dropped when the term ends.
+type leaderState struct {
+	*Host
+	ended bool
+
+	// schedulesVersion is a version of the catalog whose timer start events the shard has all logged.
+	schedulesVersion uint64
+
+	barriers       ackBarriers
+	timers         *timerScheduler
+	forecast       *timerForecast
+	outbox         *outboxSender
+	jobs           *jobLeaser
+	versionWaiters *versionWaiters
+	searches       *searchQueue
+	endWaiters     *endWaiters
+
+	startEvents *startEventSync
+}
+
+func newLeaderState(s *Host) *leaderState {
+	l := &leaderState{Host: s, barriers: ackBarriers{held: map[uint64][]heldReply{}}}
+	l.timers = &timerScheduler{leaderState: l, alarm: shard.Never, batches: 1}
+	l.forecast = &timerForecast{leaderState: l}
+	l.outbox = newOutboxSender(l)
+	l.jobs = newJobLeaser(l)
+	l.versionWaiters = &versionWaiters{leaderState: l}
+	l.searches = &searchQueue{leaderState: l}
+	l.endWaiters = &endWaiters{leaderState: l, waiting: map[uint64][]endWaiter{}}
+	l.startEvents = &startEventSync{leader: l}
+	l.tick()
+	return l
+}
+
+// end answers all callers that still wait, so that they try the next leader.
+func (l *leaderState) end() {
+	l.ended = true
+	l.barriers.dropAll()
+	l.jobs.end()
+	l.versionWaiters.end()
+	l.searches.end()
+	l.endWaiters.end()
+}
+
+// after runs f on the loop, unless the term has ended by then.
+func (l *leaderState) after(d time.Duration, f func()) {
+	l.loop.After(d, func() {
+		if !l.ended {
+			f()
+		}
+	})
+}
+
+// propose logs a command. done is told whether it was applied, but is not called once the term has ended.
+func (l *leaderState) propose(cmd *record.Command, done func(ok bool)) {
+	command, _ := cmd.MarshalVT()
+	l.env.Propose(command, func(r *wire.Reply) {
+		if !l.ended {
+			done(r.Status == wire.Reply_DONE)
+		}
+	})
+}
+
+func (l *leaderState) tick() {
+	now := l.Runtime.Now()
+	l.barriers.expire(now)
+	l.startEvents.poll()
+	l.timers.poll()
+	l.forecast.tick()
+	l.outbox.tick()
+	l.jobs.expire(now)
+	l.versionWaiters.expire(now)
+	l.endWaiters.expire(now)
+	l.after(tick, l.tick)
+}
+
+// committed answers the callers of one applied entry, and acts on the entry's effects.
+func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replies []replica.Reply, effects *shard.Effects) {
+	for i, reply := range replies {
+		switch r := results[i]; {
+		case r.PutOff && l.env.BackedUp():
+			// The command ran out of its budget of writes. Its repeat may write as much again, so the reply is delayed
+			// to let checkpoints catch up.
+			l.loop.After(tick, func() { reply(replyTo(r)) })
+		case r.Barrier == 0 || !l.shard.HasBarrier(r.Barrier):
+			// A barrier can be raised and released within one commit.
+			reply(replyTo(r))
+		case r.SkipBarrierWait:
+			reply(replyTo(shard.Result{Receipt: &record.Receipt{AskAgain: true}}))
+		default:
+			l.barriers.hold(r.Barrier, heldReply{reply, replyTo(r), l.Runtime.Now()})
+		}
+	}
+	for _, key := range effects.Released {
+		if l.barriers.holds(key) && !l.shard.HasBarrier(key) {
+			l.barriers.release(key)
+		}
+	}
+	l.Counters.add(&effects.Tally)
+	l.versionWaiters.committed()
+	l.outbox.send(effects.Envelopes)
+	l.endWaiters.committed()
+	l.env.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.Backlog().NextTimer)) * time.Millisecond)
+	l.startEvents.poll()
+	l.timers.poll()
+}
+
+// replyTo turns the result of a command into the reply for the router.
+func replyTo(r shard.Result) *wire.Reply {
+	if r.NeedsModel != 0 {
+		return &wire.Reply{Status: wire.Reply_NEEDS_MODEL, Model: r.NeedsModel}
+	}
+	if r.Provisional {
+		return &wire.Reply{Status: wire.Reply_NOT_YET}
+	}
+	response := &api.Response{Code: r.Code, Detail: r.Detail, Key: r.Key}
+	if r.Definition != nil {
+		response.Result = &api.Response_Definition{Definition: r.Definition}
+	}
+	return &wire.Reply{Response: response, Receipt: r.Receipt}
+}

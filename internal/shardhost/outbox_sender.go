@@ -1,0 +1,271 @@
+package shardhost
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+// window bounds the envelopes in flight to one shard. An envelope weighs one unit, and one more for each
+// KiB. What does not fit stays in the outbox, so a shard that is down costs little memory and does not
+// delay the envelopes for others.
+const window = 2048
+
+// maxAtBarrier is the part of the window that may wait at the receiver's acknowledgement barriers. A
+// barrier is released only when other envelopes get through, so a window full of waiting envelopes could
+// deadlock. The rest is told not to wait, and is sent again after askAgainAfter.
+const maxAtBarrier, askAgainAfter = window / 4, 500 * time.Millisecond
+
+const (
+	// postponeFor is how long the envelopes that start children stay in the outbox after the receiver has
+	// refused one.
+	postponeFor = 500 * time.Millisecond
+	// maxPassedOver bounds the envelopes that one scan of the outbox reads and does not send.
+	maxPassedOver = 4 * window
+)
+
+// An outboxSender delivers a shard's envelopes to other shards, at least once.
+//
+// No transaction spans two shards. So a command stores an envelope in the outbox, in the same commit as
+// its other effects. The invariant is that the envelope stays there until the receiver has logged it, and
+// that at most one attempt to send it is in flight from this leader. The steps are:
+//
+//  1. send gets the envelopes of each commit, and dispatch hands each to the node, which forwards it to
+//     the receiver's leader.
+//  2. The receiver logs the envelope and replies with a receipt. It recognizes repeats.
+//  3. confirm logs a confirmation in this shard, and applying that removes the envelope.
+//
+// If a step fails or the window is full, the destination is marked as having a backlog, and catchUp later
+// finds the envelope in the outbox. A new leader begins in the same way.
+type outboxSender struct {
+	*leaderState
+	// destinations has each shard that was written to, by its first slot. all has them in a fixed order, which
+	// a simulation needs.
+	destinations map[uint32]*destination
+	all          []*destination
+	// inFlight has the serial numbers of the envelopes that are sent and not yet confirmed in the log.
+	inFlight map[uint64]struct{}
+
+	// These gather for the next command of confirmations.
+	confirmations []*record.Confirmation
+	confirming    []inFlightEnvelope
+}
+
+// A destination is the state of the traffic to one other shard.
+type destination struct {
+	slots keys.Range
+	// load is the weight in flight, and atBarrier the part of it that maxAtBarrier bounds.
+	load, atBarrier int
+	// backlog says that the outbox has envelopes for these slots that are not in flight. The outbox is then
+	// scanned from its start. scanning says that a scan has stopped at cursor and is to go on.
+	backlog, scanning bool
+	cursor            []byte
+	// postponed says that the shard has lately refused a start. Envelopes that start children then leave the
+	// window to those of running instances.
+	postponed bool
+}
+
+// An inFlightEnvelope is the share of the window that one sent envelope holds.
+type inFlightEnvelope struct {
+	destination *destination
+	slot        uint32
+	serial      uint64
+	// atBarrier equals weight if the envelope may wait at a barrier, and is zero otherwise.
+	weight, atBarrier int
+}
+
+func newOutboxSender(l *leaderState) *outboxSender {
+	s := &outboxSender{leaderState: l, destinations: map[uint32]*destination{}, inFlight: map[uint64]struct{}{}}
+	s.findBacklogs(keys.Range{Last: keys.Slots - 1})
+	return s
+}
+
+// findBacklogs marks each destination among some slots that has envelopes in the outbox. It takes one seek
+// for each.
+func (s *outboxSender) findBacklogs(slots keys.Range) {
+	for slots.First <= slots.Last {
+		found := uint32(keys.Slots)
+		s.shard.Outbox(slots, nil, func(envelope *record.Envelope) bool {
+			found = envelope.Slot
+			return false
+		})
+		if found == keys.Slots {
+			return
+		}
+		dest := s.destination(found)
+		dest.backlog = true
+		slots.First = dest.slots.Last + 1
+	}
+}
+
+// destination returns the destination that owns a slot, brought up to date with the catalog.
+func (s *outboxSender) destination(slot uint32) *destination {
+	slots := s.Node.Owner(slot)
+	dest := s.destinations[slots.First]
+	if dest == nil {
+		dest = &destination{slots: slots}
+		s.destinations[slots.First] = dest
+		s.all = append(s.all, dest)
+	}
+	if last := dest.slots.Last; slots.Last != last {
+		// A move has begun or ended. The slots that now belong to another shard may have envelopes waiting.
+		dest.slots = slots
+		dest.backlog = true
+		if slots.Last < last {
+			s.findBacklogs(keys.Range{First: slots.Last + 1, Last: last})
+		}
+	}
+	return dest
+}
+
+// send takes the envelopes of a commit. It leaves half of the window to the outbox's backlog.
+func (s *outboxSender) send(envelopes []*record.Envelope) {
+	for _, envelope := range envelopes {
+		if dest := s.destination(envelope.Slot); dest.load >= window/2 {
+			dest.backlog = true
+		} else if !dest.postpones(envelope) {
+			s.dispatch(dest, envelope)
+		}
+	}
+}
+
+// dispatch makes one attempt to deliver an envelope.
+func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
+	cmd := &record.Command{Envelope: envelope}
+	sent := inFlightEnvelope{destination: dest, slot: envelope.Slot, serial: envelope.Serial, weight: 1 + envelope.SizeVT()/1024}
+	if envelope.BarrierInstance != 0 && dest.atBarrier+sent.weight > maxAtBarrier {
+		cmd.SkipBarrierWait = true
+	} else if envelope.BarrierInstance != 0 {
+		sent.atBarrier = sent.weight
+	}
+	command, _ := cmd.MarshalVT()
+	dest.load += sent.weight
+	dest.atBarrier += sent.atBarrier
+	s.inFlight[envelope.Serial] = struct{}{}
+	if envelope.LastSlot > dest.slots.Last {
+		// The envelope is for a range of slots that more than one shard now owns. This receipt makes the shard
+		// split it at the border.
+		s.confirm(sent, envelope, shard.ProbableBorder(dest.slots.Last+1))
+		return
+	}
+	s.Node.Deliver(envelope.Slot, envelope.Binding, command, func(receipt *record.Receipt, outcome Outcome) {
+		s.after(0, func() {
+			switch {
+			case receipt.GetAskAgain():
+				s.retryLater(sent)
+			case outcome == Logged:
+				s.confirm(sent, envelope, receipt)
+			case outcome == Postponed:
+				s.postpone(sent)
+			default:
+				s.settle(sent, false)
+			}
+		})
+	})
+}
+
+// postpones reports whether an envelope must wait because it would start a child. Signals pass, since
+// running instances may be waiting for them.
+func (dest *destination) postpones(envelope *record.Envelope) bool {
+	return dest.postponed && envelope.Call != nil && !envelope.Call.Cancelled
+}
+
+func (s *outboxSender) postpone(sent inFlightEnvelope) {
+	s.release(sent)
+	if dest := s.destination(sent.slot); !dest.postponed {
+		dest.postponed = true
+		s.after(postponeFor, func() {
+			dest.postponed = false
+			dest.backlog = true
+		})
+	}
+}
+
+// retryLater frees an envelope's share of the window, and keeps it from being sent for askAgainAfter.
+func (s *outboxSender) retryLater(sent inFlightEnvelope) {
+	sent.destination.load -= sent.weight
+	sent.weight = 0
+	s.after(askAgainAfter, func() { s.settle(sent, false) })
+	s.catchUp(sent.destination)
+}
+
+// confirm queues a confirmation. Those that arrive together are logged as one command.
+func (s *outboxSender) confirm(sent inFlightEnvelope, envelope *record.Envelope, receipt *record.Receipt) {
+	if len(s.confirming) == 0 {
+		s.after(0, s.logConfirmations)
+	}
+	s.confirming = append(s.confirming, sent)
+	s.confirmations = append(s.confirmations, shard.Confirmation(envelope, receipt))
+}
+
+func (s *outboxSender) logConfirmations() {
+	batch := s.confirming
+	s.propose(&record.Command{Confirmations: s.confirmations}, func(ok bool) {
+		for _, sent := range batch {
+			s.settle(sent, ok)
+		}
+		if ok {
+			for _, sent := range batch {
+				s.catchUp(sent.destination)
+			}
+		}
+	})
+	s.confirming = nil
+	s.confirmations = s.confirmations[:0]
+}
+
+// release takes an envelope out of flight.
+func (s *outboxSender) release(sent inFlightEnvelope) {
+	delete(s.inFlight, sent.serial)
+	sent.destination.load -= sent.weight
+	sent.destination.atBarrier -= sent.atBarrier
+	if dest := sent.destination; dest.load < 0 || dest.atBarrier < 0 {
+		panic(fmt.Sprintf("shard %d: envelope %d leaves the window to slot %d with a load of %d, and %d at barriers",
+			s.ID, sent.serial, dest.slots.First, dest.load, dest.atBarrier))
+	}
+}
+
+// settle ends an attempt. An envelope that was not confirmed becomes part of the backlog.
+func (s *outboxSender) settle(sent inFlightEnvelope, confirmed bool) {
+	s.release(sent)
+	if !confirmed {
+		s.destination(sent.slot).backlog = true
+	}
+}
+
+func (s *outboxSender) tick() {
+	for _, dest := range s.all {
+		if dest.backlog || dest.scanning {
+			s.destination(dest.slots.First) // Its shard may have split.
+		}
+		s.catchUp(dest)
+	}
+}
+
+// catchUp sends a destination's backlog, as far as the window allows.
+func (s *outboxSender) catchUp(dest *destination) {
+	if !dest.backlog && !dest.scanning || dest.load > window*3/4 {
+		return
+	}
+	if !dest.scanning {
+		dest.backlog = false
+		dest.cursor = nil
+	}
+	dest.scanning = false
+	passedOver := 0
+	s.shard.Outbox(dest.slots, dest.cursor, func(envelope *record.Envelope) bool {
+		if _, sent := s.inFlight[envelope.Serial]; sent || dest.postpones(envelope) {
+			passedOver++
+		} else {
+			s.dispatch(dest, envelope)
+		}
+		if dest.load >= window || passedOver == maxPassedOver {
+			dest.scanning = true
+			dest.cursor = shard.OutboxKey(envelope)
+		}
+		return !dest.scanning
+	})
+}
