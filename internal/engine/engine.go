@@ -277,9 +277,11 @@ func (e *Engine) join(m *catalog.Map) error {
 		return err
 	}
 	e.router = router.New(router.Config{
-		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Host: e.host, Rand: e.rand,
+		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Transport: e.mesh, Replicas: e.host, Rand: e.rand,
 		ShardMap: func() router.ShardMap { return e.catalog.Map() }, AskForCatalog: func(node uint64) { e.gossip.Ask(node) }, Neighbours: e.neighbours,
 	})
+	mesh.Handle(e.mesh, mesh.Call, e.router.ReceiveCall)
+	mesh.Handle(e.mesh, mesh.Reply, e.router.ReceiveReply)
 	e.gossip = catalog.NewGossip(catalog.GossipConfig{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Cache: e.catalog, Bootstrap: e.bootstrap,
 	})

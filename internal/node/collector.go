@@ -30,9 +30,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("ready", "Whether every replica on this node is caught up and voting.", oneIf(h.Trouble == ""))
 	s.gauge("log_bytes", "Size of the Raft log on disk.", float64(h.LogBytes))
 	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsync.", float64(h.Syncs))
-	s.counter("log_sync_seconds_total", "Time spent on those.", h.SyncTime.Seconds())
+	s.counter("log_sync_seconds_total", "Time spent writing and syncing the Raft log.", h.SyncTime.Seconds())
 	s.counter("scrubbed_bytes_total", "Bytes of stores and of the Raft log whose checksums were verified in the background.", float64(h.ScrubbedBytes))
-	s.counter("damaged_files_total", "Damaged files that were found that way.", float64(h.DamagedFiles))
+	s.counter("damaged_files_total", "Damaged files that were found by a scrub.", float64(h.DamagedFiles))
 	if usage, err := vfs.Default.GetDiskUsage(c.data); err == nil {
 		s.gauge("disk_free_bytes", "Room left on the disk of --data.", float64(usage.AvailBytes))
 		s.gauge("disk_size_bytes", "Size of the disk of --data.", float64(usage.TotalBytes))
@@ -72,7 +72,7 @@ func (s scrape) counter(name, help string, value float64) {
 
 func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.gauge("replica_leading", "Whether this replica leads its group.", oneIf(r.Leading))
-	s.gauge("replica_verified", "Whether all of this replica's files have been scrubbed since the node started.", oneIf(r.Scrubbed))
+	s.gauge("replica_scrubbed", "Whether all of this replica's files have been scrubbed since the node started.", oneIf(r.Scrubbed))
 	s.gauge("replica_waiting", "Whether this replica must hear from other nodes before it trusts its disk.", oneIf(r.Wait.Reason != ""))
 	s.counter("replica_comparisons_total", "Spans of keys in which a quorum of replicas had the same rows as this one.", float64(r.Agreed))
 	s.counter("replica_differences_total", "Times that this replica found its rows to differ from another's.", float64(r.Differences))
@@ -82,12 +82,12 @@ func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.counter("replica_panics_total", "Panics on this replica's apply loop.", float64(r.Panics))
 	s.gauge("replica_term", "The Raft term.", float64(r.Term))
 	s.gauge("replica_applied_index", "The last entry applied.", float64(r.Applied))
-	s.counter("replica_patched_entries_total", "Entries for which a follower took its leader's rows instead of running them.", float64(r.WriteSetEntries))
+	s.counter("replica_write_set_entries_total", "Entries for which a follower wrote its leader's write set instead of running their commands.", float64(r.WriteSetEntries))
 	s.gauge("replica_delay_seconds", "How long the oldest unapplied entry has waited.", r.Delay.Seconds())
-	s.gauge("replica_view_lag_changes", "Commits that its view has yet to take in.", float64(viewLag))
+	s.gauge("replica_view_lag_changes", "Commits that this replica's view has yet to take in.", float64(viewLag))
 	s.gauge("replica_timer_lateness_seconds", "How far a leader's timers are behind.", oneIf(r.Leading)*r.Lateness.Seconds())
 	s.gauge("replica_disk_bytes", "Size of the replica's store.", float64(r.Store.DiskBytes))
-	s.gauge("replica_compaction_debt_bytes", "What compaction has yet to rewrite.", float64(r.Store.CompactionDebt))
+	s.gauge("replica_compaction_debt_bytes", "Bytes that compaction has yet to rewrite.", float64(r.Store.CompactionDebt))
 	s.gauge("replica_l0_sublevels", "Checkpoints that compaction has yet to merge.", float64(r.Store.L0Sublevels))
 }
 
@@ -95,7 +95,7 @@ func (s scrape) tally(t shard.Tally) {
 	for kind, count := range t.Events.All() {
 		s.with("type", kind).counter("events_total", "Events added to journals by shards that this node led.", float64(count))
 	}
-	s.counter("mail_total", "Mail that those shards put in their outboxes.", float64(t.Envelopes))
+	s.counter("envelopes_total", "Envelopes that shards put in their outboxes while this node led them.", float64(t.Envelopes))
 
 	fired := uint64(0)
 	buckets := map[float64]uint64{}
@@ -106,7 +106,7 @@ func (s scrape) tally(t shard.Tally) {
 		}
 	}
 	s.out <- prometheus.MustNewConstHistogram(
-		s.describe("timer_lateness_seconds", "From a timer's due time to the stamp of the entry that fired it."), fired, float64(t.Lateness)/1000, buckets)
+		s.describe("timer_lateness_seconds", "From a timer's due time to the timestamp of the entry that fired it."), fired, float64(t.Lateness)/1000, buckets)
 }
 
 func oneIf(b bool) float64 {

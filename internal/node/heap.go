@@ -11,15 +11,15 @@ import (
 const (
 	// touchStep is a huge page.
 	touchStep = 2 << 20
-	// Warnings that come within sameStorm of each other add up.
-	sameStorm = 5 * time.Second
+	// Warnings that come within sameBurst of each other add up.
+	sameBurst = 5 * time.Second
 )
 
-// A heapWarmer has the kernel back the memory that a storm is about to need. Under a
-// hypervisor, touching it for the first time took a quarter of the core during the storm.
+// A heapWarmer has the kernel back the memory that a burst of timers is about to need. Under a hypervisor,
+// touching it for the first time took a quarter of the core during the burst.
 //
-// Go grows its heap upwards from the lowest free address, so that is the memory just
-// beyond the collector's goal.
+// Go grows its heap upwards from the lowest free address, so that is the memory just beyond the
+// collector's goal.
 type heapWarmer struct {
 	base     uintptr
 	warnings chan int
@@ -49,7 +49,7 @@ func (w *heapWarmer) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case bytes := <-w.warnings:
-			if time.Since(last) > sameStorm {
+			if time.Since(last) > sameBurst {
 				touched = 0
 				wanted = heapGoal()
 			}

@@ -9,8 +9,8 @@ import (
 	"github.com/millrace-io/millrace/internal/engine"
 )
 
-// inboxBytes bounds the frames that wait for the control loop. Beyond it the links
-// stop reading, and the senders' own bounded queues take the strain.
+// inboxBytes bounds the frames that wait for the control loop. Beyond it the connections stop reading,
+// which is back-pressure on the senders' own bounded queues.
 const inboxBytes = 64 << 20
 
 // An inbox passes frames from the network to an engine, which is started later

@@ -10,7 +10,7 @@ import (
 
 // preferHugePages asks for huge pages under the first bytes of the heap. A step
 // touches a dozen rows scattered over hundreds of megabytes, and with small pages
-// each also misses the TLB, which is dear under a hypervisor. Most distributions
+// each also misses the TLB, which is costly under a hypervisor. Most distributions
 // give huge pages only on request, and Go does not ask. The advice stays on the
 // addresses after the array is collected, and nothing is resident until it is used.
 func preferHugePages(bytes int) {
@@ -48,7 +48,7 @@ func ShareCores() {
 	}
 }
 
-// touch makes memory resident and leaves what it holds alone. Kernels before 5.14 cannot.
+// touch makes memory resident without changing its contents. It fails on kernels before 5.14.
 func touch(address, bytes uintptr) bool {
 	_, _, errno := unix.Syscall(unix.SYS_MADVISE, address, bytes, unix.MADV_POPULATE_WRITE)
 	return errno == 0

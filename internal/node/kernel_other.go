@@ -4,7 +4,7 @@ package node
 
 func preferHugePages(int) {}
 
-// ShareCores does nothing but on Linux.
+// ShareCores does nothing except on Linux.
 func ShareCores() {}
 
 func touch(_, _ uintptr) bool { return false }

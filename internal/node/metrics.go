@@ -25,7 +25,7 @@ type metrics struct {
 	seconds    map[string]prometheus.Observer
 	failures   *prometheus.CounterVec
 	rejections prometheus.Counter
-	// surveyed are the failures that the engine reports in /api/v1/cluster.
+	// surveyed counts the failures that the engine reports in /api/v1/cluster.
 	surveyed *engine.Failures
 }
 
@@ -86,7 +86,7 @@ func (m measured) Submit(ctx context.Context, req *api.Request, done func(*api.R
 
 type identifier = func(ctx context.Context, authorization string) api.Caller
 
-// countRejections passes over calls without a token, which every probe of /readyz is.
+// countRejections counts rejected tokens. It ignores calls without a token, such as every readiness probe.
 func (m *metrics) countRejections(identify identifier) identifier {
 	if identify == nil {
 		return nil

@@ -1,5 +1,5 @@
-// Package node runs an engine as a real process: on the machine's clocks and
-// disk, behind its three sockets.
+// Package node runs an engine as a real process, on the machine's clocks and disk. It listens on three
+// sockets: one for HTTP, one for gRPC, and one for other nodes.
 package node
 
 import (
@@ -36,7 +36,7 @@ type Config struct {
 	ReplaceAfter, FenceAfter       time.Duration
 	TrustDisks                     bool
 	BackupDir, Restore             string
-	// MaxClusterVersion keeps the cluster from switching to a later one.
+	// MaxClusterVersion keeps the cluster from switching to a later cluster version.
 	MaxClusterVersion uint32
 	Security
 	Tracing tracing.Config
@@ -49,12 +49,12 @@ type Config struct {
 
 // Run runs a node until ctx ends or the node cannot go on.
 func Run(ctx context.Context, c Config) error {
-	return run(ctx, c, func(d *doors) {
-		c.Logger.Info("listening", "http", d.httpListener.Addr(), "grpc", d.grpcListener.Addr(), "peers", c.PeerListen)
+	return run(ctx, c, func(l *listeners) {
+		c.Logger.Info("listening", "http", l.httpListener.Addr(), "grpc", l.grpcListener.Addr(), "peers", c.PeerListen)
 	})
 }
 
-func run(ctx context.Context, c Config, opened func(*doors)) error {
+func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	if err := c.check(); err != nil {
 		return err
 	}
@@ -75,11 +75,11 @@ func run(ctx context.Context, c Config, opened func(*doors)) error {
 	if err != nil {
 		return err
 	}
-	doors, err := c.listen()
+	clients, err := c.listen()
 	if err != nil {
 		return err
 	}
-	defer doors.release()
+	defer clients.release()
 	inbox := newInbox()
 	network, err := tcp.Listen(c.PeerListen, mutual, inbox.receive, c.Logger)
 	if err != nil {
@@ -88,7 +88,7 @@ func run(ctx context.Context, c Config, opened func(*doors)) error {
 	defer network.Close()
 	defer inbox.close()
 
-	self := c.member(network.Address(), doors.httpListener.Addr().String(), doors.grpcListener.Addr().String())
+	self := c.member(network.Address(), clients.httpListener.Addr().String(), clients.grpcListener.Addr().String())
 	tracer, err := tracing.New(c.Tracing, self.PeerAddress, c.Logger)
 	if err != nil {
 		return err
@@ -108,24 +108,24 @@ func run(ctx context.Context, c Config, opened func(*doors)) error {
 	}
 	inbox.open(e)
 
-	doors.open(e, newMetrics(collector{e, network, c.Data}, &e.Failures), tracer, rules, stop)
-	opened(doors)
+	clients.open(e, newMetrics(collector{e, network, c.Data}, &e.Failures), tracer, rules, stop)
+	opened(clients)
 
 	<-ctx.Done()
 	if failure(ctx) == nil {
 		resign(e)
-		doors.drain()
+		clients.drain()
 	}
-	doors.close()
+	clients.close()
 	system.Stop()
 	return errors.Join(failure(ctx), e.Close())
 }
 
-// resign passes on the node's leads, which spares its shards the wait for an election.
+// resign transfers the leadership of the node's groups, which spares them the wait for an election.
 func resign(e *engine.Engine) {
-	const patience = 2 * time.Second
+	const timeout = 2 * time.Second
 	resigned := make(chan struct{})
-	e.Resign(patience, func() { close(resigned) })
+	e.Resign(timeout, func() { close(resigned) })
 	<-resigned
 }
 
@@ -138,6 +138,7 @@ func failure(ctx context.Context) error {
 	return nil
 }
 
+// A fatalError is a reason to stop that came from the engine, and not from a signal.
 type fatalError struct{ error }
 
 func (c *Config) check() error {
@@ -187,7 +188,7 @@ func (c *Config) member(peer, rest, rpc string) *record.Member {
 	return m
 }
 
-// reachable puts a host's name in place of "any address".
+// reachable replaces an unspecified address, such as 0.0.0.0, with a host's name.
 func reachable(listening, host string) string {
 	ip, port, _ := net.SplitHostPort(listening)
 	if net.ParseIP(ip).IsUnspecified() {
@@ -196,6 +197,7 @@ func reachable(listening, host string) string {
 	return listening
 }
 
+// lockFolder keeps a second node from using the same data folder.
 func lockFolder(dir string) (unlock func(), err error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, fmt.Errorf("--data: %w", err)
@@ -213,7 +215,7 @@ const (
 	leastThreads = 3
 )
 
-// tuneRuntime sets what the environment has not.
+// tuneRuntime configures the Go runtime, except where an environment variable has.
 func tuneRuntime() {
 	preferHugePages(heapLimit)
 	// With one thread, a commit queues behind a whole compaction. With a few, the
@@ -227,6 +229,7 @@ func tuneRuntime() {
 	}
 }
 
+// followClockFile shifts the wall clock by the duration in a file. It is for fault tests.
 func followClockFile(ctx context.Context, path string, system *loop.System) {
 	read := func() {
 		text, _ := os.ReadFile(path)

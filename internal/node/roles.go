@@ -8,7 +8,7 @@ import (
 // callRoles has the role that each gRPC call needs. One that is missing is refused
 // to everybody, and fails a test.
 var callRoles = map[string]api.Role{
-	// Each request on the stream is then held to its own.
+	// Each request on the stream is then checked for the role that it needs.
 	api.Millrace_Exchange_FullMethodName: api.RoleRead,
 
 	zeebepb.Gateway_Topology_FullMethodName:         api.RoleRead,
@@ -35,7 +35,7 @@ var callRoles = map[string]api.Role{
 	zeebepb.Gateway_DeployProcess_FullMethodName:  api.RoleAdmin,
 	zeebepb.Gateway_DeleteResource_FullMethodName: api.RoleAdmin,
 
-	// Not for anyone, since a stranger could then have large messages read. Probes have /healthz.
+	// These need a token, or a stranger could make the node read large messages. Probes can use /healthz.
 	"/grpc.health.v1.Health/Check": api.RoleRead,
 	"/grpc.health.v1.Health/List":  api.RoleRead,
 	"/grpc.health.v1.Health/Watch": api.RoleRead,

@@ -16,7 +16,8 @@ import (
 	"github.com/millrace-io/millrace/internal/shardhost"
 )
 
-// routes adds what speaks of this node alone to the routes that any node answers.
+// routes returns the REST API, which any node answers alike, and adds the routes that concern this node
+// alone.
 func routes(e *engine.Engine, backend api.Backend, meter *metrics) *rest.Mux {
 	mux := rest.New(backend)
 	rest.HandleSelf(mux, self{e})
@@ -28,6 +29,7 @@ func routes(e *engine.Engine, backend api.Backend, meter *metrics) *rest.Mux {
 	return mux
 }
 
+// health asks the engine for its state. An engine that does not answer in time is not ready.
 func health(ctx context.Context, e *engine.Engine) engine.Health {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()

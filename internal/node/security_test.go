@@ -47,7 +47,7 @@ func (c credential) verdict(needed api.Role) api.Code {
 
 // A guardedNode has TLS, API tokens and OIDC.
 type guardedNode struct {
-	*doors
+	*listeners
 	trust       *tls.Config
 	credentials []credential
 }
@@ -65,11 +65,11 @@ func startGuarded(t *testing.T) *guardedNode {
 	c := loopback(t)
 	c.Certs = dir
 	c.Auth = auth.Config{Tokens: filepath.Join(dir, "tokens"), Issuer: provider.URL, Audience: authtest.Audience, RolesClaim: "roles"}
-	opened := make(chan *doors)
+	opened := make(chan *listeners)
 	ended := make(chan error, 1)
-	go func() { ended <- run(t.Context(), c, func(d *doors) { opened <- d }) }()
+	go func() { ended <- run(t.Context(), c, func(l *listeners) { opened <- l }) }()
 	select {
-	case n.doors = <-opened:
+	case n.listeners = <-opened:
 	case err := <-ended:
 		require.NoError(t, err)
 	}

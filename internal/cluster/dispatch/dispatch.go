@@ -1,14 +1,19 @@
-// Package dispatch brings jobs and workers together, with no queue in the middle
-// and without polling the shards.
+// Package dispatch brings jobs and workers together. A worker may poll any node, and a job may be on any
+// shard. Asking all shards for each poll would not scale, and a queue in the middle would be a bottleneck.
+// So nodes exchange hints:
 //
-// A shard's jobs go first to workers on its leader's node. If those do not take
-// them, that node tells one of the few nodes known to have idle workers, which
-// then fetches from the shard until it is drained. A job is only ever leased for
-// a worker that is waiting at that moment.
+//  1. A node with waiting polls gossips its demand for the job type (demand.go).
+//  2. A shard's leader tells its own node when it has jobs without a lease (Supply). If local workers do
+//     not take them, the node sends a hint to one of the nodes with demand.
+//  3. A node that has a hint and a waiting poll fetches jobs from that shard, until the shard has no more.
+//
+// The invariant is that a job is leased only for a worker that is waiting at that moment. Hints may be
+// lost or stale. That costs time only, because they are repeated every tick.
 package dispatch
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,14 +27,15 @@ import (
 
 const (
 	tick = 100 * time.Millisecond
-	// The wait of a poll that names none, and of one that asks not to wait. The
-	// latter is long enough for other nodes to hear of it and answer.
+	// defaultWait is the wait of a poll that names none, and shortWait that of a poll that asks not to wait.
+	// The latter is long enough for other nodes to hear of the poll and answer.
 	defaultWait, shortWait = 10 * time.Second, 300 * time.Millisecond
-	// fetchPatience bounds how long a shard without a leader keeps a worker from others.
-	fetchPatience = time.Second
+	// fetchTimeout bounds how long a shard without a leader keeps a worker from other shards.
+	fetchTimeout = time.Second
 	// maxFetches bounds the fetches under way from one shard for one type.
 	maxFetches = 32
-	maxPolls   = 20_000
+	// maxPolls bounds the polls that wait on this node.
+	maxPolls = 20_000
 )
 
 // Config is what a Dispatcher is handed.
@@ -42,19 +48,20 @@ type Config struct {
 	Map     func() *catalog.Map
 }
 
-// A Dispatcher belongs to its loop.
+// A Dispatcher is one node's part in job dispatch. It belongs to its loop.
 type Dispatcher struct {
 	Config
-	markets map[string]*market
-	all     []*market
+	// types has the state of each job type, and all has the same in a fixed order.
+	types   map[string]*typeState
+	all     []*typeState
 	polls   int
 	closed  bool
 	ticking bool
-	gossip
+	gossip  gossipBatch
 }
 
-// A market is all that this node knows about one job type.
-type market struct {
+// A typeState is all that this node knows about one job type.
+type typeState struct {
 	jobType string
 	// polls wait here, and idleAt is when one last did.
 	polls  []*poll
@@ -64,12 +71,14 @@ type market struct {
 	sources []*source
 	// supplies are the shards led from here that have jobs without a lease.
 	supplies []supply
-	// workers are the nearest other nodes with idle workers, told in turn.
-	workers     []workers
-	turn        int
+	// demand has the nearest other nodes with idle workers. They get hints in rotation, which next counts.
+	demand []nodeDemand
+	next   int
+	// announcedAt is when this node last gossiped its own demand.
 	announcedAt time.Duration
 }
 
+// A poll is a worker's request for jobs.
 type poll struct {
 	ctx      context.Context
 	ask      *api.ActivateJobs
@@ -77,14 +86,17 @@ type poll struct {
 	done     func(*api.Response)
 }
 
+// A source is a shard that is thought to have jobs.
 type source struct {
 	shard uint64
-	// fetches are under way, and width may be. It doubles while the jobs keep coming.
+	// fetches are in flight, and up to width may be. The width doubles while the jobs keep coming.
 	fetches, width int
-	// tips counts the times that it was said to have jobs.
-	tips int
+	// hints counts the times that the shard was said to have jobs. An empty fetch drops the source only if no
+	// hint has come meanwhile.
+	hints int
 }
 
+// A supply is a shard that this node leads, which has had free jobs since some time.
 type supply struct {
 	shard uint64
 	since time.Duration
@@ -92,24 +104,24 @@ type supply struct {
 
 // New returns a dispatcher with no workers.
 func New(config Config) *Dispatcher {
-	d := &Dispatcher{Config: config, markets: map[string]*market{}}
-	mesh.Handle(d.Mesh, mesh.Demand, d.hearDemand)
-	mesh.Handle(d.Mesh, mesh.Supply, d.hearSupply)
+	d := &Dispatcher{Config: config, types: map[string]*typeState{}}
+	mesh.Handle(d.Mesh, mesh.Demand, d.receiveDemand)
+	mesh.Handle(d.Mesh, mesh.Supply, d.receiveSupply)
 	return d
 }
 
-func (d *Dispatcher) market(jobType string) *market {
-	m := d.markets[jobType]
-	if m == nil {
-		m = &market{jobType: jobType}
-		d.markets[jobType] = m
-		d.all = append(d.all, m)
+func (d *Dispatcher) typeState(jobType string) *typeState {
+	t := d.types[jobType]
+	if t == nil {
+		t = &typeState{jobType: jobType}
+		d.types[jobType] = t
+		d.all = append(d.all, t)
 		if !d.ticking {
 			d.ticking = true
 			d.Loop.After(tick, d.tick)
 		}
 	}
-	return m
+	return t
 }
 
 // Activate answers a worker's poll with jobs, or with none once it has waited enough.
@@ -127,72 +139,78 @@ func (d *Dispatcher) Activate(ctx context.Context, ask *api.ActivateJobs, done f
 		wait = defaultWait
 	}
 	d.polls++
-	m := d.market(ask.Type)
-	m.polls = append(m.polls, &poll{ctx, ask, d.Runtime.Now() + wait, done})
-	d.match(m)
+	t := d.typeState(ask.Type)
+	t.polls = append(t.polls, &poll{ctx, ask, d.Runtime.Now() + wait, done})
+	d.match(t)
 }
 
 // Close answers the polls that wait, and takes no more.
 func (d *Dispatcher) Close() {
 	d.closed = true
-	for _, m := range d.all {
-		d.expire(m)
+	for _, t := range d.all {
+		d.expire(t)
 	}
 }
 
 func (d *Dispatcher) answer(p *poll, jobs *api.Jobs) {
 	d.polls--
+	if d.polls < 0 {
+		panic(fmt.Sprintf("dispatch: a poll for %q was answered twice, so that %d are waiting", p.ask.Type, d.polls))
+	}
 	p.done(&api.Response{Result: &api.Response_Jobs{Jobs: jobs}})
 }
 
 // Supply says whether a shard led from this node has jobs without a lease.
 func (d *Dispatcher) Supply(shard uint64, jobType string, available bool) {
-	m := d.market(jobType)
-	m.supplies = slices.DeleteFunc(m.supplies, func(s supply) bool { return s.shard == shard })
+	t := d.typeState(jobType)
+	t.supplies = slices.DeleteFunc(t.supplies, func(s supply) bool { return s.shard == shard })
 	if !available {
 		return
 	}
-	m.supplies = append(m.supplies, supply{shard, d.Runtime.Now()})
+	t.supplies = append(t.supplies, supply{shard, d.Runtime.Now()})
 	// Workers that were idle here a moment ago will be back in a moment.
-	if !m.polled || d.Runtime.Now()-m.idleAt > 5*tick {
-		d.tipNext(m, shard)
+	if !t.polled || d.Runtime.Now()-t.idleAt > 5*tick {
+		d.hintNext(t, shard)
 	}
-	d.tip(m, shard)
+	d.addSource(t, shard)
 }
 
-func (d *Dispatcher) tip(m *market, shard uint64) {
-	at := slices.IndexFunc(m.sources, func(s *source) bool { return s.shard == shard })
+// addSource takes a hint that a shard has jobs.
+func (d *Dispatcher) addSource(t *typeState, shard uint64) {
+	at := slices.IndexFunc(t.sources, func(s *source) bool { return s.shard == shard })
 	if at < 0 {
-		at = len(m.sources)
-		m.sources = append(m.sources, &source{shard: shard, width: 1})
+		at = len(t.sources)
+		t.sources = append(t.sources, &source{shard: shard, width: 1})
 	}
-	m.sources[at].tips++
-	d.match(m)
+	t.sources[at].hints++
+	d.match(t)
 }
 
-func (d *Dispatcher) match(m *market) {
-	for len(m.polls) > 0 {
-		p := m.polls[0]
+// match pairs waiting polls with sources, and announces demand if polls are left over.
+func (d *Dispatcher) match(t *typeState) {
+	for len(t.polls) > 0 {
+		p := t.polls[0]
 		if p.ctx.Err() != nil {
-			m.polls = m.polls[1:]
+			t.polls = t.polls[1:]
 			d.answer(p, new(api.Jobs))
 			continue
 		}
-		at := slices.IndexFunc(m.sources, func(s *source) bool { return s.fetches < s.width })
+		at := slices.IndexFunc(t.sources, func(s *source) bool { return s.fetches < s.width })
 		if at < 0 {
-			d.noteIdle(m)
+			d.announceDemand(t)
 			return
 		}
-		s := m.sources[at]
-		m.polls = m.polls[1:]
-		m.sources = append(slices.Delete(m.sources, at, at+1), s)
-		d.fetch(m, s, p)
+		s := t.sources[at]
+		t.polls = t.polls[1:]
+		t.sources = append(slices.Delete(t.sources, at, at+1), s)
+		d.fetch(t, s, p)
 	}
 }
 
-func (d *Dispatcher) fetch(m *market, s *source, p *poll) {
+// fetch asks a shard for one poll's jobs. If there are none, the poll goes back to the head of the queue.
+func (d *Dispatcher) fetch(t *typeState, s *source, p *poll) {
 	s.fetches++
-	tips := s.tips
+	hints := s.hints
 	d.call(s.shard, &wire.Lease{Activate: p.ask}, func(reply *wire.Reply) {
 		s.fetches--
 		jobs := reply.GetResponse().GetJobs()
@@ -200,24 +218,25 @@ func (d *Dispatcher) fetch(m *market, s *source, p *poll) {
 			s.width = min(2*s.width, maxFetches)
 		} else {
 			s.width = 1
-			if s.tips == tips {
-				m.sources = slices.DeleteFunc(m.sources, func(other *source) bool { return other == s })
+			if s.hints == hints {
+				t.sources = slices.DeleteFunc(t.sources, func(other *source) bool { return other == s })
 			}
 		}
 		switch {
 		case len(jobs.GetJobs()) == 0:
-			m.polls = slices.Insert(m.polls, 0, p)
-			d.expire(m)
+			t.polls = slices.Insert(t.polls, 0, p)
+			d.expire(t)
 		case p.ctx.Err() != nil:
 			d.release(s.shard, jobs)
 			d.answer(p, new(api.Jobs))
 		default:
 			d.answer(p, jobs)
 		}
-		d.match(m)
+		d.match(t)
 	})
 }
 
+// release gives back jobs whose worker left before it got them.
 func (d *Dispatcher) release(shard uint64, jobs *api.Jobs) {
 	lease := new(wire.Lease)
 	for _, job := range jobs.Jobs {
@@ -228,12 +247,13 @@ func (d *Dispatcher) release(shard uint64, jobs *api.Jobs) {
 
 func (d *Dispatcher) call(shard uint64, lease *wire.Lease, done func(*wire.Reply)) {
 	body, _ := lease.MarshalVT()
-	d.Router.Send(&router.Request{To: router.Shard(shard), Kind: wire.Call_LEASE, Body: body, Done: done, Deadline: d.Runtime.Now() + fetchPatience})
+	d.Router.Send(&router.Request{To: router.Shard(shard), Kind: wire.Call_LEASE, Body: body, Done: done, Deadline: d.Runtime.Now() + fetchTimeout})
 }
 
-func (d *Dispatcher) expire(m *market) {
+// expire answers the polls that are over, with no jobs.
+func (d *Dispatcher) expire(t *typeState) {
 	now := d.Runtime.Now()
-	m.polls = slices.DeleteFunc(m.polls, func(p *poll) bool {
+	t.polls = slices.DeleteFunc(t.polls, func(p *poll) bool {
 		over := now >= p.deadline || p.ctx.Err() != nil || d.closed
 		if over {
 			d.answer(p, new(api.Jobs))
@@ -244,23 +264,23 @@ func (d *Dispatcher) expire(m *market) {
 
 func (d *Dispatcher) tick() {
 	now := d.Runtime.Now()
-	for _, m := range d.all {
-		d.expire(m)
-		m.workers = slices.DeleteFunc(m.workers, func(w workers) bool { return now >= w.until })
-		for _, s := range m.supplies {
+	for _, t := range d.all {
+		d.expire(t)
+		t.demand = slices.DeleteFunc(t.demand, func(w nodeDemand) bool { return now >= w.until })
+		for _, s := range t.supplies {
 			if now-s.since > tick/2 {
-				d.tipNext(m, s.shard)
-				d.tip(m, s.shard)
+				d.hintNext(t, s.shard)
+				d.addSource(t, s.shard)
 			}
 		}
-		d.match(m)
+		d.match(t)
 	}
 	d.tickGossip(now)
-	d.all = slices.DeleteFunc(d.all, func(m *market) bool {
-		unused := len(m.polls)+len(m.supplies)+len(m.workers) == 0 && now-m.idleAt > demandLife &&
-			!slices.ContainsFunc(m.sources, func(s *source) bool { return s.fetches > 0 })
+	d.all = slices.DeleteFunc(d.all, func(t *typeState) bool {
+		unused := len(t.polls)+len(t.supplies)+len(t.demand) == 0 && now-t.idleAt > demandLife &&
+			!slices.ContainsFunc(t.sources, func(s *source) bool { return s.fetches > 0 })
 		if unused {
-			delete(d.markets, m.jobType)
+			delete(d.types, t.jobType)
 		}
 		return unused
 	})

@@ -25,7 +25,7 @@ func Slot(slot uint32) Address { return Address{slot: slot} }
 // Shard returns the address of one shard. If that has ended, the reply is MOVED.
 func Shard(id uint64) Address { return Address{shard: id} }
 
-// An ShardMap is one version of the catalog, as far as a router needs it.
+// A ShardMap is one version of the catalog, as far as a router needs it.
 type ShardMap interface {
 	Owner(slot uint32) *record.Placement
 	CatalogGroup() uint64
@@ -36,37 +36,38 @@ type ShardMap interface {
 	Successors(group uint64) []*record.Placement
 }
 
-// resolve returns the route that a call takes now. If that has moved, there is nowhere to go yet.
+// resolve returns the route that a call takes now. If that route is marked as moved, the group's
+// successors are not known yet.
 func (r *Router) resolve(to Address) *route {
-	atlas := r.ShardMap()
+	shards := r.ShardMap()
 	var rt *route
 	switch {
 	case to.shard != 0:
 		rt = r.route(to.shard)
-		rt.moved = rt.moved || atlas.Ended(to.shard)
+		rt.moved = rt.moved || shards.Ended(to.shard)
 		return rt
 	case to.catalog:
-		rt = r.route(atlas.CatalogGroup())
+		rt = r.route(shards.CatalogGroup())
 	default:
-		rt = r.route(atlas.Owner(to.slot).Id)
+		rt = r.route(shards.Owner(to.slot).Id)
 	}
 	if rt.moved {
-		for _, heir := range atlas.Successors(rt.group) {
-			if to.slot <= heir.LastSlot {
-				return r.route(heir.Id)
+		for _, successor := range shards.Successors(rt.group) {
+			if to.slot <= successor.LastSlot {
+				return r.route(successor.Id)
 			}
 		}
 	}
 	return rt
 }
 
-// noteMoved takes in a node's word that a group has ended. It may know a later catalog.
-func (r *Router) noteMoved(from uint64, rt *route) {
+// markMoved takes in a node's report that a group has ended. That node may have a later catalog.
+func (r *Router) markMoved(from uint64, rt *route) {
 	if !rt.moved || len(r.ShardMap().Successors(rt.group)) == 0 {
 		r.AskForCatalog(from)
 	}
 	rt.moved = true
-	rt.lose()
+	rt.forgetLeader()
 	r.redirect(rt)
 }
 
@@ -85,20 +86,21 @@ func (r *Router) redirect(rt *route) {
 	}
 }
 
-// askHeirs finds out from a group's heirs that it has ended, should its own replicas be
-// silent and the catalog down. An heir has no leader before that.
-func (r *Router) askHeirs(rt *route) {
-	for _, heir := range r.ShardMap().Successors(rt.group) {
-		next := r.route(heir.Id)
+// pingSuccessors finds out that a group has ended even if its replicas are silent and the catalog is down.
+// A successor has no leader until its predecessor is sealed, so one answer is enough.
+func (r *Router) pingSuccessors(rt *route) {
+	for _, successor := range r.ShardMap().Successors(rt.group) {
+		next := r.route(successor.Id)
 		rt.moved = rt.moved || next.leader != 0
 		if !rt.moved {
-			r.pingAll(next, heir.Replicas)
+			r.pingAll(next, successor.Replicas)
 		}
 	}
 }
 
-// explain tells a caller that it need not look for the leader of a group that has ended.
-func (r *Router) explain(group uint64, reply *wire.Reply) {
+// reportMoved turns NOT_LEADER into MOVED for a group that has ended, so that the caller stops looking for
+// its leader.
+func (r *Router) reportMoved(group uint64, reply *wire.Reply) {
 	if reply.Status != wire.Reply_NOT_LEADER {
 		return
 	}
@@ -107,8 +109,8 @@ func (r *Router) explain(group uint64, reply *wire.Reply) {
 	}
 }
 
-// ForgetEnded drops what the router knows of groups that have ended. Call it for each new Atlas.
+// ForgetEnded drops what the router knows of groups that have ended. Call it for each new ShardMap.
 func (r *Router) ForgetEnded() {
-	atlas := r.ShardMap()
-	maps.DeleteFunc(r.routes, func(group uint64, _ *route) bool { return atlas.Ended(group) })
+	shards := r.ShardMap()
+	maps.DeleteFunc(r.routes, func(group uint64, _ *route) bool { return shards.Ended(group) })
 }

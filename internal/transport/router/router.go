@@ -1,11 +1,26 @@
-// Package router takes a call to the leader of its group, wherever that is, and
-// rides out changes of leader. It keeps count of one thing above all: whether any
-// attempt at a call may still take effect.
+// Package router takes a call to the leader of its Raft group, wherever that is, and retries it through
+// lost frames, elections and moves.
+//
+// The hard part is to tell the caller the truth. A write that is refused must never take effect later. But
+// an attempt whose reply was lost may be in the log already. So the router keeps one flag for each
+// request, InDoubt, with this invariant: while it is false, no attempt other than the one that was just
+// answered can take effect. The steps are:
+//
+//  1. Send resolves the request's address to a group, and looks up that group's route.
+//  2. If the route has no leader, the request is parked, and pings ask the replicas who leads
+//     (discovery.go). A ping changes nothing, so a request that has only been parked is never in doubt.
+//  3. Once a leader is known, an attempt goes to it, or to a node that forwards it there (serve.go). An
+//     attempt names the leader's term and has a higher id than all before it.
+//  4. A reply that promises that nothing happened leads to another attempt. Silence does too, but it puts
+//     the request in doubt.
+//  5. A reply of DONE clears the doubt. A leader takes a write only in the term that it names, and not
+//     after a later one of the same caller, so no earlier attempt can follow it into the log. The shard
+//     recognizes by the request id an attempt that came before it.
 package router
 
 import (
+	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
@@ -21,15 +36,15 @@ const (
 	// resendAfter covers a frame that was lost between two healthy nodes.
 	resendAfter = 2500 * time.Millisecond
 	tick        = 50 * time.Millisecond
-	// directPings is how many ticks a search keeps to the group's replicas.
+	// directPings is how many times a search for a leader asks only the group's replicas.
 	directPings = 4
-	// hurriedPerTick is how many attempts are repeated early over links that lose frames. A leader
-	// that flaps needs many tries, but a full queue also loses frames, and must not get more of them.
-	hurriedPerTick = 16
+	// earlyRetriesPerTick is how many attempts are repeated early over links that lose frames. A leader whose
+	// link flaps needs many tries, but a full queue also loses frames, and must not be sent more of them.
+	earlyRetriesPerTick = 16
 )
 
-// A Request is a call on its way. It may be given to Send again once it is done,
-// and then keeps its deadline and its doubt.
+// A Request is a call on its way. It may be given to Send again once it is done, and then keeps its
+// deadline and its doubt.
 type Request struct {
 	To   Address
 	Kind wire.Call_Kind
@@ -41,28 +56,48 @@ type Request struct {
 	// Deadline is by the runtime's clock. Send sets it if it is zero.
 	Deadline time.Duration
 
-	// The latest attempt, if any.
+	// These describe the latest attempt: its route and id, the node that it was sent to, the term that it
+	// named, and whether that node was to forward it.
 	route         *route
 	id, via, term uint64
-	relayed       bool
+	forwarded     bool
 	sentAt        time.Duration
+	// inFlight says that Router.attempts holds the request. Two attempts at once would break the invariant of InDoubt.
+	inFlight bool
 }
 
 // Group returns the group that the request was last on its way to.
 func (req *Request) Group() uint64 { return req.route.group }
 
+// A Transport is what a Router needs of the mesh. A message may be lost.
+type Transport interface {
+	Send(to uint64, kind mesh.Kind, priority mesh.Priority, msg mesh.Message)
+	// Suspect reports whether a node has lately failed to acknowledge what it was sent.
+	Suspect(node uint64) bool
+	// LostSince reports whether a lost frame to or from a node, or its restart, was noticed after t.
+	LostSince(node uint64, t time.Duration) bool
+}
+
+// Replicas is what a Router needs of this node's replicas.
+type Replicas interface {
+	// Serve answers a call if this node leads its group, and refuses it otherwise. reply may run on any loop.
+	Serve(call *wire.Call, reply replica.Reply)
+	// Leader returns the node that this one takes for a group's leader, or zero.
+	Leader(group uint64) uint64
+}
+
 // Config is what a Router is handed.
 type Config struct {
-	Self    uint64
-	Runtime loop.Runtime
-	Loop    loop.Loop
-	Mesh    *mesh.Mesh
-	Host    *replica.Host
-	Rand    *rand.Rand
+	Self      uint64
+	Runtime   loop.Runtime
+	Loop      loop.Loop
+	Transport Transport
+	Replicas  Replicas
+	Rand      *rand.Rand
 	// ShardMap returns the latest catalog that this node has, and AskForCatalog asks another node for a later one.
 	ShardMap      func() ShardMap
 	AskForCatalog func(node uint64)
-	// Neighbours returns a few other nodes that may relay.
+	// Neighbours returns a few other nodes that may forward a call.
 	Neighbours func() []uint64
 }
 
@@ -70,45 +105,46 @@ type Config struct {
 type Router struct {
 	Config
 	routes map[uint64]*route
-	// lost has the routes that have calls parked, or had at the last tick.
-	lost []*route
+	// searching has the routes that have calls parked, or had at the last tick.
+	searching []*route
 
-	// attempts holds the attempts under way from firstID on, and nil for those that
-	// have ended. Ids begin at random, so that a reply to an earlier run of this
-	// node finds nobody.
+	// attempts holds the attempts in flight, from firstID on, and nil for those that have ended. Ids begin at
+	// a random number, so that a reply to an earlier run of this node matches none.
 	attempts []*Request
 	firstID  uint64
-	// pingID is the id of this run's pings, which is that of no attempt.
+	// pingID is the id of all pings, and of no attempt. It also identifies this run of the node to leaders.
 	pingID  uint64
 	ticking bool
 }
 
-// A route is where a group's calls go. While its leader is unknown they are
-// parked, and only pings go out: those can never put a call in doubt.
+// A route is what the router knows of where a group's leader is.
 type route struct {
 	group        uint64
 	leader, term uint64
-	// via is the leader, or a node that can reach it when this node cannot.
+	// via is the node that calls are sent to: the leader, or a node that can reach it when this node cannot.
+	// It is zero while the leader is unknown.
 	via    uint64
 	parked []*Request
-	// searching says that the route is in Router.lost.
+	// searching says that the route is in Router.searching, and pings counts the pings of that search.
 	searching bool
 	pings     int
 	// moved says that the group is known to have ended.
 	moved bool
 }
 
-// New returns a router that also serves the calls of other nodes.
+// New returns a router. Its owner must pass it the mesh's calls and replies: see ReceiveCall and
+// ReceiveReply.
 func New(config Config) *Router {
 	r := &Router{Config: config, routes: map[uint64]*route{}, pingID: config.Rand.Uint64() >> 24}
 	r.firstID = r.pingID + 1
-	mesh.Handle(r.Mesh, mesh.Call, r.receiveCall)
-	mesh.Handle(r.Mesh, mesh.Reply, r.receiveReply)
 	return r
 }
 
-// Send makes an attempt at req, and more as needed.
+// Send makes an attempt at req, and more as needed, until it calls req.Done once.
 func (r *Router) Send(req *Request) {
+	if req.inFlight {
+		panic(fmt.Sprintf("router: a request for group %d was sent again while its attempt %d to node %d is in flight", req.route.group, req.id, req.via))
+	}
 	now := r.Runtime.Now()
 	route := r.resolve(req.To)
 	req.route = route
@@ -123,10 +159,10 @@ func (r *Router) Send(req *Request) {
 		return
 	}
 	r.keepTicking()
-	if route.via != route.leader && !r.Mesh.Suspect(route.leader) {
-		route.via = route.leader
+	if route.via != route.leader && !r.Transport.Suspect(route.leader) {
+		route.via = route.leader // The leader can be reached directly again.
 	}
-	if route.via == 0 || r.Mesh.Suspect(route.via) {
+	if route.via == 0 || r.Transport.Suspect(route.via) {
 		r.park(route, req)
 		return
 	}
@@ -134,13 +170,15 @@ func (r *Router) Send(req *Request) {
 	req.via = route.via
 	req.sentAt = now
 	req.term = route.term
-	req.relayed = route.via != route.leader
+	req.forwarded = route.via != route.leader
+	req.inFlight = true
 	r.attempts = append(r.attempts, req)
 	kind := req.Kind
 	if kind == wire.Call_START && req.InDoubt {
-		kind = wire.Call_WRITE // It may be stored already, so shedding it would refuse nothing.
+		// It may be stored already, so admission control could no longer refuse it truthfully.
+		kind = wire.Call_WRITE
 	}
-	r.call(route.via, &wire.Call{Id: req.id, Group: route.group, Kind: kind, Body: req.Body, Forward: req.relayed, Term: req.term, Caller: r.pingID})
+	r.call(route.via, &wire.Call{Id: req.id, Group: route.group, Kind: kind, Body: req.Body, Forward: req.forwarded, Term: req.term, Caller: r.pingID})
 }
 
 func (r *Router) route(group uint64) *route {
@@ -152,72 +190,39 @@ func (r *Router) route(group uint64) *route {
 	return rt
 }
 
+// call sends a call to a node, which may be this one.
 func (r *Router) call(to uint64, call *wire.Call) {
 	if to != r.Self {
-		r.Mesh.Send(to, mesh.Call, mesh.Batched, call)
+		r.Transport.Send(to, mesh.Call, mesh.Batched, call)
 		return
 	}
 	id := call.Id
 	group := call.Group
-	r.Host.Serve(call, func(reply *wire.Reply) {
+	r.Replicas.Serve(call, func(reply *wire.Reply) {
 		reply.Id = id
 		reply.Group = group
-		r.Loop.Post(func() { r.receiveReply(r.Self, reply) })
+		r.Loop.Post(func() { r.ReceiveReply(r.Self, reply) })
 	})
 }
 
-func (r *Router) receiveCall(from uint64, call *wire.Call) {
-	if call.Forward && r.relay(from, call) {
-		return
-	}
-	r.Host.Serve(call, func(reply *wire.Reply) {
-		reply.Id = call.Id
-		reply.Origin = call.Origin
-		if call.Kind == wire.Call_PING {
-			reply.Group = call.Group
-		}
-		r.Loop.Post(func() {
-			r.explain(call.Group, reply)
-			r.Mesh.Send(from, mesh.Reply, mesh.Batched, reply)
-		})
-	})
-}
-
-// relay passes a call on to its group's leader, if that is a third node.
-func (r *Router) relay(from uint64, call *wire.Call) bool {
-	leader := r.Host.Leader(call.Group)
-	if replicas := r.ShardMap().Placement(call.Group).GetReplicas(); len(replicas) > 0 && !slices.Contains(replicas, r.Self) {
-		route := r.route(call.Group)
-		leader = route.leader
-		if call.Kind == wire.Call_PING {
-			r.pingAll(route, replicas) // So as to know by the caller's next ping.
-		}
-	}
-	if leader == 0 || leader == r.Self || leader == from {
-		return false
-	}
-	call.Forward = false
-	call.Origin = from
-	r.Mesh.Send(leader, mesh.Call, mesh.Batched, call)
-	return true
-}
-
-func (r *Router) receiveReply(from uint64, reply *wire.Reply) {
+// ReceiveReply takes the reply to an attempt, to a ping, or to a call that this node has forwarded.
+func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 	if origin := reply.Origin; origin != 0 {
 		reply.Origin = 0
-		r.Mesh.Send(origin, mesh.Reply, mesh.Batched, reply)
+		r.Transport.Send(origin, mesh.Reply, mesh.Batched, reply)
 		return
 	}
 	if reply.Id == r.pingID {
-		r.pinged(from, reply)
+		r.receivePingReply(from, reply)
 		return
 	}
 	at := reply.Id - r.firstID
 	if at >= uint64(len(r.attempts)) || r.attempts[at] == nil {
-		return
+		return // The attempt was given up, and its request has been in doubt since.
 	}
 	req := r.attempts[at]
 	r.attempts[at] = nil
+	req.inFlight = false
 	switch reply.Status {
 	case wire.Reply_NOT_YET:
 		req.InDoubt = true
@@ -226,78 +231,20 @@ func (r *Router) receiveReply(from uint64, reply *wire.Reply) {
 		req.InDoubt = true
 		fallthrough
 	case wire.Reply_NOT_LEADER, wire.Reply_MOVED:
-		// Only the leader's own process would know of another copy of the frame.
-		req.InDoubt = req.InDoubt || req.relayed || r.Mesh.LostSince(req.via, req.sentAt)
+		// The refusal speaks for one copy of the frame. If the frame was forwarded, or the node has restarted,
+		// another copy may have been logged.
+		req.InDoubt = req.InDoubt || req.forwarded || r.Transport.LostSince(req.via, req.sentAt)
 		if route := req.route; reply.Status == wire.Reply_MOVED {
-			r.noteMoved(from, route)
+			r.markMoved(from, route)
 		} else if route.via == req.via && route.term == req.term {
-			route.lose()
+			route.forgetLeader()
 		}
 		r.Send(req)
 	case wire.Reply_DONE:
-		req.InDoubt = false // See replica.Host.Serve.
+		req.InDoubt = false // See step 5 in the package's comment.
 		req.Done(reply)
 	default:
 		req.Done(reply)
-	}
-}
-
-func (rt *route) lose() {
-	rt.leader = 0
-	rt.via = 0
-}
-
-// park holds a call until a ping finds the leader. The pings go out at once, but
-// then only once a tick, however often a leader is found and lost again.
-func (r *Router) park(route *route, req *Request) {
-	route.lose()
-	route.parked = append(route.parked, req)
-	if !route.searching {
-		r.lost = append(r.lost, route)
-		route.searching = true
-		route.pings = 0
-		r.ping(route)
-	}
-}
-
-// ping asks a group's replicas who leads. A node can be cut off from all of those and
-// still reach others, so a search that goes on also asks its neighbours, in turn.
-func (r *Router) ping(route *route) {
-	r.pingAll(route, r.ShardMap().Placement(route.group).GetReplicas())
-	route.pings++
-	if route.pings > directPings {
-		r.askHeirs(route)
-		if others := r.Neighbours(); len(others) > 0 {
-			r.pingAll(route, others[route.pings%len(others):][:1])
-		}
-	}
-}
-
-func (r *Router) pingAll(route *route, nodes []uint64) {
-	for _, node := range nodes {
-		if !r.Mesh.Suspect(node) {
-			r.call(node, &wire.Call{Id: r.pingID, Group: route.group, Kind: wire.Call_PING, Forward: true})
-		}
-	}
-}
-
-func (r *Router) pinged(from uint64, reply *wire.Reply) {
-	route := r.routes[reply.Group]
-	if route != nil && reply.Status == wire.Reply_MOVED {
-		r.noteMoved(from, route)
-	}
-	if route == nil || route.moved || reply.Status != wire.Reply_DONE {
-		return
-	}
-	if from == reply.Leader || route.via == 0 {
-		route.leader = reply.Leader
-		route.term = reply.Term
-		route.via = from
-	}
-	parked := route.parked
-	route.parked = nil
-	for _, req := range parked {
-		r.Send(req)
 	}
 }
 
@@ -313,7 +260,7 @@ func (r *Router) tick() {
 	r.ticking = false
 	r.reviewAttempts()
 	r.reviewRoutes()
-	if len(r.attempts) > 0 || len(r.lost) > 0 {
+	if len(r.attempts) > 0 || len(r.searching) > 0 {
 		r.keepTicking()
 	}
 }
@@ -322,27 +269,28 @@ func (r *Router) tick() {
 func (r *Router) reviewAttempts() {
 	now := r.Runtime.Now()
 	var overdue []*Request
-	hurried := 0
+	earlyRetries := 0
 	for i, req := range r.attempts {
 		if req == nil || now-req.sentAt < tick {
 			continue
 		}
 		route := req.route
-		lost := now-req.sentAt > resendAfter
-		if lost && route.via == req.via && route.via != route.leader {
-			route.lose()
+		timedOut := now-req.sentAt > resendAfter
+		if timedOut && route.via == req.via && route.via != route.leader {
+			route.forgetLeader()
 		}
-		// A leader that is merely slow answers in the end. One that is replaced, or has
-		// missed a frame, never may.
+		// A leader that is merely slow answers in the end. One that has been replaced, or has missed a frame, may
+		// never answer.
 		replaced := route.via != 0 && route.via != req.via || route.moved
-		missed := r.Mesh.LostSince(req.via, req.sentAt)
-		unlikely := now-req.sentAt > 10*tick && (replaced || missed)
-		if !unlikely && missed && req.InDoubt && now-req.sentAt > 2*tick && hurried < hurriedPerTick {
-			unlikely = true // It is in doubt already, so another try takes no answer away.
-			hurried++
+		missed := r.Transport.LostSince(req.via, req.sentAt)
+		retryEarly := now-req.sentAt > 10*tick && (replaced || missed)
+		if !retryEarly && missed && req.InDoubt && now-req.sentAt > 2*tick && earlyRetries < earlyRetriesPerTick {
+			retryEarly = true // It is in doubt already, so giving up on this attempt costs no certainty.
+			earlyRetries++
 		}
-		if lost || unlikely || now >= req.Deadline || r.Mesh.Suspect(req.via) {
+		if timedOut || retryEarly || now >= req.Deadline || r.Transport.Suspect(req.via) {
 			r.attempts[i] = nil
+			req.inFlight = false
 			overdue = append(overdue, req)
 		}
 	}
@@ -351,7 +299,7 @@ func (r *Router) reviewAttempts() {
 		ended++
 	}
 	r.attempts = r.attempts[ended:]
-	r.firstID = r.firstID + uint64(ended)
+	r.firstID += uint64(ended)
 
 	for _, req := range overdue {
 		req.InDoubt = true
@@ -361,29 +309,5 @@ func (r *Router) reviewAttempts() {
 		} else {
 			r.Send(req)
 		}
-	}
-}
-
-func (r *Router) reviewRoutes() {
-	now := r.Runtime.Now()
-	for _, route := range slices.Clone(r.lost) {
-		r.redirect(route)
-	}
-	var expired []*Request
-	r.lost = slices.DeleteFunc(r.lost, func(route *route) bool {
-		route.parked = slices.DeleteFunc(route.parked, func(req *Request) bool {
-			if now >= req.Deadline {
-				expired = append(expired, req)
-			}
-			return now >= req.Deadline
-		})
-		route.searching = len(route.parked) > 0
-		if route.searching {
-			r.ping(route)
-		}
-		return !route.searching
-	})
-	for _, req := range expired {
-		req.Done(nil)
 	}
 }

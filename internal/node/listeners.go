@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/gateway/serve"
+	"github.com/millrace-io/millrace/internal/gateway/stream"
+	"github.com/millrace-io/millrace/internal/gateway/tracing"
+	"github.com/millrace-io/millrace/internal/gateway/zeebe"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// listeners are the two sockets that clients use, and the servers on them.
+type listeners struct {
+	httpListener, grpcListener net.Listener
+
+	routes *rest.Mux
+	http   serve.HTTP
+	grpc   *grpc.Server
+	// endWaits end the streams and polls that would otherwise stay open for as long as a client likes.
+	endWaits []func()
+}
+
+func (c *Config) listen() (l *listeners, err error) {
+	l = new(listeners)
+	l.httpListener, err = serve.Listen(c.Listen, c.MaxConnections)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	l.grpcListener, err = serve.Listen(c.GRPCListen, c.MaxConnections)
+	if err != nil {
+		_ = l.httpListener.Close()
+		return nil, fmt.Errorf("--grpc-listen: %w", err)
+	}
+	return l, nil
+}
+
+// open begins to serve e. It calls stop if a server fails.
+func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules serve.Rules, stop func(error)) {
+	backend := gateway.Watched(e, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
+	rules.Identify = meter.countRejections(rules.Identify)
+	l.grpc = grpc.NewServer(slices.Concat(stream.ServerOptions(), rules.GRPC(callRoles), []grpc.ServerOption{zeebe.ServerOption()})...)
+	l.endWaits = []func(){stream.Register(l.grpc, backend, e.Runtime.BatchInterval), zeebe.Register(l.grpc, backend), e.EndPolls}
+	l.routes = routes(e, backend, meter)
+	l.http = rules.HTTP(tracer.Handler(l.routes))
+	go func() { stop(l.grpc.Serve(l.grpcListener)) }()
+	go func() { stop(l.http.Serve(l.httpListener)) }()
+}
+
+// drainTimeout outlasts any request but one that waits on purpose.
+const drainTimeout = router.Timeout + time.Second
+
+// drain stops accepting requests, and waits until those in flight are answered.
+func (l *listeners) drain() {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	drained := make(chan struct{})
+	go func() {
+		l.grpc.GracefulStop()
+		close(drained)
+	}()
+	for _, end := range l.endWaits {
+		end()
+	}
+	_ = l.http.Shutdown(ctx) // What is late is cut off by close.
+	select {
+	case <-drained:
+	case <-ctx.Done():
+	}
+}
+
+// close cuts off the clients.
+func (l *listeners) close() {
+	_ = l.http.Close()
+	go l.grpc.Stop()
+}
+
+// release frees the sockets, whether or not they were served.
+func (l *listeners) release() {
+	_ = l.httpListener.Close()
+	_ = l.grpcListener.Close()
+}
