@@ -1,7 +1,7 @@
 # Who talks to whom
 
 Date: 2027-01-01
-Status: current, but √N counts only the links for small, batched frames; see [the network](../docs/architecture.md#the-network)
+Status: current, but √N counts only the links for small, batched frames; see [the architecture](../docs/architecture.md)
 
 ## The problem
 
