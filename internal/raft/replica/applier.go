@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/raft/handoff"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/store"
@@ -21,44 +22,46 @@ const (
 	backedUpFactor = 3
 )
 
-// An applier is the half of a replica that lives on its apply loop: the store and
-// the machine. It is the machine's Env, and also the Loop that guards it.
+// An applier is the half of a replica that belongs to its apply loop: the store and the state
+// machine. It is the state machine's Env. Each opening of the replica has a new one.
+//
+// It may read the replica's fixed configuration. All else on the control loop it reaches through postToControl.
 type applier struct {
 	replica *Replica
 	host    *Host
+	// generation is the replica's at the opening that made this applier.
+	generation uint64
 
-	store        *store.Store
-	machine      StateMachine
-	closed       bool
-	leading      bool
+	store   *store.Store
+	machine StateMachine
+	closed  bool
+	leading bool
+	// wasInstalling says that flagInstalling was set when the store was opened.
+	wasInstalling bool
+
+	// applied is the last entry applied. decision and controlState are as of that entry.
 	applied      store.Position
-	decision     decision
+	decision     handoff.Decision
 	controlState *record.ControlEntry
-	capture      *capture
-	scratch      [][]byte
-	// The entry being applied: when it was handed over, and giveWay if there is no hurry.
-	handed           time.Duration
-	giveWay          func()
-	writeSetRecorder writeSetRecorder
+	// applyingIndex is the entry that is being applied, or zero; see halt.go.
+	applyingIndex uint64
+	// scratch is reused for the commands of each entry.
+	scratch [][]byte
+
+	checkpointer checkpointer
+	recorder     writeSetRecorder
+	backup       backupWriter
+	scheduler    applyScheduler
+	gate         gatedLoop
+	// knownOverrides are those that the control loop had found by this opening; see override.go.
+	knownOverrides []override
 	// digesting says that a span is being hashed for a comparison.
 	digesting bool
-	// wasInstalling says that flagInstalling was set when the replica was opened.
-	wasInstalling bool
-	// applyingIndex is the entry that the machine is applying, or zero. See halt.go and override.go.
-	applyingIndex  uint64
-	knownOverrides []override
-	gate           gatedLoop
 
-	checkpointing  bool
-	checkpointDue  time.Duration
-	checkpointSpan time.Duration
-
-	// Shared with the control loop.
-	checkpointWanted atomic.Bool
-	clockOffset      atomic.Int64
-	lateness         atomic.Int64
-	writeSetEntries  atomic.Uint64
-	applyPriority    atomic.Int32
+	// These are shared with the control loop.
+	clockOffset     atomic.Int64
+	lateness        atomic.Int64
+	writeSetEntries atomic.Uint64
 }
 
 type committedEntry struct {
@@ -71,7 +74,12 @@ type committedEntry struct {
 func newApplier(r *Replica) *applier {
 	// A node's replicas would otherwise all checkpoint in the same moment.
 	every := r.host.CheckpointEvery
-	a := &applier{replica: r, host: r.host, checkpointSpan: every*3/4 + time.Duration(r.host.Rand.Int64N(int64(every/2)))}
+	interval := every*3/4 + time.Duration(r.host.Rand.Int64N(int64(every/2)))
+	a := &applier{replica: r, host: r.host, generation: r.lifecycle.generation}
+	a.checkpointer = checkpointer{applier: a, interval: interval}
+	a.recorder = writeSetRecorder{applier: a}
+	a.backup = backupWriter{applier: a}
+	a.scheduler = applyScheduler{load: &r.host.load}
 	a.clockOffset.Store(r.host.Runtime.Wall().UnixMilli() - r.host.Runtime.Now().Milliseconds())
 	a.adoptOverrides()
 	return a
@@ -120,7 +128,7 @@ func (a *applier) fail(err error) {
 // postToControl runs f on the control loop, unless the replica has been reopened by then.
 func (a *applier) postToControl(f func(*Replica)) {
 	a.host.Loop.Post(func() {
-		if a.replica.applier == a && !a.replica.removed {
+		if a.replica.lifecycle.accepts(a.generation) {
 			f(a.replica)
 		}
 	})
@@ -129,7 +137,7 @@ func (a *applier) postToControl(f func(*Replica)) {
 func (a *applier) Propose(command []byte, reply Reply) {
 	back := func(answer *wire.Reply) { a.Post(func() { reply(answer) }) }
 	a.postToControl(func(r *Replica) {
-		if r.node != nil && r.node.serving {
+		if r.serving() {
 			r.node.enqueue(command, back)
 		} else {
 			back(&wire.Reply{Status: wire.Reply_NOT_LEADER})
@@ -137,13 +145,13 @@ func (a *applier) Propose(command []byte, reply Reply) {
 	})
 }
 
-func (a *applier) open(between func() error) {
+func (a *applier) open(prepareFiles func() error) {
 	var err error
-	if between != nil {
-		err = between()
+	if prepareFiles != nil {
+		err = prepareFiles()
 	}
 	if err == nil {
-		between = nil
+		prepareFiles = nil
 		a.store, err = store.Open(a.replica.dir, a.host.Store)
 	}
 	switch {
@@ -153,15 +161,14 @@ func (a *applier) open(between func() error) {
 		a.host.Fatal(err)
 	case err != nil:
 		a.replica.logger.Error("cannot open the store; trying again", "error", err)
-		a.After(retryDiskAfter, func() { a.open(between) })
+		a.After(retryDiskAfter, func() { a.open(prepareFiles) })
 	default:
 		a.protect(a.openMachine)
 	}
 }
 
 func (a *applier) openMachine() {
-	var err error
-	err = a.loadControlState()
+	err := a.loadControlState()
 	if err == nil {
 		a.machine, err = a.replica.Open(a)
 	}
@@ -171,26 +178,19 @@ func (a *applier) openMachine() {
 	}
 	a.wasInstalling = a.flagged(flagInstalling)
 	a.applied = a.store.Durable()
-	a.checkpointDue = a.host.Runtime.Now() + a.checkpointSpan
+	a.checkpointer.postpone()
 	loop.Every(a, maintainEvery, a.maintain)
 	a.loadDecision()
-	node := a.findGuardedNode()
+	guarded := a.findGuardedNode()
 	at := a.applied
-	decided := a.decision
-	a.postToControl(func(r *Replica) {
-		r.durable = at
-		r.decision = decided
-		r.guard.node = node
-		r.guard.untilIndex = max(r.guard.untilIndex, at.Index)
-		r.guard.durable = node != 0
-		r.afterDurable(r.reconcileLog)
-	})
+	decision := a.decision
+	a.postToControl(func(r *Replica) { r.onStoreOpened(at, decision, guarded) })
 }
 
 // close runs on the apply loop, or after it has stopped.
 func (a *applier) close() {
 	a.closed = true
-	a.releaseCapture()
+	a.backup.release()
 	if a.store != nil {
 		_ = a.store.Close() // All that matters is in the log.
 		a.store = nil
@@ -198,23 +198,26 @@ func (a *applier) close() {
 }
 
 func (a *applier) apply(entries []committedEntry, done func()) {
-	handed := a.host.Runtime.Now()
+	handedAt := a.host.Runtime.Now()
 	a.Post(func() {
 		for _, e := range entries {
-			a.withPriority(handed, func() { a.applyCommitted(e) })
+			a.scheduler.run(handedAt, func() { a.applyCommitted(e) })
 			if a.closed {
 				return
 			}
 		}
 		a.postToControl(func(*Replica) { done() })
-		a.checkpointIfFull()
+		a.checkpointer.beginIfFull()
 	})
 }
 
 func (a *applier) applyCommitted(e committedEntry) {
-	if a.decision.sealed {
-		fail(e.replies, wire.Reply_MOVED)
+	if a.decision.Sealed {
+		replyAll(e.replies, wire.Reply_MOVED)
 		return
+	}
+	if e.GetIndex() != a.applied.Index+1 {
+		panic(fmt.Sprintf("replica: group %d applies entry %d after entry %d", a.replica.ID, e.GetIndex(), a.applied.Index))
 	}
 	a.applyingIndex = e.GetIndex()
 	a.runOverridesBefore(e.GetIndex())
@@ -226,19 +229,19 @@ func (a *applier) applyCommitted(e committedEntry) {
 		return
 	}
 	a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
-	a.sendWriteSetIfDue(e.Entry)
-	if e.lead && !a.decision.sealed {
+	a.recorder.onApplied(e.Entry)
+	if e.lead && !a.decision.Sealed {
 		a.machine.Lead()
 		a.leading = true
-		a.beginWriteSets()
+		a.recorder.begin()
 	}
 }
 
 func (a *applier) applyEntry(e committedEntry) error {
 	switch {
 	case len(e.Data) == 0:
-	case e.Data[0] == decisionFormat:
-		a.decide(e.Data)
+	case e.Data[0] == handoff.DecisionFormat:
+		a.applyDecision(e.Data)
 	case e.Data[0] == comparisonFormat:
 		a.applyComparison(e.Entry)
 	case e.Data[0] == overrideFormat:
@@ -249,6 +252,9 @@ func (a *applier) applyEntry(e committedEntry) error {
 		at, commands, err := decodeEntry(e.Data, a.scratch[:0])
 		if err != nil {
 			return err
+		}
+		if len(e.replies) > 0 && len(e.replies) != len(commands) {
+			panic(fmt.Sprintf("replica: entry %d of group %d has %d commands and %d callers", e.GetIndex(), a.replica.ID, len(commands), len(e.replies)))
 		}
 		a.machine.Apply(at, commands, e.replies)
 		a.scratch = commands
@@ -262,7 +268,7 @@ func (a *applier) stopLeading() {
 	if a.leading {
 		a.leading = false
 		a.lateness.Store(0)
-		a.endWriteSets()
+		a.recorder.end()
 		a.machine.Follow()
 	}
 }
@@ -270,7 +276,7 @@ func (a *applier) stopLeading() {
 func (a *applier) query(queries []query) {
 	a.Post(func() {
 		for _, q := range queries {
-			if a.decision.sealed {
+			if a.decision.Sealed {
 				q.reply(&wire.Reply{Status: wire.Reply_MOVED})
 			} else {
 				a.machine.Query(q.call, q.reply)
@@ -287,7 +293,7 @@ func (a *applier) maintain() {
 		return
 	}
 	a.postToControl(func(r *Replica) { r.vitals = now })
-	a.checkpointIfDue()
+	a.checkpointer.beginIfDue()
 }
 
 var errNotRunning = errors.New("this node has no running replica of that shard")

@@ -44,28 +44,28 @@ func (h *Host) rearrange() {
 		if r := h.byID[config.ID]; r != nil {
 			r.update(config)
 		} else if !slices.ContainsFunc(h.holdings.leaving, func(r *Replica) bool { return r.ID == config.ID }) {
-			r = h.newGroup(config)
+			r = h.newReplica(config)
 			r.recovery = r.newRecovery()
 			h.byID[r.ID] = r
-			h.groups = append(h.groups, r)
+			h.replicas = append(h.replicas, r)
 			r.open(nil)
 		}
 	}
-	for _, r := range slices.Clone(h.groups) {
+	for _, r := range slices.Clone(h.replicas) {
 		wanted := slices.ContainsFunc(h.holdings.wanted.Groups, func(c GroupConfig) bool { return c.ID == r.ID })
-		if !wanted && r.ID <= h.holdings.wanted.LastGroup && r.forks == 0 {
+		if !wanted && r.ID <= h.holdings.wanted.LastGroup && r.mover.forks == 0 {
 			h.remove(r)
 		}
 	}
 	h.holdings.strays = slices.DeleteFunc(h.holdings.strays, func(id uint64) bool {
 		if h.byID[id] == nil && id <= h.holdings.wanted.LastGroup {
-			h.remove(h.newGroup(GroupConfig{ID: id}))
+			h.remove(h.newReplica(GroupConfig{ID: id}))
 		}
 		return id <= h.holdings.wanted.LastGroup
 	})
 }
 
-func (h *Host) newGroup(config GroupConfig) *Replica {
+func (h *Host) newReplica(config GroupConfig) *Replica {
 	r := &Replica{
 		GroupConfig: config,
 		host:        h,
@@ -83,6 +83,11 @@ func (h *Host) newGroup(config GroupConfig) *Replica {
 		r.applyLoop = h.Runtime.NewLoop(loop.Apply)
 	}
 	r.applier = newApplier(r)
+	r.sender = snapshotSender{replica: r}
+	r.fetcher = snapshotFetcher{replica: r}
+	r.observer = observer{replica: r}
+	r.restorer = restorer{replica: r}
+	r.mover = mover{replica: r}
 	r.comparer = &comparer{replica: r}
 	return r
 }
@@ -91,14 +96,11 @@ func (h *Host) newGroup(config GroupConfig) *Replica {
 // by a copy of the catalog that has lost its end, it then knows that it has forgotten.
 func (h *Host) remove(r *Replica) {
 	r.logger.Info("deleting this replica, which is no longer needed")
-	if r.node != nil {
-		r.node.stop()
-	}
-	r.transfers.abandon(r)
+	r.stopWork()
 	h.holdings.leaving = append(h.holdings.leaving, r)
-	r.removed = true
+	r.transition(stateRemoved)
 	delete(h.byID, r.ID)
-	h.groups = slices.DeleteFunc(h.groups, func(other *Replica) bool { return other == r })
+	h.replicas = slices.DeleteFunc(h.replicas, func(other *Replica) bool { return other == r })
 	r.log.Blank()
 	h.afterSync(func() {
 		r.applyLoop.Post(func() {

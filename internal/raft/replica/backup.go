@@ -28,6 +28,13 @@ import (
 // stuckWriteAfter is how long a part may get nowhere, as on a network's disk that hangs.
 const stuckWriteAfter = time.Minute
 
+// A backupWriter captures a replica's rows at a barrier, and writes them if it is asked to. It belongs to the apply loop.
+type backupWriter struct {
+	applier *applier
+	// capture is nil unless a backup has begun and not ended since the store was opened.
+	capture *capture
+}
+
 // A capture is a replica's rows at a cut.
 type capture struct {
 	backup uint64
@@ -48,18 +55,19 @@ type backupProgress struct {
 // proposeBackupBarrier reports whether the log is past the cut of every backup that this node has heard of.
 func (rn *raftNode) proposeBackupBarrier() bool {
 	latest := rn.host.Mesh.LatestBackup()
-	if rn.replica.CreatePart == nil || latest <= max(rn.replica.controlState.GetBackup(), rn.intake.proposedControl.barrier) {
+	if rn.replica.CreatePart == nil || latest <= max(rn.replica.controlState.GetBackup(), rn.leadership.control.barrier) {
 		return true
 	}
 	if rn.proposeControlEntry(&record.ControlEntry{Backup: latest}) {
-		rn.intake.proposedControl.barrier = latest
+		rn.leadership.control.barrier = latest
 	}
-	return rn.intake.proposedControl.barrier == latest
+	return rn.leadership.control.barrier == latest
 }
 
-// owesPart reports whether the group must not end yet, since its successors would have no capture.
-func (rn *raftNode) owesPart() bool {
-	return rn.replica.CreatePart != nil && (rn.host.Mesh.LatestBackup() > rn.replica.controlState.GetBackup() || rn.replica.controlState.GetBackup() != 0 && !rn.replica.controlState.Ended)
+// owesBackupPart reports whether the group must not be sealed yet, because its successors would have no capture.
+func (r *Replica) owesBackupPart() bool {
+	logged := r.controlState.GetBackup()
+	return r.CreatePart != nil && (r.host.Mesh.LatestBackup() > logged || logged != 0 && !r.controlState.Ended)
 }
 
 func (rn *raftNode) tickBackup() {
@@ -67,32 +75,33 @@ func (rn *raftNode) tickBackup() {
 	now := rn.host.Runtime.Now()
 	a := rn.replica.applier
 	switch {
-	case id == 0 || rn.replica.controlState.Ended || rn.intake.proposedControl.ended == id:
-	case rn.replica.barrier.outcome.GetBackup() == id:
-		if rn.proposeControlEntry(rn.replica.barrier.outcome) {
-			rn.intake.proposedControl.ended = id
+	case id == 0 || rn.replica.controlState.Ended || rn.leadership.control.ended == id:
+	case rn.replica.backup.outcome.GetBackup() == id:
+		if rn.proposeControlEntry(rn.replica.backup.outcome) {
+			rn.leadership.control.ended = id
 		}
-	case rn.intake.proposedControl.asked != id:
-		rn.intake.proposedControl.asked = id
-		rn.replica.barrier.wroteAt = now
-		a.Post(func() { a.beginPart(id) })
-	case now-rn.replica.barrier.wroteAt > stuckWriteAfter:
-		a.endPart(id, fmt.Errorf("its writing has been stuck for %s", stuckWriteAfter))
+	case rn.leadership.control.asked != id:
+		rn.leadership.control.asked = id
+		rn.replica.backup.wroteAt = now
+		a.Post(func() { a.backup.beginPart(id) })
+	case now-rn.replica.backup.wroteAt > stuckWriteAfter:
+		a.backup.endPart(id, fmt.Errorf("its writing has been stuck for %s", stuckWriteAfter))
 	}
 }
 
-// applyBackupEntry returns the sum of the notes after one more, as far as backups go. A later backup
+// apply returns the sum of the notes after one more, as far as backups go. A later backup
 // takes the place of one that has not ended.
-func (a *applier) applyBackupEntry(entry *record.ControlEntry) *record.ControlEntry {
+func (w *backupWriter) apply(entry *record.ControlEntry) *record.ControlEntry {
+	a := w.applier
 	switch was := a.controlState; {
 	case entry.Backup > was.Backup:
-		a.releaseCapture()
+		w.release()
 		rows, err := a.store.Capture(a.applied, forBackup)
 		if err == nil { // Otherwise the store has failed, as its next use will show.
-			a.capture = &capture{backup: entry.Backup, rows: rows}
+			w.capture = &capture{backup: entry.Backup, rows: rows}
 		}
 	case entry.Backup == was.Backup && entry.Ended && !was.Ended:
-		a.releaseCapture()
+		w.release()
 	default:
 		entry = was
 	}
@@ -112,9 +121,10 @@ func forBackup(key, value []byte) []byte {
 	return value
 }
 
-func (a *applier) releaseCapture() {
-	if c := a.capture; c != nil {
-		a.capture = nil
+func (w *backupWriter) release() {
+	a := w.applier
+	if c := w.capture; c != nil {
+		w.capture = nil
 		c.released.Store(true)
 		a.host.archive.Post(func() {
 			c.rows.Close()
@@ -125,22 +135,23 @@ func (a *applier) releaseCapture() {
 	}
 }
 
-func (a *applier) beginPart(id uint64) {
-	c := a.capture
+func (w *backupWriter) beginPart(id uint64) {
+	a := w.applier
+	c := w.capture
 	create := a.replica.CreatePart
 	switch {
 	case a.controlState.Backup != id || a.controlState.Ended:
 	case c == nil:
-		a.endPart(id, errNoCapture)
+		w.endPart(id, errNoCapture)
 	case !c.begun:
 		c.begun = true
 		a.host.archive.Post(func() {
 			var err error
 			c.file, err = create(id)
 			if err != nil {
-				a.endPart(id, err)
+				w.endPart(id, err)
 			} else {
-				a.writePart(c)
+				w.writePart(c)
 			}
 		})
 	}
@@ -149,7 +160,8 @@ func (a *applier) beginPart(id uint64) {
 var errNoCapture = errors.New("its replica was restarted or replaced during the backup")
 
 // writePart runs on the archive loop, a chunk at a time.
-func (a *applier) writePart(c *capture) {
+func (w *backupWriter) writePart(c *capture) {
+	a := w.applier
 	if c.released.Load() {
 		return
 	}
@@ -162,26 +174,27 @@ func (a *applier) writePart(c *capture) {
 		c.file = nil
 	}
 	if err != nil || last {
-		a.endPart(c.backup, err)
+		w.endPart(c.backup, err)
 		return
 	}
-	a.postToControl(func(r *Replica) { r.barrier.wroteAt = r.host.Runtime.Now() })
+	a.postToControl(func(r *Replica) { r.backup.wroteAt = r.host.Runtime.Now() })
 	if pacer := a.host.Store.Pacer; pacer != nil {
 		pacer.YieldToLoops()
 	}
-	a.host.archive.Post(func() { a.writePart(c) })
+	a.host.archive.Post(func() { w.writePart(c) })
 }
 
 // endPart is safe on any loop.
-func (a *applier) endPart(id uint64, err error) {
+func (w *backupWriter) endPart(id uint64, err error) {
+	a := w.applier
 	a.postToControl(func(r *Replica) {
-		if id < r.barrier.outcome.GetBackup() {
+		if id < r.backup.outcome.GetBackup() {
 			return
 		}
-		r.barrier.outcome = (&record.ControlEntry{Backup: id, Ended: true})
+		r.backup.outcome = &record.ControlEntry{Backup: id, Ended: true}
 		if err != nil {
 			r.logger.Error("cannot write this shard's part of a backup", "backup", id, "error", err)
-			r.barrier.outcome.Failure = fmt.Sprintf("node %d: %v", r.host.Self, err)
+			r.backup.outcome.Failure = fmt.Sprintf("node %d: %v", r.host.Self, err)
 		}
 	})
 }

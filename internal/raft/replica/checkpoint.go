@@ -1,64 +1,95 @@
 package replica
 
-import "github.com/millrace-io/millrace/internal/storage/store"
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
 
-// A checkpoint that waited behind another would only grow stale, and leave a restart more
-// to replay. So it is put off instead, by up to a quarter, and a node's checkpoints take turns.
+	"github.com/millrace-io/millrace/internal/storage/store"
+)
 
-func (a *applier) checkpointIfFull() {
-	dirty := a.store.DirtyBytes()
-	full := int(a.host.checkpointBytes.Load())
+// A checkpointer decides when a store writes its recent changes to its files. It belongs to the apply loop.
+//
+// A node writes one checkpoint at a time. One that waited behind another would only grow stale, and
+// leave more of the log to replay after a restart. So while another is queued, a checkpoint is put
+// off, by up to a quarter of its interval or of its size.
+type checkpointer struct {
+	applier  *applier
+	interval time.Duration
+	dueAt    time.Duration
+	writing  bool
+	// requested is set by the control loop when a checkpoint would let the log free some space.
+	requested atomic.Bool
+}
+
+func (c *checkpointer) beginIfFull() {
+	h := c.applier.host
+	dirty := c.applier.store.DirtyBytes()
+	full := int(h.checkpointBytes.Load())
 	switch {
 	case dirty > (backedUpFactor-1)*full:
-		a.checkpointUrgently()
-	case dirty > full+full/4, dirty > full && a.host.checkpointsQueued.Load() == 0:
-		a.checkpoint()
+		c.beginUrgently()
+	case dirty > full+full/4, dirty > full && h.checkpointsQueued.Load() == 0:
+		c.begin()
 	}
 }
 
-func (a *applier) checkpointIfDue() {
-	late := a.host.Runtime.Now() - a.checkpointDue
-	if a.checkpointWanted.Swap(false) || late >= a.checkpointSpan/4 || late >= 0 && a.host.checkpointsQueued.Load() == 0 {
-		a.checkpoint()
+func (c *checkpointer) beginIfDue() {
+	h := c.applier.host
+	late := h.Runtime.Now() - c.dueAt
+	if c.requested.Swap(false) || late >= c.interval/4 || late >= 0 && h.checkpointsQueued.Load() == 0 {
+		c.begin()
 	}
 }
 
-// checkpointUrgently is for when starts would soon be refused, and for a move, whose
-// seal must write all that gathers meanwhile.
-func (a *applier) checkpointUrgently() {
-	if pacer := a.host.Store.Pacer; pacer != nil {
+// beginUrgently also speeds the writing up. It is for when starts would soon be refused, and for a
+// move, whose fork must write all that gathers meanwhile.
+func (c *checkpointer) beginUrgently() {
+	if pacer := c.applier.host.Store.Pacer; pacer != nil {
 		pacer.Press(1)
 	}
-	a.checkpoint()
+	c.begin()
 }
 
-func (a *applier) checkpoint() {
-	if a.checkpointing || a.decision.sealed || a.applied == a.store.Durable() && a.store.DirtyBytes() == 0 {
+func (c *checkpointer) begin() {
+	a := c.applier
+	if c.writing || a.decision.Sealed || a.applied == a.store.Durable() && a.store.DirtyBytes() == 0 {
 		return
 	}
-	a.checkpointing = true
-	a.checkpointDue = a.host.Runtime.Now() + a.checkpointSpan
-	a.writeCheckpoint(a.store.Freeze(a.applied), a.applied)
+	if a.applyingIndex != 0 {
+		panic(fmt.Sprintf("replica: group %d begins a checkpoint in the middle of entry %d", a.replica.ID, a.applyingIndex))
+	}
+	c.writing = true
+	c.postpone()
+	c.write(a.store.Freeze(a.applied), a.applied)
 }
 
-func (a *applier) writeCheckpoint(frozen *store.Checkpoint, at store.Position) {
+func (c *checkpointer) postpone() { c.dueAt = c.applier.host.Runtime.Now() + c.interval }
+
+func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
+	a := c.applier
 	a.host.checkpointsQueued.Add(1)
 	a.host.checkpoints.Post(func() {
 		defer a.host.checkpointsQueued.Add(-1)
 		if err := frozen.Write(); err != nil {
 			a.After(retryDiskAfter, func() {
 				a.replica.logger.Error("cannot write a checkpoint; trying again", "error", err)
-				a.writeCheckpoint(frozen, at)
+				c.write(frozen, at)
 			})
 			return
 		}
 		a.Post(func() {
 			a.store.Finish(frozen)
-			a.checkpointing = false
-			a.postToControl(func(r *Replica) {
-				r.durable = at
-				r.releaseLog()
-			})
+			c.writing = false
+			a.postToControl(func(r *Replica) { r.onCheckpointed(at) })
 		})
 	})
+}
+
+func (r *Replica) onCheckpointed(at store.Position) {
+	if at.Index < r.durable.Index {
+		panic(fmt.Sprintf("replica: group %d has written a checkpoint at entry %d after one at entry %d", r.ID, at.Index, r.durable.Index))
+	}
+	r.durable = at
+	r.releaseLog()
 }

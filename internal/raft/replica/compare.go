@@ -107,7 +107,7 @@ func (c *comparer) whyNotReady() string {
 func (c *comparer) tick() {
 	r := c.replica
 	now := r.host.Runtime.Now()
-	if r.node == nil || r.node.leader == 0 || r.decision.sealed || len(r.Replicas) == 1 {
+	if r.node == nil || r.node.leader == 0 || r.decision.Sealed || len(r.Replicas) == 1 {
 		return
 	}
 	if c.differs() && now >= c.askedAt+recheckEvery/2 {
@@ -122,7 +122,7 @@ func (c *comparer) tick() {
 		c.sweepAt = now + r.host.CompareEvery
 	}
 	// A burst needs the whole core, and a full disk has no room for the checkpoint that follows an entry.
-	if r.node.serving && r.host.CompareEvery > 0 && now >= c.sweepAt && !r.host.bursting() && !r.host.disk.nearlyFull.Load() {
+	if r.node.serving && r.host.CompareEvery > 0 && now >= c.sweepAt && !r.host.load.bursting() && !r.host.disk.nearlyFull.Load() {
 		c.sweepAt = now + r.host.CompareEvery
 		r.applier.Post(r.applier.chooseSpan)
 	}
@@ -163,7 +163,7 @@ func decodeSpan(entry []byte) store.Span {
 
 // applyComparison runs on the apply loop.
 func (a *applier) applyComparison(e *raftpb.Entry) {
-	a.sendPendingWriteSet()
+	a.recorder.flush()
 	span := decodeSpan(e.Data)
 	a.store.Swept(span)
 	// A replica that is replaying its log meets these entries faster than it can hash.
@@ -230,7 +230,7 @@ func (c *comparer) receive(from uint64, m *wire.Comparison) {
 // judge acts on all the digests for the entry that this replica last hashed.
 func (c *comparer) judge() {
 	r := c.replica
-	if c.ownApplier != r.applier || r.decision.sealed {
+	if c.ownApplier != r.applier || r.decision.Sealed {
 		return
 	}
 	var others []uint64

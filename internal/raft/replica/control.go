@@ -25,18 +25,17 @@ type proposedControl struct {
 
 func (rn *raftNode) proposeControlEntry(entry *record.ControlEntry) bool {
 	data, _ := entry.MarshalVT()
-	if rn.raft.Propose(append([]byte{controlFormat}, data...)) != nil {
-		return false // The lead is being handed over.
+	if !rn.propose(append([]byte{controlFormat}, data...)) {
+		return false
 	}
-	rn.appended++
 	rn.host.wake()
 	return true
 }
 
 func (rn *raftNode) tickControlEntries() {
 	wanted := rn.host.holdings.wanted.ClusterVersion
-	if wanted > max(firstClusterVersion, rn.replica.controlState.GetClusterVersion(), rn.intake.proposedControl.clusterVersion) && rn.proposeControlEntry(&record.ControlEntry{ClusterVersion: wanted}) {
-		rn.intake.proposedControl.clusterVersion = wanted
+	if wanted > max(firstClusterVersion, rn.replica.controlState.GetClusterVersion(), rn.leadership.control.clusterVersion) && rn.proposeControlEntry(&record.ControlEntry{ClusterVersion: wanted}) {
+		rn.leadership.control.clusterVersion = wanted
 	}
 	rn.proposeBackupBarrier()
 	rn.tickBackup()
@@ -55,7 +54,7 @@ func (a *applier) applyControlEntry(data []byte) error {
 	if err != nil {
 		return err
 	}
-	sum := a.applyBackupEntry(entry)
+	sum := a.backup.apply(entry)
 	sum.ClusterVersion = max(a.controlState.ClusterVersion, entry.ClusterVersion)
 	row, _ := sum.MarshalVT()
 	a.store.Put([]byte{tableControl}, row)

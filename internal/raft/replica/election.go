@@ -10,39 +10,108 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/recovery"
 )
 
-// Only a leader's Raft is ticked. A follower decides here when to stand, because
-// Raft would draw its timeout from a source that a simulation cannot seed, and
-// knows nothing of slow disks or of who ought to lead.
+// Elections.
 //
-// Time is counted in ticks, which stop while the process does. So a node that
-// wakes from a pause reads its mail before it gives up on its leader.
+// The problem: Raft's own election timer draws from a random source that a simulation cannot seed.
+// It also knows nothing of slow disks, or of which replica ought to lead.
+//
+// The invariant: this file only chooses when Raft campaigns or transfers the lead, and withholds
+// votes. So it cannot break Raft's safety.
+//
+// The steps: only a leader's Raft is ticked. A follower counts the ticks since it heard its leader,
+// and campaigns after a timeout that depends on its place among the members. A leader that is unfit
+// transfers the lead. The preferred replica, which is the first member, asks for the lead once it
+// has been healthy for a while.
+//
+// Ticks stop while the process does. So a node that wakes from a pause reads its messages before it
+// gives up on its leader.
 const (
-	// A follower stops defending a silent leader, and a little later stands itself.
+	// After forgetTicks of silence a follower may vote for others, and after campaignTicks it campaigns.
 	forgetTicks, campaignTicks = 9, 10
-	// ballotTicks is how long an election is left alone.
+	// ballotTicks is how long an election that is under way is left undisturbed.
 	ballotTicks = 3
-	// transferTicks spaces an unfit leader's attempts to pass the lead on.
+	// unfitAttempts is how many turns to campaign an unfit replica leaves to the others.
+	unfitAttempts = 3
+	// transferTicks spaces an unfit leader's attempts to transfer the lead.
 	transferTicks = 15
-	// reclaimTicks is how long the preferred leader must have been well before it
-	// asks for the lead, so that a node that comes and goes does not keep taking it.
+	// reclaimTicks is how long the preferred replica must have been healthy before it asks for the
+	// lead, so that a node that comes and goes does not keep taking it.
 	reclaimTicks = 40
+	// healthySilence is how many ticks a healthy follower may go without hearing its leader.
+	healthySilence = 3
 )
 
+// An election holds a replica's election timers.
 type election struct {
-	// silence counts the ticks since the leader was heard. At campaignAt the replica stands.
-	silence, campaignAt, attempts int
-	// fitTicks counts the ticks for which this replica has been fit to lead, and
-	// wellTicks those of them in which it was a follower in step with its leader.
-	fitTicks, wellTicks int
-	transferCooldown    int
-	// traits has what each of the others last said of itself.
-	traits map[uint64]traits
-	// stalled counts a leader's ticks with entries that wait, since lastCommit was committed.
-	stalled    int
-	lastCommit uint64
+	// place is the replica's index among the members. It keeps them from campaigning at the same tick.
+	place int
+	// silence counts the ticks since the leader was heard. The replica campaigns when it reaches campaignAt.
+	silence, campaignAt int
+	// attempts counts its turns to campaign since then.
+	attempts int
+	// fit says that it was fit to lead at the last tick.
+	fit bool
+	// healthyTicks counts the ticks for which it has been a fit follower that keeps up.
+	healthyTicks int
+	// transferCooldown counts a leader's ticks down to its next transfer, and then on below zero.
+	transferCooldown int
 }
 
-// traits go with each of Raft's messages.
+func (e *election) preferred() bool { return e.place == 0 }
+
+func (e *election) onLeaderHeard() {
+	e.silence = 0
+	e.attempts = 0
+	e.campaignAt = campaignTicks + e.place
+}
+
+// onDeposed has a former leader campaign at the next tick. If there is a new leader it will have been
+// heard by then, and if not, nobody else is about to campaign. But a candidate that this replica has
+// just voted for needs time to win.
+func (e *election) onDeposed(votedForOther bool) {
+	e.silence = forgetTicks
+	e.campaignAt = forgetTicks + 1
+	if votedForOther {
+		e.campaignAt = forgetTicks + ballotTicks
+	}
+}
+
+// onBallot puts off a campaign that would disturb an election that is under way.
+func (e *election) onBallot() { e.campaignAt = max(e.campaignAt, e.silence+ballotTicks) }
+
+// onAttempt schedules the next turn to campaign, with a back-off and some ticks of jitter.
+func (e *election) onAttempt(jitter int) {
+	e.attempts++
+	e.campaignAt = e.silence + 1 + min(e.attempts, 8) + jitter
+}
+
+// tickLeader reports whether the leader is to look for a replica to transfer the lead to.
+func (e *election) tickLeader() (transfer bool) {
+	e.healthyTicks = 0
+	e.transferCooldown--
+	return !e.fit && e.transferCooldown <= 0
+}
+
+// tickFollower reports whether the follower is to forget its leader, and whether it is its turn to campaign.
+func (e *election) tickFollower() (forgetLeader, campaign bool) {
+	e.silence++
+	return e.silence >= forgetTicks, e.silence >= e.campaignAt
+}
+
+// tickReclaim reports whether the follower is to ask for the lead.
+func (e *election) tickReclaim(ready bool) (reclaim bool) {
+	e.healthyTicks++
+	if !e.fit || e.silence > healthySilence || !ready {
+		e.healthyTicks = 0
+	}
+	if !e.preferred() || e.healthyTicks < reclaimTicks {
+		return false
+	}
+	e.healthyTicks = 0
+	return true
+}
+
+// traits are what a replica says about itself with each Raft message.
 type traits byte
 
 const (
@@ -52,7 +121,7 @@ const (
 )
 
 func (rn *raftNode) ownTraits() (t traits) {
-	if rn.election.fitTicks > 0 {
+	if rn.election.fit {
 		t |= fitToLead
 	}
 	if rn.replica.mayFastForward() {
@@ -64,77 +133,58 @@ func (rn *raftNode) ownTraits() (t traits) {
 	return t
 }
 
-func (rn *raftNode) preferred() bool { return rn.replica.Replicas[0] == rn.host.Self }
-
 func (rn *raftNode) beginElections() {
-	rn.election.traits = map[uint64]traits{}
-	rn.hearLeader()
-	if rn.preferred() {
+	rn.election = election{place: slices.Index(rn.replica.Replicas, rn.host.Self)}
+	rn.election.onLeaderHeard()
+	if rn.election.preferred() {
 		rn.campaign()
 	}
 }
 
-func (rn *raftNode) hearLeader() {
-	rn.election.silence = 0
-	rn.election.attempts = 0
-	rn.election.campaignAt = campaignTicks + slices.Index(rn.replica.Replicas, rn.host.Self)
-}
-
-// deposed stands again at the next tick. If there is a new leader it will have
-// been heard by then, and if not, nobody else is about to stand. But a successor
-// that this replica has just voted for needs time to win.
-func (rn *raftNode) deposed() {
-	rn.election.silence = forgetTicks
-	rn.election.campaignAt = forgetTicks + 1
-	if vote := rn.raft.BasicStatus().GetVote(); vote != 0 && vote != rn.host.Self {
-		rn.election.campaignAt = rn.election.silence + ballotTicks
-	}
+// mayLead reports whether it is safe for the replica to lead, however slow it would be.
+func (rn *raftNode) mayLead() bool {
+	return rn.replica.recovery.MayStand() && !rn.replica.uninitialized()
 }
 
 func (rn *raftNode) campaign() {
-	rn.election.attempts++
-	rn.election.campaignAt = rn.election.silence + 1 + min(rn.election.attempts, 8) + rn.host.Rand.IntN(3)
-	// The unfit give the others a few rounds' start.
-	if rn.replica.recovery.MayStand() && !rn.replica.uninitialized() && (rn.fit() || rn.election.attempts > 3) {
+	rn.election.onAttempt(rn.host.Rand.IntN(3))
+	if rn.mayLead() && (rn.fit() || rn.election.attempts > unfitAttempts) {
 		_ = rn.raft.Campaign()
 	}
 }
 
-func (rn *raftNode) tick() {
-	rn.workOffBacklog()
-	rn.measureDelay()
-	rn.replica.applier.applyPriority.Store(rn.applyPriority())
-	rn.election.fitTicks++
-	if !rn.fit() {
-		rn.election.fitTicks = 0
-	}
-	if rn.leading {
-		rn.election.wellTicks = 0
-		rn.updateReplicated()
-		rn.raft.Tick()
-		rn.tickIntake()
-		rn.watchStall()
-		rn.election.transferCooldown--
-		if rn.election.fitTicks == 0 && rn.election.transferCooldown <= 0 {
-			rn.transferLeadership()
-		}
-		return
-	}
-
-	rn.election.silence++
-	if rn.election.silence >= forgetTicks && rn.leader != 0 {
+func (rn *raftNode) tickFollower() {
+	forgetLeader, campaign := rn.election.tickFollower()
+	if forgetLeader && rn.leader != 0 {
 		_ = rn.raft.ForgetLeader()
 	}
-	if rn.election.silence >= rn.election.campaignAt {
+	if campaign {
 		rn.campaign()
 	}
-	rn.election.wellTicks++
-	if rn.election.fitTicks == 0 || rn.election.silence > 3 || rn.replica.whyNotReady() != "" {
-		rn.election.wellTicks = 0
-	}
-	if rn.preferred() && rn.election.wellTicks >= reclaimTicks {
-		rn.election.wellTicks = 0
+	if rn.election.tickReclaim(rn.replica.whyNotReady() == "") {
 		rn.raft.TransferLeader(rn.host.Self)
+	}
+}
+
+func (rn *raftNode) fit() bool { return rn.whyUnfit() == "" }
+
+// whyUnfit says why another replica had better lead, or is empty.
+func (rn *raftNode) whyUnfit() string {
+	switch {
+	case rn.replica.logOnly:
+		return "it is receiving a snapshot"
+	case rn.replica.breaker.stopped():
+		return "it has stopped after a panic"
+	case rn.host.resigned:
+		return "its node is stopping"
+	case rn.host.diskIsSlow():
+		return "its disk is slow"
+	case rn.flow.tooFarBehindToLead():
+		return "it is behind in applying the log"
+	case rn.leadership.ticksWithoutTime > stuckTicks:
+		return "it cannot find a quorum of clocks that agree"
+	default:
+		return ""
 	}
 }
 
@@ -144,13 +194,13 @@ func (rn *raftNode) transferLeadership() {
 	best := uint64(0)
 	most := rn.replica.last().Index
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if rn.election.traits[id]&fitToLead != 0 && p.Match >= most && !rn.host.Mesh.Suspect(id) {
+		if rn.peerTraits[id]&fitToLead != 0 && p.Match >= most && !rn.host.Mesh.Suspect(id) {
 			best = id
 			most = p.Match
 		}
 	})
 	if best != 0 {
-		rn.logger.Warn("unfit to lead; handing over", "to", best, "because", rn.unfitness())
+		rn.logger.Warn("unfit to lead; transferring the lead", "to", best, "because", rn.whyUnfit())
 		rn.election.transferCooldown = transferTicks
 		rn.raft.TransferLeader(best)
 	}
@@ -163,7 +213,7 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 	if rn.replica.recovery.Fences(from) {
 		return false
 	}
-	rn.election.traits[from] = sender
+	rn.peerTraits[from] = sender
 
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
@@ -175,12 +225,12 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 			rn.replica.onLogFoundShort()
 			return false
 		}
-		rn.hearLeader()
-		rn.replica.transfers.reportInstalled(rn.replica, m)
+		rn.election.onLeaderHeard()
+		rn.replica.fetcher.reportPosition(m)
 	case raftpb.MsgSnap:
 		if m.GetSnapshot().GetMetadata().GetIndex() > rn.raft.BasicStatus().GetCommit() {
 			if !rn.fastForward(m) {
-				rn.replica.transfers.answerOffer(rn.replica, m)
+				rn.replica.fetcher.onOffer(m)
 			}
 			return false
 		}
@@ -189,12 +239,12 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 			_ = rn.raft.ForgetLeader()
 		}
 		if m.GetType() == raftpb.MsgVote {
-			rn.election.campaignAt = max(rn.election.campaignAt, rn.election.silence+ballotTicks)
+			rn.election.onBallot()
 		}
 		return rn.replica.recovery.MayVoteFor(recovery.Position{Index: m.GetIndex(), Term: m.GetLogTerm()})
 	case raftpb.MsgTimeoutNow:
-		rn.election.campaignAt = max(rn.election.campaignAt, rn.election.silence+ballotTicks)
-		return rn.replica.recovery.MayStand() && !rn.replica.uninitialized()
+		rn.election.onBallot()
+		return rn.mayLead()
 	}
 	return true
 }

@@ -1,21 +1,25 @@
 package replica
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
 
-// Only a leader's apply loop has callers waiting for it, and only its timers count as fired.
-// So while one of a node's leaders works off a burst, its followers give way. That gives
-// a storm the whole core instead of a third, and they catch up afterwards.
+	"github.com/millrace-io/millrace/internal/platform/loop"
+)
+
+// Only a leader's apply loop has callers waiting for it, and only its timers count as fired. So while
+// one of a node's leaders works off a burst, its followers give way, and catch up afterwards.
 
 const (
 	// spareDelay is how far a follower lets itself fall behind for that.
 	spareDelay = 1500 * time.Millisecond
-	// spareSilence is the ticks after which it had better get ready to lead.
+	// spareSilence is the ticks without a leader after which it had better get ready to lead.
 	spareSilence = 2
 	// A node is crowded for crowdedFor after an entry has been with an apply loop for crowdedDelay.
 	crowdedDelay, crowdedFor = 50 * time.Millisecond, 50 * time.Millisecond
 )
 
-// A applyPriority says whether a replica's apply loop goes before the node's others in a burst, or after.
+// An applyPriority says whether a replica's apply loop goes before the node's others in a burst, or after.
 type applyPriority = int32
 
 const (
@@ -24,56 +28,73 @@ const (
 	lowPriority
 )
 
-func (rn *raftNode) applyPriority() applyPriority {
+func (f *flowControl) applyPriority() applyPriority {
+	rn := f.node
+	leaderIsHealthy := rn.leader != 0 && rn.election.silence <= spareSilence && rn.peerTraits[rn.leader]&fitToLead != 0
 	switch {
 	case rn.leading:
 		return highPriority
-	case rn.leader != 0 && rn.election.silence <= spareSilence && rn.election.traits[rn.leader]&fitToLead != 0 && rn.replica.Move.ID == 0 &&
-		rn.pace.caughtUp && rn.delay() < spareDelay:
+	case leaderIsHealthy && rn.replica.Move.ID == 0 && f.caughtUp && f.delay() < spareDelay:
 		return lowPriority
 	default:
 		return normalPriority
 	}
 }
 
-// withPriority runs f, which applies an entry that was handed over at a given time.
-func (a *applier) withPriority(handed time.Duration, f func()) {
-	runtime := a.host.Runtime
-	a.handed = handed
-	a.measureWait()
-	switch applyPriority := a.applyPriority.Load(); {
-	case applyPriority == normalPriority || !a.host.bursting():
+// nodeLoad is safe on any loop.
+type nodeLoad struct {
+	runtime                  loop.Runtime
+	crowdedUntil, burstUntil atomic.Int64
+}
+
+func (l *nodeLoad) crowded() bool { return l.runtime.Now() < time.Duration(l.crowdedUntil.Load()) }
+
+func (l *nodeLoad) bursting() bool { return l.runtime.Now() < time.Duration(l.burstUntil.Load()) }
+
+func (l *nodeLoad) reportBurst() { l.burstUntil.Store(int64(l.runtime.Now() + burstFor)) }
+
+// An applyScheduler belongs to an apply loop, except that the control loop sets its priority.
+type applyScheduler struct {
+	load     *nodeLoad
+	priority atomic.Int32
+	// handedAt is when the entry being applied was handed over. giveWay is set if it has low priority.
+	handedAt time.Duration
+	giveWay  func()
+}
+
+// run runs f, which applies an entry that was handed over at a given time.
+func (s *applyScheduler) run(handedAt time.Duration, f func()) {
+	s.handedAt = handedAt
+	s.measureWait()
+	switch priority := s.priority.Load(); {
+	case priority == normalPriority || !s.load.bursting():
 		f()
-	case applyPriority == highPriority:
-		runtime.RunHigh(f)
+	case priority == highPriority:
+		s.load.runtime.RunHigh(f)
 	default:
-		runtime.RunLow(func(giveWay func()) {
-			a.giveWay = giveWay
-			defer func() { a.giveWay = nil }()
+		s.load.runtime.RunLow(func(giveWay func()) {
+			s.giveWay = giveWay
+			defer func() { s.giveWay = nil }()
 			f()
 		})
 	}
 }
 
-func (a *applier) Yield() {
-	a.measureWait()
-	if a.giveWay != nil {
-		a.giveWay()
+func (s *applyScheduler) yield() {
+	s.measureWait()
+	if s.giveWay != nil {
+		s.giveWay()
 	} else {
-		a.host.Runtime.Yield()
+		s.load.runtime.Yield()
 	}
 }
 
-func (a *applier) measureWait() {
-	if now := a.host.Runtime.Now(); now-a.handed > crowdedDelay {
-		a.host.crowdedUntil.Store(int64(now + crowdedFor))
+func (s *applyScheduler) measureWait() {
+	if now := s.load.runtime.Now(); now-s.handedAt > crowdedDelay {
+		s.load.crowdedUntil.Store(int64(now + crowdedFor))
 	}
 }
 
-func (a *applier) Crowded() bool {
-	return a.host.Runtime.Now() < time.Duration(a.host.crowdedUntil.Load())
-}
-
-func (a *applier) ReportBurst() { a.host.burstUntil.Store(int64(a.host.Runtime.Now() + burstFor)) }
-
-func (h *Host) bursting() bool { return h.Runtime.Now() < time.Duration(h.burstUntil.Load()) }
+func (a *applier) Yield()        { a.scheduler.yield() }
+func (a *applier) Crowded() bool { return a.host.load.crowded() }
+func (a *applier) ReportBurst()  { a.host.load.reportBurst() }

@@ -97,12 +97,11 @@ type Host struct {
 	// verifying reads whole files or ranges of rows, slowly, to look for damage.
 	verifying loop.Loop
 
-	groups          []*Replica
+	replicas        []*Replica
 	byID            map[uint64]*Replica
 	holdings        holdings
 	checkpointBytes atomic.Int64
-	// The apply loops set these; see turns.go.
-	crowdedUntil, burstUntil atomic.Int64
+	load            nodeLoad
 	// resigned says that the node is about to stop.
 	resigned bool
 	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
@@ -129,6 +128,7 @@ func NewHost(config Config) (*Host, error) {
 		archive:     config.Runtime.NewLoop(loop.Background),
 		byID:        map[uint64]*Replica{},
 	}
+	h.load.runtime = config.Runtime
 	h.handleReadyFunc = h.handleReady
 	h.scrubber = newScrubber(h)
 	h.logWasReplaced = h.Log.RolledBack() || h.Log.Damaged()
@@ -152,7 +152,7 @@ func NewHost(config Config) (*Host, error) {
 	})
 	mesh.Handle(h.Mesh, mesh.MoveProgress, func(from uint64, s *wire.MoveProgress) {
 		if r := h.byID[s.Group]; r != nil {
-			r.receiveMoveProgress(from, s)
+			r.mover.receive(from, s)
 		}
 	})
 	mesh.Handle(h.Mesh, mesh.Comparison, func(from uint64, c *wire.Comparison) {
@@ -188,9 +188,9 @@ func (h *Host) Serve(call *wire.Call, reply Reply) {
 		}
 		r.latestWrites[call.Caller] = call.Id
 	}
-	if r != nil && r.decision.sealed {
+	if r != nil && r.decision.Sealed {
 		reply(&wire.Reply{Status: wire.Reply_MOVED})
-	} else if r != nil && r.node != nil && r.node.serving && (!write || call.Term == r.node.term) {
+	} else if r != nil && r.serving() && (!write || call.Term == r.node.term) {
 		r.node.serve(call, reply)
 	} else if r != nil && r.node != nil && r.node.leading && r.breaker.stopped() && (call.Kind == wire.Call_PING || call.Kind == wire.Call_OVERRIDE) {
 		r.node.serve(call, reply) // The operator must be able to find a leader that serves nobody else.
@@ -201,7 +201,7 @@ func (h *Host) Serve(call *wire.Call, reply Reply) {
 
 // Leader returns the node that this one takes for a group's leader, or zero.
 func (h *Host) Leader(id uint64) uint64 {
-	if r := h.byID[id]; r != nil && r.node != nil && !r.decision.sealed {
+	if r := h.byID[id]; r != nil && r.node != nil && !r.decision.Sealed {
 		return r.node.leader
 	}
 	return 0
@@ -241,7 +241,7 @@ type Status struct {
 // wake or has ended.
 func (h *Host) Status() []Status {
 	var all []Status
-	for _, r := range h.groups {
+	for _, r := range h.replicas {
 		if r.dormant() {
 			continue
 		}
@@ -256,7 +256,7 @@ func (h *Host) Status() []Status {
 		if rn := r.node; rn != nil {
 			s.Term = rn.term
 			s.Leading = rn.serving
-			s.Delay = rn.delay()
+			s.Delay = rn.flow.delay()
 			s.Applied = rn.applied
 		}
 		all = append(all, s)
@@ -266,7 +266,7 @@ func (h *Host) Status() []Status {
 }
 
 func (h *Host) tick() {
-	for _, r := range h.groups {
+	for _, r := range h.replicas {
 		r.tick()
 		r.readiness.observe(h.Runtime.Now(), r.log.Verified(), r.whyNotReady() == "")
 		r.comparer.tick()
@@ -285,7 +285,7 @@ func (h *Host) wake() {
 
 // handleReady does what the groups' Rafts ask, then writes all their entries at once.
 func (h *Host) handleReady() {
-	for _, r := range h.groups {
+	for _, r := range h.replicas {
 		if r.node != nil {
 			r.node.handleReady()
 		}
@@ -337,13 +337,13 @@ func (h *Host) afterSync(f func()) {
 
 // Close releases the node's files. The loops must have stopped.
 func (h *Host) Close() {
-	for _, r := range slices.Concat(h.groups, h.holdings.leaving) {
+	for _, r := range slices.Concat(h.replicas, h.holdings.leaving) {
 		r.applier.close()
-		if f := r.transfers.fetched; f != nil && f.staged != nil {
-			f.staged.Abort()
+		if r.fetcher.active() {
+			r.fetcher.download.abort()
 		}
-		if r.restoration != nil {
-			r.restoration.abort()
+		if r.restorer.active() {
+			r.restorer.attempt.abort()
 		}
 	}
 }

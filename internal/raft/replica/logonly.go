@@ -13,36 +13,114 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
-// A snapshot of a large shard takes minutes. If the replica that is fetching one is needed
-// for a quorum meanwhile, it skips: its log goes on from the leader's checkpoint at once,
-// and its store follows when it can. Until then it is log-only. It acknowledges entries and
-// votes, applies nothing, and leads only to pass its log to a replica that can.
+// Log-only replicas.
 //
-// What it skips is still on the two others, so no write has fewer copies than before. That
-// would end if a second replica skipped too, throwing its log away. So the leader that lets
-// one skip first notes on its disk that it covers for it. Until it has heard that the hole
-// is filled, it neither lets the other skip, nor skips itself.
+// The problem: a snapshot of a large shard takes minutes. If one replica is fetching one and
+// another fails, the group has no quorum for that long.
 //
-// A replica whose disk is in doubt may skip once it has heard from all the others, and stays
-// held to their floor; see package recovery. If it has lost writes, those have one copy fewer until its
-// snapshot has come, whether it skips or not. Should the last copy go too, its longer log
-// keeps the third replica from leading without them, and it is stranded.
+// The invariant: every committed entry is in the log or the store of as many replicas as before.
+// So at most one replica at a time may give up its log in this way.
 //
-// A replica is log-only in the same way after its store has been found damaged and thrown away.
+// The steps:
+//
+//  1. The leader sees that nothing is being committed, and that a follower waits for a snapshot.
+//  2. It records on its disk that it guards that follower. Until the guard is lifted, it lets no
+//     other replica fast-forward, and does not fast-forward itself.
+//  3. It sends the follower a permit. The follower fast-forwards: its log continues from the
+//     leader's checkpoint at once. It is now log-only. It acknowledges entries and votes, but
+//     applies nothing, and leads only to pass its log on to a replica that can.
+//  4. The follower installs a snapshot that reaches its log. The guard hears of that, and is lifted.
+//
+// A replica whose disk is in doubt may fast-forward once it has heard from all the others, and is
+// still bound by their floor; see package recovery. If it has lost writes, those have one copy fewer
+// until its snapshot has come, whether it fast-forwards or not. Should the last copy be lost too,
+// its longer log keeps the third replica from leading without them. It is then stranded, and waits
+// for an operator.
+//
+// A replica is log-only in the same way after its store was found damaged and discarded.
 
-// stallTicks is how long nothing is committed before a leader lets a replica skip.
-const stallTicks = 3
+const (
+	// stallTicks is how long nothing is committed before a leader permits a fast-forward.
+	stallTicks = 3
+	// strandedTicks is how long a log-only leader finds nobody to take over before it counts as stranded.
+	strandedTicks = 100
+)
 
-const strandedTicks = 100
-
-// fastForwardPermit is the data of a snapshot's offer that may be skipped to.
+// fastForwardPermit is the data of a snapshot offer that permits a fast-forward.
 var fastForwardPermit = []byte("skip")
 
+type guardState uint8
+
+const (
+	guardNone guardState = iota
+	// guardWriting and guardClearing mean that the apply loop is changing the flag on the disk.
+	guardWriting
+	guardDurable
+	guardClearing
+)
+
+// A fastForwardGuard is a replica's promise to keep its state for a peer that is log-only.
+//
+//	none → writing → durable → clearing → none
 type fastForwardGuard struct {
-	// covered is the node that this replica covers for, until that has stored untilIndex.
-	// durable says that the flag is on the disk, and changing that it is being changed.
-	node, untilIndex  uint64
-	durable, changing bool
+	state guardState
+	// node is the guarded peer. The guard lasts until that peer's store has reached untilIndex.
+	node, untilIndex uint64
+}
+
+func (g *fastForwardGuard) transition(from, to guardState) {
+	if g.state != from {
+		panic(fmt.Sprintf("replica: the guard for node %d up to index %d is in state %d, and cannot go from %d to %d", g.node, g.untilIndex, g.state, from, to))
+	}
+	g.state = to
+}
+
+// reset is for a reopening, after which the disk says whether there is a guard.
+func (g *fastForwardGuard) reset() { *g = fastForwardGuard{untilIndex: g.untilIndex} }
+
+// load takes the node whose flag is on the disk, or zero. The flag has no index, but no permit was
+// for more than the store held then.
+func (g *fastForwardGuard) load(node, stored uint64) {
+	g.node = node
+	g.untilIndex = max(g.untilIndex, stored)
+	if node != 0 {
+		g.transition(guardNone, guardDurable)
+	}
+}
+
+func (g *fastForwardGuard) changing() bool {
+	return g.state == guardWriting || g.state == guardClearing
+}
+
+// request is for a peer that should fast-forward to an index. It says whether the flag is to be
+// written now, or has been, so that the permit may be sent. If neither, the peer must wait.
+func (g *fastForwardGuard) request(node, index uint64) (writeFlag, permit bool) {
+	switch {
+	case g.state == guardNone:
+		*g = fastForwardGuard{state: guardWriting, node: node, untilIndex: index}
+		return true, false
+	case g.state == guardDurable && g.node == node:
+		g.untilIndex = index
+		return false, true
+	default:
+		return false, false
+	}
+}
+
+func (g *fastForwardGuard) onFlagWritten() { g.transition(guardWriting, guardDurable) }
+
+// onPeerStored takes a peer's report of how far its store reaches, and says whether the flag is to be cleared.
+func (g *fastForwardGuard) onPeerStored(node, stored uint64) (clearFlag bool) {
+	if g.state != guardDurable || node != g.node || stored < g.untilIndex {
+		return false
+	}
+	g.transition(guardDurable, guardClearing)
+	return true
+}
+
+func (g *fastForwardGuard) onFlagCleared() {
+	g.transition(guardClearing, guardNone)
+	g.node = 0
 }
 
 func flagGuards(node uint64) flag { return flag(fmt.Sprint(".covers-", node)) }
@@ -57,100 +135,98 @@ func (a *applier) findGuardedNode() uint64 {
 	return 0
 }
 
-// logBase returns the index that the log goes on from.
-func (r *Replica) logBase() uint64 {
-	first, _ := r.log.FirstIndex()
-	return first - 1
-}
-
-// mayFastForward leaves out a successor whose first rows are about to come from its own node.
+// mayFastForward is false for a replica that guards another, or whose first rows are about to come from its own node.
 func (r *Replica) mayFastForward() bool {
-	return r.guard.node == 0 && !(r.uninitialized() && (r.Origin.Pending || r.birth.forking || r.restoration != nil))
+	expectsRows := r.uninitialized() && (r.Origin.Pending || r.birth.Forking() || r.restorer.active())
+	return r.guard.state == guardNone && !expectsRows
 }
 
-// stranded reports whether a log-only replica has long had nobody to pass the lead to. Then
-// both of the others may have lost their disks.
+// stranded reports whether a log-only leader has long had nobody to pass the lead to. Both of the
+// others may then have lost their disks.
 func (r *Replica) stranded() bool {
 	return r.logOnly && r.node != nil && r.node.leading && r.node.election.transferCooldown < -strandedTicks
 }
 
+// A stallDetector counts the ticks in which a leader has had entries waiting, and committed none.
+type stallDetector struct {
+	ticks      int
+	lastCommit uint64
+}
+
+func (d *stallDetector) tick(commit, appended uint64) (stalled bool) {
+	d.ticks++
+	if commit != d.lastCommit || commit == appended {
+		d.ticks = 0
+		d.lastCommit = commit
+	}
+	return d.ticks >= stallTicks
+}
+
 // watchStall runs on the leader.
 func (rn *raftNode) watchStall() {
-	commit := rn.raft.BasicStatus().GetCommit()
-	rn.election.stalled++
-	if commit != rn.election.lastCommit || commit == rn.appended {
-		rn.election.stalled = 0
-		rn.election.lastCommit = commit
-	}
-	if rn.election.stalled < stallTicks || rn.replica.logOnly || rn.replica.guard.changing || rn.replica.durable.Index == 0 {
+	r := rn.replica
+	stalled := rn.stall.tick(rn.raft.BasicStatus().GetCommit(), rn.appended)
+	if !stalled || r.logOnly || r.guard.changing() || r.durable.Index == 0 {
 		return
 	}
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		behind := p.State == tracker.StateSnapshot || p.Next <= rn.replica.logBase()
-		if behind && rn.election.traits[id]&ableToFastForward != 0 {
+		needsSnapshot := p.State == tracker.StateSnapshot || p.Next <= r.logBase()
+		if needsSnapshot && rn.peerTraits[id]&ableToFastForward != 0 && !rn.host.Mesh.Suspect(id) {
 			rn.permitFastForward(id)
 		}
 	})
 }
 
 func (rn *raftNode) permitFastForward(node uint64) {
-	switch r := rn.replica; {
-	case r.host.Mesh.Suspect(node) || r.guard.node != 0 && r.guard.node != node:
-	case !r.guard.durable:
-		r.guard.node = node
-		r.guard.untilIndex = r.durable.Index
-		r.guard.changing = true
-		r.applier.setFlagAsync(flagGuards(node), true, func() {
-			r.guard.durable = true
-			r.guard.changing = false
-		})
-	default:
-		r.guard.untilIndex = r.durable.Index
+	r := rn.replica
+	writeFlag, permit := r.guard.request(node, r.durable.Index)
+	if writeFlag {
+		r.applier.setFlagAsync(flagGuards(node), true, r.guard.onFlagWritten)
+	}
+	if permit {
 		snapshot, _ := storage{r.log, r}.Snapshot()
 		snapshot.Data = fastForwardPermit
 		rn.send(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &r.host.Self, To: &node, Term: new(rn.term), Snapshot: snapshot}, mesh.Immediate)
 	}
 }
 
-// fastForward takes up an offer, if that permits it and this replica can.
+// fastForward does so if a snapshot offer permits it and this replica may. It reports whether it has.
 func (rn *raftNode) fastForward(offer *raftpb.Message) bool {
 	r := rn.replica
 	at := offer.GetSnapshot().GetMetadata()
 	rn.drain()
-	if !slices.Equal(offer.GetSnapshot().GetData(), fastForwardPermit) || offer.GetTerm() != rn.term || at.GetIndex() <= rn.appended || !r.mayFastForward() {
+	permitted := slices.Equal(offer.GetSnapshot().GetData(), fastForwardPermit) && offer.GetTerm() == rn.term
+	if !permitted || at.GetIndex() <= rn.appended || !r.mayFastForward() {
 		return false
 	}
-	r.logger.Warn("needed for a majority; going on with the log before the snapshot has come", "index", at.GetIndex())
+	r.logger.Warn("needed for a quorum; fast-forwarding the log before the snapshot has come", "index", at.GetIndex())
 	r.open(nil)
 	r.restartLogAt = &store.Position{Index: at.GetIndex(), Term: at.GetTerm()}
-	r.transfers.installed = true
+	r.fetcher.owesReport = true
 	return true
 }
 
+// tickLogOnly has a guard ask how far its peer has got, and a log-only replica fetch its snapshot.
 func (r *Replica) tickLogOnly() {
 	h := r.host
-	t := &r.transfers
-	if r.guard.durable && !r.guard.changing {
+	if r.guard.state == guardDurable {
 		h.Mesh.Send(r.guard.node, mesh.Probe, mesh.Piggyback, &wire.Probe{Group: r.ID})
 	}
-	if now := h.Runtime.Now(); r.logOnly && len(r.Replicas) > 1 && t.fetched == nil && now >= t.refetchAt {
-		source := r.node.leader
-		if others := r.others(); source == 0 || source == h.Self || r.node.election.traits[source]&fitToLead == 0 {
-			source = others[h.Rand.IntN(len(others))]
-		}
-		t.refetchAt = now + askAgainAfter
-		t.fetch(r, source)
+	now := h.Runtime.Now()
+	if !r.logOnly || len(r.Replicas) == 1 || r.fetcher.active() || now < r.fetcher.retryAt {
+		return
 	}
+	source := r.node.leader
+	if source == 0 || source == h.Self || r.node.peerTraits[source]&fitToLead == 0 {
+		others := r.others()
+		source = others[h.Rand.IntN(len(others))]
+	}
+	r.fetcher.retryAt = now + chunkTimeout
+	r.fetcher.fetch(source)
 }
 
-// onPeerStored takes any replica's word for how much its store holds.
 func (r *Replica) onPeerStored(node, stored uint64) {
-	if node == r.guard.node && stored >= r.guard.untilIndex && r.guard.durable && !r.guard.changing {
-		r.guard.changing = true
-		r.applier.setFlagAsync(flagGuards(node), false, func() {
-			r.guard.node = 0
-			r.guard.durable = false
-			r.guard.changing = false
-		})
+	if r.guard.onPeerStored(node, stored) {
+		r.applier.setFlagAsync(flagGuards(node), false, r.guard.onFlagCleared)
 	}
 }

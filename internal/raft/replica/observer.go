@@ -6,166 +6,188 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/millrace-io/millrace/internal/raft/handoff"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
-// A node that is to hold a successor of a group that it has no replica of becomes its
-// observer. It fetches a snapshot, and then asks for the committed entries after it.
+// Observers.
 //
-// It is no part of the group's Raft and keeps no log. So it promises nothing, and needs no
-// proof: whatever its disk holds was the state at some position. And any one replica that
-// has applied the seal can bring it to the end, with no leader and no majority.
+// The problem: a node that is to hold a successor needs the parent's state as of the seal, but may
+// have no replica of the parent, and a group never changes its members.
+//
+// The invariant: an observer applies only committed entries, in order. It has no log and no vote,
+// so it promises nothing and needs no recovery: whatever its disk holds was the state at some index.
+//
+// The steps: it fetches a snapshot from one replica, and then keeps asking for the entries after
+// the last one that it has applied. It prefers the leader. But any replica that has applied the
+// seal can bring it to the end, even if the group has no leader and no quorum.
 const (
+	// logStreamBytes bounds the entries in one answer.
 	logStreamBytes = 1 << 20
-	// moveBytesPerSecond paces an observer's snapshot, which takes its sender's core from requests.
+	// moveBytesPerSecond paces an observer's snapshot, which takes time from the sender's requests.
 	moveBytesPerSecond = 32 << 20
-	// pollEvery spaces the questions of an observer that has caught up, and adds to the
-	// pause at the seal.
+	// pollEvery spaces the requests of an observer that has caught up. It adds to the pause at the seal.
 	pollEvery = 10 * time.Millisecond
-	// A replica that has not answered for this long is passed over.
+	// logStreamTimeout is how long an observer waits for an answer before it asks the next replica.
 	logStreamTimeout = 400 * time.Millisecond
 )
 
-type logStream struct {
+// An observer follows the log of a group that its node is no member of. It belongs to the control loop.
+type observer struct {
+	replica *Replica
+	// source is the node that it asks.
 	source  uint64
 	applied uint64
-	// asking says that a question is out, since askedAt. The store was level with the
-	// leader's log at currentAt, and last grew at grewAt.
-	asking                     bool
-	askedAt, currentAt, grewAt time.Duration
+	// asking says that the request sent at askedAt is unanswered.
+	asking  bool
+	askedAt time.Duration
+	// The store was level with the leader's log at currentAt, and last got new entries at advancedAt.
+	currentAt, advancedAt time.Duration
 }
 
-// A observerCursor is an observer, as the replica that it asks knows it. The log is kept for it.
-type observerCursor struct {
-	node, after uint64
-	at          time.Duration
-}
-
-func (r *Replica) isObserver() bool { return !slices.Contains(r.Replicas, r.host.Self) }
-
-// appliedIndex returns how far the machine has got.
-func (r *Replica) appliedIndex() uint64 {
-	if r.node != nil {
-		return r.node.applied
+// begin starts from the store that has just been opened.
+func (o *observer) begin() {
+	r := o.replica
+	source := o.source
+	if source == 0 {
+		source = r.Replicas[r.host.Self%uint64(len(r.Replicas))] // This spreads the snapshots over the replicas.
 	}
-	return max(r.logStream.applied, r.durable.Index)
+	*o = observer{replica: r, source: source, applied: r.durable.Index, currentAt: -time.Hour}
+	o.poll()
 }
 
-// advancing reports whether a replica that is behind is working to catch up.
-func (r *Replica) advancing() bool {
-	return r.transfers.fetched != nil || !r.logReconciled || r.node != nil && r.node.applied < r.node.handed ||
-		r.isObserver() && r.host.Runtime.Now()-r.logStream.grewAt < stalledAfter/2
+func (o *observer) caughtUp(now time.Duration) bool { return now-o.currentAt <= handoff.ReportTTL }
+
+func (o *observer) advancing(now time.Duration) bool {
+	return now-o.advancedAt < handoff.StallTimeout/2
 }
 
-func (r *Replica) beginLogStream() {
-	if r.logStream.source == 0 {
-		r.logStream.source = r.Replicas[r.host.Self%uint64(len(r.Replicas))] // So that each replica sends one snapshot.
-	}
-	r.logReconciled = true
-	r.logStream = logStream{source: r.logStream.source, applied: r.durable.Index, currentAt: -time.Hour}
-	r.pollLogStream()
-}
-
-func (r *Replica) pollLogStream() {
-	t := &r.logStream
-	t.asking = !r.decision.sealed
-	t.askedAt = r.host.Runtime.Now()
-	if t.asking && r.transfers.fetched == nil {
-		r.host.Mesh.Send(t.source, mesh.LogStream, mesh.Immediate, &wire.LogStream{Group: r.ID, After: t.applied})
+func (o *observer) poll() {
+	r := o.replica
+	o.asking = !r.decision.Sealed
+	o.askedAt = r.host.Runtime.Now()
+	if o.asking && !r.fetcher.active() {
+		r.host.Mesh.Send(o.source, mesh.LogStream, mesh.Immediate, &wire.LogStream{Group: r.ID, After: o.applied})
 	}
 }
 
-func (r *Replica) tickLogStream() {
+func (o *observer) tick() {
+	r := o.replica
 	now := r.host.Runtime.Now()
-	t := &r.logStream
-	r.transfers.tick(r, t.source)
-	if r.transfers.fetched != nil && !r.host.Mesh.Suspect(t.source) {
-		t.askedAt = now
-	} else if t.asking && now-t.askedAt > logStreamTimeout {
-		r.nextSource()
-		r.pollLogStream()
+	r.fetcher.tick(o.source)
+	if r.fetcher.active() && !r.host.Mesh.Suspect(o.source) {
+		o.askedAt = now
+	} else if o.asking && now-o.askedAt > logStreamTimeout {
+		o.nextSource()
+		o.poll()
 	}
 }
 
-func (r *Replica) nextSource() {
-	r.logStream.source = r.Replicas[(slices.Index(r.Replicas, r.logStream.source)+1)%len(r.Replicas)]
+func (o *observer) nextSource() {
+	members := o.replica.Replicas
+	o.source = members[(slices.Index(members, o.source)+1)%len(members)]
 }
 
-func (r *Replica) receiveLogStream(from uint64, m *wire.LogStream) {
-	switch t := &r.logStream; {
-	case !m.Answer && r.node != nil && !r.logOnly:
-		r.node.answerLogStream(from, m.After)
-	case !m.Answer || !r.logReconciled || !t.asking || m.After != t.applied || r.transfers.fetched != nil:
+func (o *observer) onAnswer(from uint64, m *wire.LogStream) {
+	r := o.replica
+	switch {
+	case !r.lifecycle.logReconciled() || !o.asking || m.After != o.applied || r.fetcher.active():
 	case m.Released:
-		t.source = from
-		r.transfers.fetch(r, from)
+		o.source = from
+		r.fetcher.fetch(from)
 	default:
-		t.asking = false
-		r.applyLogStream(from, m)
+		o.asking = false
+		o.apply(from, m)
 	}
 }
 
-func (r *Replica) applyLogStream(from uint64, m *wire.LogStream) {
-	t := &r.logStream
-	a := r.applier
-	work := make([]committedEntry, len(m.Entries))
+func (o *observer) apply(from uint64, m *wire.LogStream) {
+	r := o.replica
+	entries := make([]committedEntry, len(m.Entries))
 	for i, e := range m.Entries {
-		work[i].Entry = &raftpb.Entry{Index: new(m.After + 1 + uint64(i)), Term: &e.Term, Data: e.Data}
-		r.searchForOverride(work[i].Entry)
+		entries[i].Entry = &raftpb.Entry{Index: new(m.After + 1 + uint64(i)), Term: &e.Term, Data: e.Data}
+		r.searchForOverride(entries[i].Entry)
 	}
 	if r.breaker.stopped() {
 		return // It asks again once it is reopened.
 	}
-	a.apply(work, func() {
-		t.applied += uint64(len(work))
-		if len(work) > 0 {
-			t.grewAt = r.host.Runtime.Now()
+	r.applier.apply(entries, func() { o.onApplied(from, m) })
+}
+
+// onApplied chooses whom to ask next, and when.
+func (o *observer) onApplied(from uint64, m *wire.LogStream) {
+	r := o.replica
+	o.applied += uint64(len(m.Entries))
+	if len(m.Entries) > 0 {
+		o.advancedAt = r.host.Runtime.Now()
+	}
+	o.source = from
+	switch {
+	case m.More:
+		o.poll()
+		return
+	case m.Leader == from:
+		o.currentAt = o.askedAt
+	case slices.Contains(r.Replicas, m.Leader) && !r.host.Mesh.Suspect(m.Leader):
+		o.source = m.Leader
+	default:
+		o.nextSource()
+	}
+	generation := r.lifecycle.generation
+	r.host.Loop.After(pollEvery, func() {
+		if r.lifecycle.accepts(generation) {
+			o.poll()
 		}
-		t.source = from
-		switch {
-		case m.More:
-			r.pollLogStream()
-			return
-		case m.Leader == from:
-			t.currentAt = t.askedAt
-		case slices.Contains(r.Replicas, m.Leader) && !r.host.Mesh.Suspect(m.Leader):
-			t.source = m.Leader
-		default:
-			r.nextSource()
-		}
-		r.host.Loop.After(pollEvery, func() {
-			if r.applier == a && !r.removed {
-				r.pollLogStream()
-			}
-		})
 	})
 }
 
-func (rn *raftNode) answerLogStream(to, after uint64) {
-	rn.replica.observers = slices.DeleteFunc(rn.replica.observers, func(t observerCursor) bool { return t.node == to })
-	rn.replica.observers = append(rn.replica.observers, observerCursor{to, after, rn.host.Runtime.Now()})
-	answer := &wire.LogStream{Group: rn.replica.ID, After: after, Answer: true, Leader: rn.leader}
-	if end := min(rn.handed, rn.replica.last().Index); after < end {
-		entries, err := rn.log.Entries(after+1, end+1, logStreamBytes)
+func (r *Replica) receiveLogStream(from uint64, m *wire.LogStream) {
+	if m.Answer {
+		r.observer.onAnswer(from, m)
+	} else if r.node != nil && !r.logOnly {
+		r.answerObserver(from, m.After)
+	}
+}
+
+// answerObserver sends the committed entries after an index, or says that a snapshot is needed.
+func (r *Replica) answerObserver(to, after uint64) {
+	r.observers.update(to, after, r.host.Runtime.Now())
+	answer := &wire.LogStream{Group: r.ID, After: after, Answer: true, Leader: r.node.leader}
+	if end := min(r.node.backlog.handed, r.last().Index); after < end {
+		entries, err := r.log.Entries(after+1, end+1, logStreamBytes)
 		for _, e := range entries {
 			answer.Entries = append(answer.Entries, &wire.Entry{Term: e.GetTerm(), Data: e.Data})
 		}
-		// A snapshot is quicker than a long log, and a blank observer needs one anyway if the group is a successor.
-		answer.Released = err != nil || after == 0 && rn.replica.durable.Index > 0
+		// A snapshot is quicker than a long log. If the group is itself a successor, an empty observer needs one anyway.
+		answer.Released = err != nil || after == 0 && r.durable.Index > 0
 		answer.More = after+uint64(len(entries)) < end
 	}
 	if answer.Released {
 		answer.Entries = nil
 	}
-	rn.host.Mesh.Send(to, mesh.LogStream, mesh.Immediate, answer)
+	r.host.Mesh.Send(to, mesh.LogStream, mesh.Immediate, answer)
 }
 
-// retainForObservers returns the index from which observers need the log, or else the given one.
-func (r *Replica) retainForObservers(index uint64) uint64 {
-	r.observers = slices.DeleteFunc(r.observers, func(t observerCursor) bool { return r.host.Runtime.Now()-t.at > giveUpAfter })
-	for _, t := range r.observers {
-		index = min(index, t.after)
+// observerCursors is what a member knows of the observers that ask it. It keeps its log for them.
+type observerCursors struct{ cursors []observerCursor }
+
+type observerCursor struct {
+	node, after uint64
+	askedAt     time.Duration
+}
+
+func (o *observerCursors) update(node, after uint64, now time.Duration) {
+	o.cursors = slices.DeleteFunc(o.cursors, func(c observerCursor) bool { return c.node == node })
+	o.cursors = append(o.cursors, observerCursor{node, after, now})
+}
+
+// retain lowers the index up to which the log may be released to what the observers need. It
+// forgets those that have fallen silent.
+func (o *observerCursors) retain(index uint64, now time.Duration) uint64 {
+	o.cursors = slices.DeleteFunc(o.cursors, func(c observerCursor) bool { return now-c.askedAt > transferTimeout })
+	for _, c := range o.cursors {
+		index = min(index, c.after)
 	}
 	return index
 }

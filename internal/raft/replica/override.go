@@ -99,7 +99,7 @@ func (rn *raftNode) serveOverride(command []byte, reply Reply) {
 	if rn.replica.breaker.state == halted {
 		o.before = rn.replica.breaker.last.entry
 		for _, node := range rn.replica.others() {
-			if rn.election.traits[node]&hasHalted == 0 && !rn.host.Mesh.Suspect(node) {
+			if rn.peerTraits[node]&hasHalted == 0 && !rn.host.Mesh.Suspect(node) {
 				// This usually passes: that replica halts too, takes the lead, or is found to be down.
 				reply(&wire.Reply{Response: api.Failure(api.Code_UNAVAILABLE,
 					"the replica on node %d is not known to have halted, and may have got past the entry: nothing was done, try again", node)})
@@ -109,11 +109,10 @@ func (rn *raftNode) serveOverride(command []byte, reply Reply) {
 	}
 	// An override that is still on its way may end the halt, and then this one would come too late.
 	settled := o.before == 0 || rn.replica.overrides.searchedTo == rn.appended
-	if !settled || rn.raft.Propose(o.encode()) != nil {
+	if !settled || !rn.propose(o.encode()) {
 		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 		return
 	}
-	rn.appended++
 	rn.replica.overrides.waiting = command
 	rn.replica.overrides.reply = reply
 	rn.host.wake()

@@ -1,299 +1,138 @@
 package replica
 
 import (
-	"encoding/binary"
-	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
+	"fmt"
 
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
 const (
-	// maxEntryBytes is passed only by an entry of one large command.
+	// maxEntryBytes is exceeded only by an entry that holds one large command.
 	maxEntryBytes = 512 << 10
-	// stuckTicks is how long commands wait for a time or for a hand-over to end.
+	// stuckTicks is how long commands wait for the clocks to agree, or for a transfer of the lead to end.
 	stuckTicks = 10
-	// sharpStamp is the doubt, in milliseconds, that comes of rounding alone. A stamp leads
-	// the true time by no more.
-	sharpStamp = 1
+	// roundingUncertainty is the uncertainty, in milliseconds, that comes from rounding alone. A
+	// stamp is ahead of the true time by no more.
+	roundingUncertainty = 1
 )
 
-// intake holds a leader's calls from their arrival until they reach the apply loop.
-type intake struct {
-	// opening is the term's preamble, until it is proposed.
-	opening         []byte
-	proposedControl proposedControl
+// A proposalQueue holds a leader's commands from their arrival until their entries are committed.
+// It lasts for one term.
+//
+// A command is first queued. Then it joins the batch, which fixes its time stamp. Then it is
+// proposed, and is in flight. The difference matters when the lead is lost: a command that was never
+// proposed can safely be sent to the next leader, while one in flight may or may not take effect.
+type proposalQueue struct {
+	// commands have not been proposed. replies has one for each, and bytes is their total size.
+	commands [][]byte
+	replies  []Reply
+	bytes    int
+	// The first batched commands had all been sent by the time sentBy, in milliseconds.
+	batched int
+	sentBy  int64
+	// stuck counts the ticks for which commands have waited without a batch getting through.
+	stuck int
 
-	commands    [][]byte
-	replies     []Reply
-	queuedSize  int
-	lastFlush   time.Duration
-	flushPosted bool
-	// timeless counts the ticks for which the replicas' clocks have not agreed, and
-	// stuck those for which commands could not be proposed.
-	timeless, stuck int
-	// The first few commands had all been sent by the time sentBy; see ripen.
-	ripening    int
-	sentBy      int64
-	ripenPosted bool
-	// ripensSoon says that the wait is short enough for the reads to share it.
-	ripensSoon bool
-
-	throttle throttle
-	proposed []proposal
-
-	reads       []query
-	readBatches []readBatch
-	lastBatch   uint64
+	// inflight is in the order of the log.
+	inflight []proposal
 }
 
+// A proposal is an entry of this leader's, with the callers that wait for its commands.
 type proposal struct {
 	index   uint64
 	replies []Reply
 }
 
-type query struct {
-	call  *wire.Call
-	reply Reply
+func (q *proposalQueue) empty() bool { return len(q.commands) == 0 }
+
+func (q *proposalQueue) add(command []byte, reply Reply) {
+	q.commands = append(q.commands, command)
+	q.replies = append(q.replies, reply)
+	q.bytes += len(command)
 }
 
-// A readBatch shares one confirmation of leadership, which sets its index.
-type readBatch struct {
-	id, index uint64
-	queries   []query
+// stampBatch forms a batch of the queued commands, unless one is waiting already. Given the bounds
+// of the time now, it returns the batch's stamp, and how many milliseconds of that may lie in the future.
+func (q *proposalQueue) stampBatch(now Stamp) (_ Stamp, uncertainty int64) {
+	if q.batched == 0 || now.Latest < q.sentBy {
+		q.batched = len(q.commands)
+		q.sentBy = now.Latest
+	}
+	return Stamp{Earliest: now.Earliest, Latest: max(now.Earliest, q.sentBy)}, q.sentBy - now.Earliest
 }
 
-func (rn *raftNode) serve(call *wire.Call, reply Reply) {
-	if rn.replica.comparer.stopped() {
-		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
-		return
+// nextEntry returns as many of the batch's commands as fit in one entry, and their size.
+func (q *proposalQueue) nextEntry() (commands [][]byte, size int) {
+	n := 1
+	size = len(q.commands[0])
+	for n < q.batched && size+len(q.commands[n]) <= maxEntryBytes {
+		size += len(q.commands[n])
+		n++
 	}
-	switch call.Kind {
-	case wire.Call_PING:
-		reply(&wire.Reply{Leader: rn.host.Self, Term: rn.term})
-	case wire.Call_CONTROL_STATE:
-		reply(&wire.Reply{ControlState: rn.replica.controlState})
-	case wire.Call_OVERRIDE:
-		rn.serveOverride(call.Body, reply)
-	case wire.Call_LEASE:
-		rn.replica.applier.query([]query{{call, reply}})
-	case wire.Call_READ:
-		rn.enqueueRead(call, reply)
-	case wire.Call_FIRST_ANSWER:
-		// A refusal waits for this, and must be prompt.
-		if rn.delay() > burstDelay {
-			reply(&wire.Reply{Status: wire.Reply_OVERLOADED})
-		} else {
-			rn.enqueueRead(call, reply)
-		}
-	default:
-		if reason := rn.refusal(call); reason != "" {
-			reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: reason})
-		} else {
-			rn.enqueue(call.Body, reply)
-		}
-	}
+	return q.commands[:n], size
 }
 
-func (rn *raftNode) enqueueRead(call *wire.Call, reply Reply) {
-	rn.intake.reads = append(rn.intake.reads, query{call, reply})
-	rn.host.wake()
+// onProposed says that Raft has put the n commands from nextEntry at an index.
+func (q *proposalQueue) onProposed(index uint64, n, size int) {
+	if last := len(q.inflight) - 1; last >= 0 && q.inflight[last].index >= index {
+		panic(fmt.Sprintf("replica: entry %d is proposed after entry %d", index, q.inflight[last].index))
+	}
+	q.inflight = append(q.inflight, proposal{index, q.replies[:n]})
+	q.commands = q.commands[n:]
+	q.replies = q.replies[n:]
+	q.batched -= n
+	q.bytes -= size
 }
 
-func (rn *raftNode) enqueue(command []byte, reply Reply) {
-	rn.intake.commands = append(rn.intake.commands, command)
-	rn.intake.replies = append(rn.intake.replies, reply)
-	rn.intake.queuedSize += len(command)
-	rn.host.wake()
+// endBatch moves the remaining commands to fresh arrays, so that the old ones can be collected.
+func (q *proposalQueue) endBatch() {
+	q.commands = append(make([][]byte, 0, 64), q.commands...)
+	q.replies = append(make([]Reply, 0, 64), q.replies...)
+	q.stuck = 0
 }
 
-// flushBatchIfDue makes entries at most once a beat: Raft's cost is per entry and per
-// packet, hardly per command. A quiet group does not wait.
-func (rn *raftNode) flushBatchIfDue() {
-	if !rn.leading || rn.intake.flushPosted || len(rn.intake.commands) == 0 && len(rn.intake.reads) == 0 {
-		return
-	}
-	now := rn.host.Runtime.Now()
-	if wait := rn.intake.lastFlush + rn.host.Mesh.BatchInterval() - now; wait > 0 {
-		rn.intake.flushPosted = true
-		rn.host.Loop.After(wait, func() {
-			rn.intake.flushPosted = false
-			rn.host.wake()
-		})
-		return
-	}
-	rn.intake.lastFlush = now
-	rn.flushBatch()
-}
-
-// flushBatch sends the entries and the heartbeat that confirms the reads together, in one packet.
-func (rn *raftNode) flushBatch() {
-	rn.propose()
-	if len(rn.intake.reads) > 0 && !rn.intake.ripensSoon {
-		rn.intake.lastBatch++
-		rn.intake.readBatches = append(rn.intake.readBatches, readBatch{id: rn.intake.lastBatch, queries: rn.intake.reads})
-		rn.intake.reads = nil
-		rn.raft.ReadIndex(binary.AppendUvarint(binary.AppendUvarint(nil, rn.term), rn.intake.lastBatch))
-	}
-	rn.drain()
-}
-
-// propose packs the queued commands into entries.
-func (rn *raftNode) propose() {
-	at, ok := rn.awaitClockUncertainty()
-	if !ok || rn.replica.comparer.stopped() || !rn.proposeBackupBarrier() {
-		return
-	}
-	if rn.intake.opening != nil {
-		if rn.raft.Propose(encodeEntry(at, [][]byte{rn.intake.opening}, len(rn.intake.opening))) != nil {
-			return
-		}
-		rn.intake.opening = nil
-		rn.appended = rn.appended + 1
-	}
-	for rn.intake.ripening > 0 {
-		n := 1
-		size := len(rn.intake.commands[0])
-		for ; n < rn.intake.ripening && size+len(rn.intake.commands[n]) <= maxEntryBytes; n++ {
-			size += len(rn.intake.commands[n])
-		}
-		if rn.raft.Propose(encodeEntry(at, rn.intake.commands[:n], size)) != nil {
-			return // The lead is being handed over.
-		}
-		rn.appended = rn.appended + 1
-		rn.intake.ripening = rn.intake.ripening - n
-		rn.intake.proposed = append(rn.intake.proposed, proposal{rn.appended, rn.intake.replies[:n]})
-		rn.intake.commands = rn.intake.commands[n:]
-		rn.intake.replies = rn.intake.replies[n:]
-		rn.intake.queuedSize = rn.intake.queuedSize - size
-	}
-	rn.intake.commands = append(make([][]byte, 0, 64), rn.intake.commands...)
-	rn.intake.replies = append(make([]Reply, 0, 64), rn.intake.replies...)
-	rn.intake.stuck = 0
-	rn.measureDelay()
-}
-
-// awaitClockUncertainty returns a stamp for the first r.ripening commands, once they have one.
-//
-// It must be no earlier than their sending, and it must not lie in the future, or a
-// slow link or a wrong clock would drag the shard's time along. So the leader notes
-// the latest that it could be, and waits until that has surely passed. On a sound
-// network that is no wait at all.
-func (rn *raftNode) awaitClockUncertainty() (Stamp, bool) {
-	at, ok := rn.stamp()
-	if !ok || len(rn.intake.commands) == 0 {
-		return at, false
-	}
-	if rn.intake.ripening == 0 || at.Latest < rn.intake.sentBy {
-		rn.intake.ripening = len(rn.intake.commands)
-		rn.intake.sentBy = at.Latest
-	}
-	doubt := rn.intake.sentBy - at.Earliest
-	if doubt > sharpStamp && !rn.intake.ripenPosted {
-		wait := time.Duration(doubt-1) * time.Millisecond
-		rn.intake.ripenPosted = true
-		rn.intake.ripensSoon = wait < rn.host.Mesh.BatchInterval()/2
-		rn.host.Loop.After(wait, func() {
-			rn.intake.ripenPosted = false
-			rn.intake.ripensSoon = false
-			if rn.leading {
-				rn.drain()
-				rn.flushBatch()
-				rn.host.wake()
-			}
-		})
-	}
-	return Stamp{at.Earliest, max(at.Earliest, rn.intake.sentBy)}, doubt <= sharpStamp
-}
-
-func (rn *raftNode) stamp() (Stamp, bool) {
-	earliest, latest, ok := rn.host.Mesh.Time(rn.replica.Replicas)
-	if ok {
-		rn.replica.applier.clockOffset.Store(earliest - rn.host.Runtime.Now().Milliseconds())
-	}
-	return Stamp{earliest, latest}, ok
-}
-
-func (rn *raftNode) tickIntake() {
-	rn.intake.throttle.tick(rn.busy())
-	if rn.serving {
-		rn.tickControlEntries()
-	}
-	if _, ok := rn.stamp(); ok {
-		rn.intake.timeless = 0
-	} else {
-		rn.intake.timeless++
-	}
-	if len(rn.intake.commands) > 0 {
-		rn.intake.stuck++
-		if rn.intake.stuck > stuckTicks {
-			rn.failQueued()
-		}
-	}
-}
-
-// takeReplies returns who waits for a committed entry. While this replica leads,
-// what it proposed at an index is what is committed there.
-func (rn *raftNode) takeReplies(entry *raftpb.Entry) []Reply {
-	if len(rn.intake.proposed) == 0 || rn.intake.proposed[0].index != entry.GetIndex() {
+// onCommitted returns the callers that wait for an entry. It must be told of each entry in order.
+// While a replica leads, what it proposed at an index is what is committed there.
+func (q *proposalQueue) onCommitted(index uint64) []Reply {
+	if len(q.inflight) == 0 || q.inflight[0].index > index {
 		return nil
 	}
-	replies := rn.intake.proposed[0].replies
-	rn.intake.proposed[0] = proposal{}
-	rn.intake.proposed = rn.intake.proposed[1:]
+	if q.inflight[0].index < index {
+		panic(fmt.Sprintf("replica: entry %d is committed while the callers of entry %d still wait", index, q.inflight[0].index))
+	}
+	replies := q.inflight[0].replies
+	q.inflight[0] = proposal{}
+	q.inflight = q.inflight[1:]
 	return replies
 }
 
-func (rn *raftNode) confirmReads(confirmed raft.ReadState) {
-	term, n := binary.Uvarint(confirmed.RequestCtx)
-	id, _ := binary.Uvarint(confirmed.RequestCtx[n:])
-	for i := range rn.intake.readBatches {
-		if b := &rn.intake.readBatches[i]; term == rn.term && b.id == id {
-			b.index = confirmed.Index
-		}
+// tick refuses commands that cannot be proposed, so that their callers look for another leader.
+func (q *proposalQueue) tick() {
+	if q.empty() {
+		return
+	}
+	q.stuck++
+	if q.stuck > stuckTicks {
+		q.refuseQueued()
 	}
 }
 
-// releaseReads queues confirmed reads behind the entries that they must see.
-func (rn *raftNode) releaseReads() {
-	for len(rn.intake.readBatches) > 0 && rn.intake.readBatches[0].index != 0 && rn.intake.readBatches[0].index <= rn.handed {
-		rn.replica.applier.query(rn.intake.readBatches[0].queries)
-		rn.intake.readBatches[0] = readBatch{}
-		rn.intake.readBatches = rn.intake.readBatches[1:]
-	}
+func (q *proposalQueue) refuseQueued() {
+	replyAll(q.replies, wire.Reply_NOT_LEADER)
+	*q = proposalQueue{inflight: q.inflight}
 }
 
-func (rn *raftNode) failQueued() {
-	fail(rn.intake.replies, wire.Reply_NOT_LEADER)
-	rn.intake.commands = nil
-	rn.intake.replies = nil
-	rn.intake.queuedSize = 0
-	rn.intake.stuck = 0
-	rn.intake.ripening = 0
+// onLeadLost answers every caller.
+func (q *proposalQueue) onLeadLost() {
+	q.refuseQueued()
+	for _, p := range q.inflight {
+		replyAll(p.replies, wire.Reply_IN_DOUBT)
+	}
+	q.inflight = nil
 }
 
-func (rn *raftNode) failCalls() {
-	rn.failQueued()
-	for _, p := range rn.intake.proposed {
-		fail(p.replies, wire.Reply_IN_DOUBT)
-	}
-	refuseQueries(rn.intake.reads)
-	for _, b := range rn.intake.readBatches {
-		refuseQueries(b.queries)
-	}
-	rn.intake = intake{}
-}
-
-func fail(replies []Reply, status wire.Reply_Status) {
+func replyAll(replies []Reply, status wire.Reply_Status) {
 	for _, reply := range replies {
 		reply(&wire.Reply{Status: status})
-	}
-}
-
-func refuseQueries(queries []query) {
-	for _, q := range queries {
-		q.reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/raft/wal"
@@ -22,10 +23,14 @@ const (
 	maxApplyingBytes                      = 4 << 20
 )
 
-// A raftNode is a group's Raft, from when the replica may speak until it is reopened.
+// A raftNode drives one replica's Raft on the control loop. It exists from when the disk has been
+// verified until the replica is reopened.
+//
+// An entry is appended to the log, then committed, then handed to the apply loop, and then applied.
+// So applied ≤ backlog.handed ≤ committed at all times.
 type raftNode struct {
 	replica *Replica
-	// These are the replica's.
+	// These three are the replica's.
 	host   *Host
 	log    *wal.Group
 	logger *slog.Logger
@@ -35,19 +40,21 @@ type raftNode struct {
 
 	term, leader uint64
 	leading      bool
-	// serving is leading, with an entry of this term committed.
+	// serving says that it leads and has committed an entry of its own term, and so all earlier entries.
 	serving bool
-	// The last index given to the log, known to be committed, handed to the apply
-	// loop, and applied.
-	appended, committed, handed, applied uint64
+	// appended is the last index given to the log. On a follower that is behind, committed is greater.
+	appended, committed, applied uint64
+	// peerTraits has what each of the others last said about itself.
+	peerTraits map[uint64]traits
 
-	election election
-	intake   intake
-	pace     pace
-	backlog  backlog
+	election   election
+	leadership leadership
+	stall      stallDetector
+	backlog    backlog
+	flow       flowControl
 }
 
-func (r *Replica) start() {
+func (r *Replica) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.host.Self, Storage: storage{r.log, r}, Applied: max(r.durable.Index, r.logBase()), Logger: raftLogger{r.logger},
 		HeartbeatTick: 1, ElectionTick: quorumTicks, CheckQuorum: true, PreVote: true,
@@ -59,12 +66,15 @@ func (r *Replica) start() {
 		r.host.Fatal(err)
 		return
 	}
+	r.transition(r.runningState())
 	status := node.BasicStatus()
 	r.node = &raftNode{
 		replica: r, host: r.host, log: r.log, logger: r.logger,
 		raft: node, term: status.GetTerm(),
-		appended: r.last().Index, committed: status.GetCommit(), handed: r.durable.Index, applied: r.durable.Index,
+		appended: r.last().Index, committed: status.GetCommit(), applied: r.durable.Index,
+		peerTraits: map[uint64]traits{}, backlog: backlog{handed: r.durable.Index},
 	}
+	r.node.flow.node = r.node
 	r.node.beginElections()
 	r.replayBuffered()
 	r.host.wake()
@@ -84,7 +94,7 @@ func (rn *raftNode) handleReady() {
 func (rn *raftNode) drain() {
 	for rn.raft.HasReady() {
 		ready := rn.raft.Ready()
-		handed := rn.handed
+		handed := rn.backlog.handed
 		rn.observe()
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
@@ -97,10 +107,10 @@ func (rn *raftNode) drain() {
 			}
 		}
 		for _, confirmed := range ready.ReadStates {
-			rn.confirmReads(confirmed)
+			rn.leadership.reads.onConfirmed(rn.term, confirmed)
 		}
 		rn.releaseReads()
-		if rn.leading && rn.handed > handed {
+		if rn.leading && rn.backlog.handed > handed {
 			rn.replica.applier.Post(func() { rn.host.Loop.Post(rn.host.Mesh.FlushHint) }) // Behind the replies.
 		}
 	}
@@ -109,34 +119,43 @@ func (rn *raftNode) drain() {
 // observe notices a change of term, leader or role.
 func (rn *raftNode) observe() {
 	status := rn.raft.BasicStatus()
+	if status.GetTerm() < rn.term {
+		panic(fmt.Sprintf("replica: the term of group %d went back from %d to %d", rn.replica.ID, rn.term, status.GetTerm()))
+	}
 	leading := status.RaftState == raft.StateLeader
 	rn.committed = max(rn.committed, status.GetCommit())
 	if rn.leading && (!leading || status.GetTerm() != rn.term) {
 		rn.logger.Info("no longer leading", "term", rn.term)
 		rn.stepDown()
-		rn.deposed()
+		vote := status.GetVote()
+		rn.election.onDeposed(vote != 0 && vote != rn.host.Self)
 	}
 	if status.GetTerm() != rn.term {
-		rn.pace.forget()
+		rn.flow.onNewTerm()
 	}
 	rn.term = status.GetTerm()
 	rn.leader = status.Lead
 	if leading && !rn.leading {
 		rn.logger.Info("leading", "term", rn.term)
 		rn.leading = true
-		rn.intake = intake{opening: rn.replica.Preamble}
-		rn.pace.briskAt = rn.host.Runtime.Now() // Its entries waited for write sets, not for the core.
+		rn.leadership = leadership{preamble: rn.replica.Preamble}
+		rn.flow.onLeadWon()
 	}
 }
 
-func (rn *raftNode) stepDown() {
-	if rn.serving {
-		rn.replica.applier.follow()
+func (rn *raftNode) tick() {
+	rn.workOffBacklog()
+	rn.flow.tick()
+	rn.election.fit = rn.fit()
+	if rn.leading {
+		rn.tickLeader()
+	} else {
+		rn.tickFollower()
 	}
-	rn.leading = false
-	rn.serving = false
-	rn.failCalls()
 }
+
+// applying reports whether the apply loop has entries that it has not finished.
+func (rn *raftNode) applying() bool { return rn.applied < rn.backlog.handed }
 
 func (rn *raftNode) append(m *raftpb.Message) {
 	if n := len(m.Entries); n > 0 {
@@ -173,15 +192,15 @@ func (rn *raftNode) apply(m *raftpb.Message) {
 		return
 	}
 	for _, entry := range m.Entries {
-		e := committedEntry{Entry: entry, replies: rn.takeReplies(entry)}
+		e := committedEntry{Entry: entry, replies: rn.leadership.proposals.onCommitted(entry.GetIndex())}
 		if rn.leading && !rn.serving && entry.GetTerm() == rn.term {
 			rn.serving = true
 			e.lead = true
-			rn.stamp()
+			rn.readClock()
 		}
-		rn.backlog.waiting = append(rn.backlog.waiting, waitingEntry{committedEntry: e, until: rn.backlog.expectedBy})
+		rn.backlog.add(e)
 	}
-	rn.backlog.waiting[len(rn.backlog.waiting)-1].response = m.Responses[0]
+	rn.backlog.endBatch(m.Responses[0])
 	rn.workOffBacklog()
 }
 
@@ -202,7 +221,7 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 		return
 	}
 	if m.GetType() == raftpb.MsgSnap {
-		rn.replica.transfers.offered(m.GetTo(), rn.host.Runtime.Now())
+		rn.replica.sender.onOffered(m.GetTo(), rn.host.Runtime.Now())
 	}
 	rn.host.Mesh.SendBytes(m.GetTo(), mesh.Raft, priority, func(frame []byte) []byte {
 		frame = binary.AppendUvarint(binary.AppendUvarint(frame, rn.replica.ID), rn.committed)
@@ -281,3 +300,13 @@ func (raftLogger) Fatal(v ...any)                { panic(fmt.Sprint(v...)) }
 func (raftLogger) Fatalf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }
 func (raftLogger) Panic(v ...any)                { panic(fmt.Sprint(v...)) }
 func (raftLogger) Panicf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }
+
+// updateReplicated works out, on the leader, how much of the log all who are in touch have.
+func (rn *raftNode) updateReplicated() {
+	rn.replica.replicated = rn.appended
+	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if !rn.host.Mesh.Suspect(id) {
+			rn.replica.replicated = min(rn.replica.replicated, p.Match)
+		}
+	})
+}

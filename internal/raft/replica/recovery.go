@@ -96,7 +96,7 @@ func (r *Replica) saveRecovery() {
 	if m.MayRun() && r.node == nil {
 		r.afterDurable(func() {
 			if m.MayRun() && r.node == nil {
-				r.start()
+				r.startRaft()
 			}
 		})
 	}
@@ -116,7 +116,7 @@ func (r *Replica) onLogFoundShort() {
 }
 
 func (r *Replica) tickRecovery() {
-	if !r.logReconciled || r.isObserver() {
+	if !r.lifecycle.logReconciled() || r.isObserver() {
 		return
 	}
 	r.advanceRecovery()
@@ -151,7 +151,7 @@ func (r *Replica) sendProbes(probes []recovery.Probe) {
 }
 
 func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
-	if !r.logReconciled || r.isObserver() || probe.Disk > uint32(recovery.Lost) {
+	if !r.lifecycle.logReconciled() || r.isObserver() || probe.Disk > uint32(recovery.Lost) {
 		return
 	}
 	if !probe.Answer {
@@ -217,7 +217,7 @@ type Wait struct {
 }
 
 func (r *Replica) wait() Wait {
-	if !r.logReconciled || r.isObserver() || r.node != nil && r.node.leader != 0 && !r.stranded() {
+	if !r.lifecycle.logReconciled() || r.isObserver() || r.node != nil && r.node.leader != 0 && !r.stranded() {
 		return Wait{}
 	}
 	state := r.recovery.Wait()
@@ -250,7 +250,7 @@ func (r *Replica) wait() Wait {
 // Verified reports whether this node trusts its replica of a group that has not ended.
 func (h *Host) Verified(id uint64) bool {
 	r := h.byID[id]
-	return r != nil && r.log.Verified() && !r.decision.sealed
+	return r != nil && r.log.Verified() && !r.decision.Sealed
 }
 
 // AcceptLoss lets a replica that waits go on with what the replicas at hand hold. Writes that

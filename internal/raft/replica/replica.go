@@ -1,22 +1,20 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
-	"time"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/raft/handoff"
 	"github.com/millrace-io/millrace/internal/raft/recovery"
 	"github.com/millrace-io/millrace/internal/raft/wal"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
-// A Replica is this node's replica of one Raft group. It goes through the same
-// stages at start-up, after a snapshot, and after its store turns out damaged:
-//
-//	open the store → square the log with it → verify the disk → run
+// A Replica is this node's copy of one Raft group. It belongs to the control loop, and connects
+// the parts that do the work. Its states are described in lifecycle.go.
 type Replica struct {
 	GroupConfig
 	host      *Host
@@ -24,140 +22,67 @@ type Replica struct {
 	log       *wal.Group
 	applyLoop loop.Loop
 	dir       string
-	// latestWrites has the greatest id that each caller has sent; see Host.Serve.
+
+	lifecycle lifecycle
+	session
+
+	// durable is the position of the store's last checkpoint.
+	durable store.Position
+	// replicated is how much of the log every reachable replica has, as the leader last said.
+	replicated uint64
+	// restartLogAt, if set, is where the log is to continue once the store has been reopened.
+	restartLogAt *store.Position
+	// latestWrites has the greatest call id that each caller has sent; see Host.Serve.
 	latestWrites map[uint64]uint64
 
-	// applier is replaced at each opening, and news from an earlier one is ignored.
-	applier *applier
-	// squared says that the log and the store agree, so that probes can be answered.
-	logReconciled bool
-	// durable is the store's last checkpoint.
-	durable store.Position
-	// replicated is how much of the log every replica in touch has, by the leader's last word.
-	replicated uint64
-	vitals     vitals
-
-	readiness readiness
-	recovery  recovery.Machine
+	// These find out whether the disk and the rows can be trusted.
+	recovery recovery.Machine
 	// awaitedMembers has the nodes that a group's only replica has asked for a later catalog, and waits for.
 	awaitedMembers []uint64
-	// restartLogAt, if set, is where the log goes on from once the store has been reopened.
-	restartLogAt *store.Position
-	node         *raftNode
-	transfers    transfers
+	scrub          scrubSchedule
+	comparer       *comparer
+	readiness      readiness
 
-	// decision is the latest that the store holds.
-	decision decision
-	// logOnly says that the log begins after the store ends; see logonly.go.
-	logOnly bool
-	guard   fastForwardGuard
-	// noted is the sum of the notes applied. It is replaced, never changed.
-	controlState   *record.ControlEntry
-	barrier        backupProgress
-	moving         moving
-	birth          birth
-	restoration    *restoration
-	retryRestoreAt time.Duration
-	logStream      logStream
-	observers      []observerCursor
+	// These copy state between nodes, and to and from backups.
+	sender    snapshotSender
+	fetcher   snapshotFetcher
+	guard     fastForwardGuard
+	observer  observer
+	observers observerCursors
+	restorer  restorer
+	backup    backupProgress
 
-	scrub    scrubSchedule
-	comparer *comparer
+	// These hand the state over from a parent to its successors.
+	mover mover
+	birth handoff.Birth
 
+	// These deal with entries that cause a panic.
 	breaker   breaker
 	overrides overrides
-
-	// forks counts the successors that are taking over its files.
-	forks   int
-	removed bool
 }
 
-// open closes the replica if it is open, runs between on its files, and opens it.
-func (r *Replica) open(between func() error) {
-	if r.node != nil {
-		r.node.stop()
-	}
-	r.transfers.abandon(r)
-	previous := r.applier
-	r.applier = newApplier(r)
-	r.node = nil
-	r.logReconciled = false
-	r.vitals = vitals{}
-	r.decision = decision{}
-	r.logOnly = false
-	r.guard = fastForwardGuard{untilIndex: r.guard.untilIndex}
-	r.controlState = nil
-	next := r.applier
-	r.applyLoop.Post(func() {
-		previous.close()
-		next.open(between)
-	})
+// A session is the part of a Replica that each reopening forgets.
+type session struct {
+	applier *applier
+	// node is nil until the disk has been verified, and on an observer.
+	node *raftNode
+	// logOnly says that the log begins after the store ends; see logonly.go.
+	logOnly bool
+	// decision is the latest decision on a move that the store holds.
+	decision handoff.Decision
+	// controlState is the combined effect of the control entries applied. It is replaced, never changed.
+	controlState *record.ControlEntry
+	vitals       vitals
 }
 
-// recover reopens a store that has failed. A damaged one is thrown away first, and
-// the log or the other replicas fill it again. The log is sound, so the replica keeps its vote.
-func (r *Replica) recover(cause error) {
-	if !errors.Is(cause, store.ErrCorrupt) {
-		r.logger.Error("this replica's store has failed; opening it again", "error", cause)
-		r.open(nil)
-		return
-	}
-	r.logger.Error("this replica's store is damaged; rebuilding it", "error", cause)
-	r.open(func() error { return store.Discard(r.dir, r.host.Store) })
-}
-
-// afterDurable runs f once the log is durable, unless the replica has been reopened by then.
+// afterDurable runs f once the log is durable, unless the replica has been reopened or removed by then.
 func (r *Replica) afterDurable(f func()) {
-	current := r.applier
+	generation := r.lifecycle.generation
 	r.host.afterSync(func() {
-		if r.applier == current && !r.removed {
+		if r.lifecycle.accepts(generation) {
 			f()
 		}
 	})
-}
-
-// reconcileLog makes the log carry on from where the store stands.
-//
-// A store that ends before the log begins, because it was damaged or because the log has
-// skipped ahead, costs the replica no promise. It goes on log-only until a snapshot has come.
-func (r *Replica) reconcileLog() {
-	if r.isObserver() {
-		r.beginLogStream()
-		return
-	}
-	if to := r.restartLogAt; to != nil {
-		r.restartLogAt = nil
-		r.resetLog(*to)
-		return
-	}
-	at := r.durable
-	r.logOnly = at.Index < r.logBase()
-	term, err := r.log.Term(at.Index)
-	if logLags := !r.logOnly && at.Index > 0 && (err != nil || term != at.Term); logLags {
-		if !r.applier.wasInstalling && !r.log.Verified() {
-			// Only a snapshot puts a store ahead of its log, so the log has lost its end.
-			r.loseLog()
-		}
-		r.resetLog(at)
-		return
-	}
-	r.log.Keep(at.Index) // A store that was thrown away needs again what it had released.
-	r.releaseLog()
-	if r.applier.wasInstalling {
-		r.applier.setFlagAsync(flagInstalling, false, func() {})
-	}
-	r.logReconciled = true
-	r.advanceRecovery()
-}
-
-func (r *Replica) resetLog(at store.Position) {
-	r.log.Reset(at.Index, at.Term)
-	if hard := r.log.HardState(); hard.GetTerm() >= at.Term {
-		r.log.SetHardState(hard.GetTerm(), hard.GetVote(), at.Index)
-	} else {
-		r.log.SetHardState(at.Term, r.host.Self, at.Index)
-	}
-	r.afterDurable(r.reconcileLog)
 }
 
 // last returns the end of the durable log.
@@ -175,18 +100,20 @@ func (r *Replica) tick() {
 	r.tickBreaker()
 	if r.node != nil {
 		r.node.tick()
-		r.transfers.tick(r, r.node.leader)
+		r.sender.tick()
+		r.fetcher.tick(r.node.leader)
 		r.tickLogOnly()
 		if r.releaseLog() && r.log.Pins() {
-			r.applier.checkpointWanted.Store(true)
+			r.applier.checkpointer.requested.Store(true)
 		}
 	}
-	if r.isObserver() && r.logReconciled {
-		r.tickLogStream()
+	if r.isObserver() && r.lifecycle.logReconciled() {
+		r.observer.tick()
 	}
 	r.tickRecovery()
-	r.tickRestore()
-	r.tickMove()
+	r.restorer.tick()
+	r.tickSuccessor()
+	r.mover.tick()
 }
 
 func (r *Replica) others() []uint64 {
@@ -203,7 +130,7 @@ func (r *Replica) whyNotReady() string {
 	switch wait := r.wait(); {
 	case r.breaker.stopped():
 		return r.breaker.whyNotReady()
-	case !r.logReconciled:
+	case !r.lifecycle.logReconciled():
 		return "opening its store"
 	case wait.Reason != "":
 		return wait.Reason
@@ -215,9 +142,44 @@ func (r *Replica) whyNotReady() string {
 		return "waits for its rows, from --restore or from a replica that has read them"
 	case r.node.leader == 0:
 		return "has no leader"
-	case !r.log.Verified() || !r.node.current():
+	case !r.log.Verified() || !r.node.flow.current():
 		return "catching up"
 	default:
 		return ""
 	}
 }
+
+// logBase returns the index that the log goes on from.
+func (r *Replica) logBase() uint64 {
+	first, _ := r.log.FirstIndex()
+	return first - 1
+}
+
+func (r *Replica) isObserver() bool { return !slices.Contains(r.Replicas, r.host.Self) }
+
+// appliedIndex returns how far the machine has got.
+func (r *Replica) appliedIndex() uint64 {
+	if r.node != nil {
+		return r.node.applied
+	}
+	return max(r.observer.applied, r.durable.Index)
+}
+
+// releaseLog lets go of the entries that nobody needs, and reports whether that is all
+// that the store has.
+//
+// A replica that is slow but in touch may be needed for a quorum at any moment, and a
+// snapshot would then take longer than timers can wait. So the others keep their logs for
+// it, up to a limit. Any of them may be the one to lead.
+func (r *Replica) releaseLog() (all bool) {
+	index := r.durable.Index
+	if r.host.Log.Bytes() < r.host.LogLimit && !r.host.disk.nearlyFull.Load() && !r.host.Log.Ailing() {
+		index = r.observers.retain(min(index, r.replicated), r.host.Runtime.Now())
+	}
+	index = r.sender.retain(index)
+	r.log.Release(index)
+	return index == r.durable.Index
+}
+
+// serving reports whether the replica leads, and has committed an entry of its own term.
+func (r *Replica) serving() bool { return r.node != nil && r.node.serving }

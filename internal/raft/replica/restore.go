@@ -8,82 +8,95 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
-// A restored group is a successor whose parent is a file. Each replica reads that if its node
-// has it, and otherwise fetches a snapshot from one that did.
+// A restored group is like a successor whose parent is a file of a backup. A replica reads that
+// file if its node has it, and otherwise fetches a snapshot from a replica that did.
 
-// seeded is where the log of a restored group begins.
+// restoredPosition is where the log of a restored group begins.
 var restoredPosition = store.Position{Index: 1, Term: 1}
 
 const retryRestoreAfter = 10 * time.Second
 
-// A restoration is the reading of a part. It belongs to the background loop, like a fetch, with
-// which it shares the place where rows are staged.
-type restoration struct {
-	// blank is the replica as it was opened when this began.
-	blank  *applier
-	file   *backup.Reader
-	staged *store.Import
+// A restorer fills an uninitialized replica from a backup. It belongs to the control loop. It never
+// works at the same time as the snapshotFetcher, because both stage their rows in the same place.
+type restorer struct {
+	replica *Replica
+	// attempt is nil unless the file is being read.
+	attempt *restoreAttempt
+	retryAt time.Duration
 }
 
-func (r *Replica) tickRestore() {
+// A restoreAttempt belongs to the background loop.
+type restoreAttempt struct {
+	// generation is the replica's when the attempt began.
+	generation uint64
+	file       *backup.Reader
+	staged     *store.Import
+}
+
+func (s *restorer) active() bool { return s.attempt != nil }
+
+func (s *restorer) tick() {
+	r := s.replica
 	h := r.host
-	if r.Origin.OpenPart == nil || !r.uninitialized() || r.node == nil || r.restoration != nil || r.transfers.fetched != nil || h.Runtime.Now() < r.retryRestoreAt {
+	if r.Origin.OpenPart == nil || !r.uninitialized() || r.node == nil || s.active() || r.fetcher.active() || h.Runtime.Now() < s.retryAt {
 		return
 	}
 	r.logger.Info("reading its rows from the backup")
-	s := &restoration{blank: r.applier}
+	attempt := &restoreAttempt{generation: r.lifecycle.generation}
 	open := r.Origin.OpenPart
-	r.restoration = s
+	s.attempt = attempt
 	h.background.Post(func() {
 		var err error
-		s.file, err = open()
+		attempt.file, err = open()
 		if err == nil {
-			s.staged, err = store.NewImport(r.dir, h.Store)
+			attempt.staged, err = store.NewImport(r.dir, h.Store)
 		}
-		r.readRestore(s, err)
+		s.read(attempt, err)
 	})
 }
 
-// readRestore runs on the background loop, a chunk at a time, until there is an error or the end.
-func (r *Replica) readRestore(s *restoration, err error) {
+// read runs on the background loop, a chunk at a time, until there is an error or the file ends.
+func (s *restorer) read(attempt *restoreAttempt, err error) {
+	h := s.replica.host
 	if err == nil {
 		var chunk []byte
-		chunk, err = s.file.Next()
+		chunk, err = attempt.file.Next()
 		if err == nil {
-			err = s.staged.Add(chunk)
+			err = attempt.staged.Add(chunk)
 		}
 	}
 	if err == nil {
-		r.host.background.Post(func() { r.readRestore(s, nil) })
+		h.background.Post(func() { s.read(attempt, nil) })
 		return
 	}
 	if err == io.EOF {
-		s.file.Close()
-		s.file = nil
-		err = s.staged.Finish(restoredPosition)
+		attempt.file.Close()
+		attempt.file = nil
+		err = attempt.staged.Finish(restoredPosition)
 	}
 	if err != nil {
-		s.abort()
+		attempt.abort()
 	}
-	r.host.Loop.Post(func() { r.endRestore(s, err) })
+	h.Loop.Post(func() { s.finish(attempt, err) })
 }
 
-func (s *restoration) abort() {
-	if s.file != nil {
-		s.file.Close()
-		s.file = nil
+func (a *restoreAttempt) abort() {
+	if a.file != nil {
+		a.file.Close()
+		a.file = nil
 	}
-	if s.staged != nil {
-		s.staged.Abort()
+	if a.staged != nil {
+		a.staged.Abort()
 	}
 }
 
-func (r *Replica) endRestore(s *restoration, err error) {
-	r.restoration = nil
+func (s *restorer) finish(attempt *restoreAttempt, err error) {
+	r := s.replica
+	s.attempt = nil
 	if err != nil {
 		r.logger.Error("cannot restore this replica; trying again, unless another has been restored", "error", err)
-		r.retryRestoreAt = r.host.Runtime.Now() + retryRestoreAfter
-	} else if r.applier == s.blank && !r.removed {
-		r.install(s.staged)
+		s.retryAt = r.host.Runtime.Now() + retryRestoreAfter
+	} else if r.lifecycle.accepts(attempt.generation) {
+		r.install(attempt.staged)
 	}
 }

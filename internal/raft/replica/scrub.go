@@ -82,7 +82,7 @@ func (s *scrubber) beginPassIfDue() {
 	}
 	var next *Replica
 	due := s.log.due
-	for _, r := range s.host.groups {
+	for _, r := range s.host.replicas {
 		if r.scrub.due < due {
 			next = r
 			due = r.scrub.due
@@ -139,7 +139,7 @@ func (s *scrubber) endStore(a *applier, err error) {
 	s.busy = false
 	r.scrub.due = s.host.Runtime.Now() + retryDiskAfter
 	switch {
-	case r.applier != a || r.removed || errors.Is(err, store.ErrClosed):
+	case !r.lifecycle.accepts(a.generation) || errors.Is(err, store.ErrClosed):
 	case errors.Is(err, store.ErrCorrupt):
 		s.DamagedFiles++
 		r.recover(err)

@@ -1,227 +1,149 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
-// A replica that is behind the leader's log fetches the leader's last checkpoint,
-// one chunk at a time, which also paces the transfer. It installs that by being
-// reopened, so Raft never sees a snapshot: only a follower that is suddenly ahead.
+// Snapshots.
+//
+// The problem: a replica that is behind the start of the leader's log needs the leader's rows,
+// which can be far too many for one message.
+//
+// The invariant: a store is replaced only by a complete checkpoint that is ahead of it, and the
+// sender keeps its log from that checkpoint on for as long as the transfer lasts.
+//
+// The steps:
+//
+//  1. The leader's Raft offers a snapshot. The offer names a position and has no rows.
+//  2. The follower asks for the chunks of the leader's last checkpoint one at a time, which also
+//     paces the transfer, and stages them beside its store.
+//  3. It installs them by being reopened. So its Raft never sees a snapshot: it starts again on a
+//     store and a log that are further on.
+//  4. It answers the next offer with its new position, and the leader goes on with entries.
 const (
 	chunkBytes = 1 << 20
-	// reofferAfter is when a leader looks again whether a follower needs a snapshot.
-	reofferAfter               = time.Second
-	askAgainAfter, giveUpAfter = time.Second, 10 * time.Second
+	// reofferAfter is when a leader checks again whether a follower needs a snapshot.
+	reofferAfter = time.Second
+	// An unanswered request is repeated after chunkTimeout, and a silent transfer ends after transferTimeout.
+	chunkTimeout, transferTimeout = time.Second, 10 * time.Second
 )
 
-type transfers struct {
-	offers  []offer
-	sending []*sending
-	fetched *fetching
-	// installed says that a snapshot has been, and that the leader has yet to be told.
-	installed bool
-	// refetchAt spaces a log-only replica's attempts.
-	refetchAt time.Duration
+func (r *Replica) receiveChunk(from uint64, c *wire.Chunk) {
+	switch {
+	case !c.Answer && r.node != nil:
+		r.sender.onRequest(from, c)
+	case c.Answer && (r.node != nil || r.isObserver()):
+		r.fetcher.onChunk(c)
+	}
 }
 
+// A snapshotSender serves a replica's checkpoints to others. It belongs to the control loop.
+type snapshotSender struct {
+	replica *Replica
+	offers  []offer
+	uploads []*upload
+}
+
+// An offer is one that Raft has sent. Raft sends that follower nothing else until it is told the outcome.
 type offer struct {
 	to uint64
 	at time.Duration
 }
 
-type sending struct {
+// An upload is one transfer, as its sender knows it.
+type upload struct {
 	id, to  uint64
 	askedAt time.Duration
-	// from is no later than the checkpoint being sent. The log is kept from there
-	// until the follower has had time to ask for it.
-	from uint64
-	// busy says that a chunk is being read, and latest is the one read before.
-	busy   bool
-	latest *wire.Chunk
+	// keepLogFrom is no later than the checkpoint that is being sent.
+	keepLogFrom uint64
+	// reading says that a chunk is being read. The one before it is latest, in case that was lost.
+	reading bool
+	latest  *wire.Chunk
 	// These belong to the background loop.
 	export  *store.Export
 	stopped bool
 }
 
-type fetching struct {
-	id, from, next      uint64
-	askedAt, answeredAt time.Duration
-	busy                bool
-	// staged belongs to the background loop.
-	staged *store.Import
+func (s *snapshotSender) onOffered(to uint64, now time.Duration) {
+	s.offers = append(s.offers, offer{to, now})
 }
 
-func (t *transfers) offered(to uint64, now time.Duration) {
-	t.offers = append(t.offers, offer{to, now})
-}
-
-func (t *transfers) tick(r *Replica, source uint64) {
-	now := r.host.Runtime.Now()
-	for len(t.offers) > 0 && now-t.offers[0].at > reofferAfter {
-		r.node.raft.ReportSnapshot(t.offers[0].to, raft.SnapshotFailure)
-		t.offers = t.offers[1:]
+// retain lowers the index up to which the log may be released to what the uploads need.
+func (s *snapshotSender) retain(index uint64) uint64 {
+	for _, u := range s.uploads {
+		index = min(index, u.keepLogFrom)
 	}
-	t.stopSending(r, func(s *sending) bool { return !s.busy && now-s.askedAt > giveUpAfter })
-	if f := t.fetched; f != nil && !f.busy {
-		if now-f.answeredAt > giveUpAfter || source != f.from && now-f.answeredAt > askAgainAfter {
-			t.stopFetching(r)
-		} else if now-f.askedAt > askAgainAfter {
-			f.ask(r)
-		}
+	return index
+}
+
+func (s *snapshotSender) tick() {
+	now := s.replica.host.Runtime.Now()
+	for len(s.offers) > 0 && now-s.offers[0].at > reofferAfter {
+		s.replica.node.raft.ReportSnapshot(s.offers[0].to, raft.SnapshotFailure)
+		s.offers = s.offers[1:]
 	}
+	s.stop(func(u *upload) bool { return !u.reading && now-u.askedAt > transferTimeout })
 }
 
-func (t *transfers) abandon(r *Replica) {
-	t.offers = nil
-	t.stopSending(r, func(*sending) bool { return true })
-	t.stopFetching(r)
+func (s *snapshotSender) stopAll() {
+	s.offers = nil
+	s.stop(func(*upload) bool { return true })
 }
 
-func (t *transfers) stopSending(r *Replica, which func(*sending) bool) {
-	before := len(t.sending)
-	t.sending = slices.DeleteFunc(t.sending, func(s *sending) bool {
-		if !which(s) {
+func (s *snapshotSender) stop(which func(*upload) bool) {
+	before := len(s.uploads)
+	s.uploads = slices.DeleteFunc(s.uploads, func(u *upload) bool {
+		if !which(u) {
 			return false
 		}
-		r.host.background.Post(func() {
-			s.stopped = true
-			if s.export != nil {
-				s.export.Close()
+		s.replica.host.background.Post(func() {
+			u.stopped = true
+			if u.export != nil {
+				u.export.Close()
 			}
 		})
 		return true
 	})
-	if len(t.sending) < before {
-		r.releaseLog()
+	if len(s.uploads) < before {
+		s.replica.releaseLog()
 	}
 }
 
-func (t *transfers) stopFetching(r *Replica) {
-	if f := t.fetched; f != nil {
-		t.fetched = nil
-		r.host.background.Post(func() {
-			if f.staged != nil {
-				f.staged.Abort()
-			}
-		})
-	}
-}
-
-// releaseLog lets go of the entries that nobody needs, and reports whether that is all
-// that the store has.
-//
-// A replica that is slow but in touch may be needed for a quorum at any moment, and a
-// snapshot would then take longer than timers can wait. So the others keep their logs for
-// it, up to a limit. Any of them may be the one to lead.
-func (r *Replica) releaseLog() (all bool) {
-	index := r.durable.Index
-	if r.host.Log.Bytes() < r.host.LogLimit && !r.host.disk.nearlyFull.Load() && !r.host.Log.Ailing() {
-		index = r.retainForObservers(min(index, r.replicated))
-	}
-	for _, s := range r.transfers.sending {
-		index = min(index, s.from)
-	}
-	r.log.Release(index)
-	return index == r.durable.Index
-}
-
-// updateReplicated works out, on the leader, how much of the log all who are in touch have.
-func (rn *raftNode) updateReplicated() {
-	rn.replica.replicated = rn.appended
-	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if !rn.host.Mesh.Suspect(id) {
-			rn.replica.replicated = min(rn.replica.replicated, p.Match)
-		}
-	})
-}
-
-// answerOffer fetches a snapshot, unless one has just been installed. The leader
-// offers its newest checkpoint until it hears where this replica now stands, and has
-// kept the log from there. Fetching again could go on for as long as it is written to.
-func (t *transfers) answerOffer(r *Replica, offer *raftpb.Message) {
-	if !t.reportInstalled(r, offer) && t.fetched == nil && r.restoration == nil {
-		t.fetch(r, offer.GetFrom())
-	}
-}
-
-// reportInstalled answers the leader's first offer after a snapshot, or else it would hear
-// nothing. A replica that has fast-forwarded is awaited, and answers its first heartbeat too.
-func (t *transfers) reportInstalled(r *Replica, m *raftpb.Message) bool {
-	offer := m.GetType() == raftpb.MsgSnap
-	if !t.installed || !offer && !r.logOnly {
-		return false
-	}
-	t.installed = false
-	r.node.send(&raftpb.Message{
-		Type: raftpb.MsgAppResp.Enum(), From: m.To, To: m.From, Term: m.Term, Index: new(max(r.durable.Index, r.logBase())),
-	}, mesh.Immediate)
-	return true
-}
-
-func (t *transfers) fetch(r *Replica, from uint64) {
-	r.logger.Info("fetching a snapshot", "from", from)
-	t.fetched = &fetching{id: r.host.Rand.Uint64(), from: from, answeredAt: r.host.Runtime.Now()}
-	t.fetched.ask(r)
-}
-
-func (f *fetching) askNext(r *Replica) {
-	f.busy = false
-	f.next = f.next + 1
-	f.answeredAt = r.host.Runtime.Now()
-	f.ask(r)
-}
-
-func (f *fetching) ask(r *Replica) {
-	f.askedAt = r.host.Runtime.Now()
-	r.host.Mesh.Send(f.from, mesh.Chunk, mesh.Immediate, &wire.Chunk{Group: r.ID, Transfer: f.id, Number: f.next})
-}
-
-func (r *Replica) receiveChunk(from uint64, c *wire.Chunk) {
-	if r.node == nil && !(r.isObserver() && c.Answer) {
-		return
-	}
-	if !c.Answer {
-		r.sendChunk(from, c)
-	} else if f := r.transfers.fetched; f != nil && !f.busy && f.id == c.Transfer && f.next == c.Number {
-		r.stageChunk(f, c)
-	}
-}
-
-func (r *Replica) sendChunk(to uint64, ask *wire.Chunk) {
-	t := &r.transfers
-	at := slices.IndexFunc(t.sending, func(s *sending) bool { return s.id == ask.Transfer })
+func (s *snapshotSender) onRequest(from uint64, request *wire.Chunk) {
+	h := s.replica.host
+	at := slices.IndexFunc(s.uploads, func(u *upload) bool { return u.id == request.Transfer })
 	if at < 0 {
-		if ask.Number == 0 {
-			t.stopSending(r, func(s *sending) bool { return s.to == to && !s.busy })
-			r.beginSending(&sending{id: ask.Transfer, to: to, from: r.durable.Index, busy: true})
+		if request.Number == 0 {
+			s.stop(func(u *upload) bool { return u.to == from && !u.reading })
+			s.begin(&upload{id: request.Transfer, to: from, keepLogFrom: s.replica.durable.Index, reading: true})
 		}
 		return
 	}
-	s := t.sending[at]
-	s.askedAt = r.host.Runtime.Now()
+	u := s.uploads[at]
+	u.askedAt = h.Runtime.Now()
 	switch {
-	case s.busy:
-	case ask.Number == s.latest.Number:
-		r.host.Mesh.Send(to, mesh.Chunk, mesh.Immediate, s.latest)
-	case ask.Number == s.latest.Number+1 && !s.latest.Last:
-		s.busy = true
-		a := r.applier
-		r.host.background.Post(func() { a.readChunk(s, ask.Number) })
+	case u.reading:
+	case request.Number == u.latest.Number:
+		h.Mesh.Send(from, mesh.Chunk, mesh.Immediate, u.latest)
+	case request.Number == u.latest.Number+1 && !u.latest.Last:
+		u.reading = true
+		a := s.replica.applier
+		h.background.Post(func() { u.readChunk(a, request.Number) })
 	}
 }
 
-func (r *Replica) beginSending(s *sending) {
-	r.transfers.sending = append(r.transfers.sending, s)
-	a := r.applier
+func (s *snapshotSender) begin(u *upload) {
+	s.uploads = append(s.uploads, u)
+	a := s.replica.applier
 	a.Post(func() {
 		export, err := a.store.Export()
 		if err != nil {
@@ -229,94 +151,178 @@ func (r *Replica) beginSending(s *sending) {
 			return
 		}
 		a.host.background.Post(func() {
-			s.export = export
-			if s.stopped {
+			u.export = export
+			if u.stopped {
 				export.Close()
 			} else {
-				a.readChunk(s, 0)
+				u.readChunk(a, 0)
 			}
 		})
 	})
 }
 
-// readChunk runs on the background loop.
-func (a *applier) readChunk(s *sending, number uint64) {
-	data, last, err := s.export.Next(min(chunkBytes, int(a.host.checkpointBytes.Load())))
-	at := s.export.Position()
+// readChunk runs on the background loop, and sends the chunk from the control loop.
+func (u *upload) readChunk(a *applier, number uint64) {
+	data, last, err := u.export.Next(min(chunkBytes, int(a.host.checkpointBytes.Load())))
+	at := u.export.Position()
 	a.postToControl(func(r *Replica) {
 		if err != nil {
 			r.recover(err)
 			return
 		}
-		s.busy = false
-		s.askedAt = r.host.Runtime.Now()
-		s.latest = &wire.Chunk{
-			Group: r.ID, Transfer: s.id, Number: number, Answer: true, Data: data, Last: last, Index: at.Index, Term: at.Term,
+		u.reading = false
+		u.askedAt = r.host.Runtime.Now()
+		u.latest = &wire.Chunk{
+			Group: r.ID, Transfer: u.id, Number: number, Answer: true, Data: data, Last: last, Index: at.Index, Term: at.Term,
 		}
-		r.host.Mesh.Send(s.to, mesh.Chunk, mesh.Immediate, s.latest)
+		r.host.Mesh.Send(u.to, mesh.Chunk, mesh.Immediate, u.latest)
 	})
 }
 
-func (r *Replica) stageChunk(f *fetching, c *wire.Chunk) {
-	f.busy = true
-	h := r.host
-	a := r.applier
-	h.background.Post(func() {
-		var err error
-		if f.staged == nil {
-			f.staged, err = store.NewImport(r.dir, h.Store)
-		}
-		if err == nil {
-			err = f.staged.Add(c.Data)
-		}
-		if err == nil && c.Last {
-			err = f.staged.Finish(store.Position{Index: c.Index, Term: c.Term})
-		}
-		a.postToControl(func(r *Replica) { r.staged(f, c, err) })
-	})
+// A snapshotFetcher gets another replica's checkpoint and installs it. It belongs to the control loop.
+type snapshotFetcher struct {
+	replica *Replica
+	// download is nil unless a transfer is under way.
+	download *download
+	// owesReport says that the log has jumped ahead, and that the leader has yet to be told.
+	owesReport bool
+	// retryAt spaces the attempts of a log-only replica.
+	retryAt time.Duration
 }
 
-func (r *Replica) staged(f *fetching, c *wire.Chunk, err error) {
-	switch {
-	case err != nil:
-		r.logger.Error("cannot stage a snapshot", "error", err)
-		r.transfers.stopFetching(r)
-	case r.logOnly && c.Index < r.logBase():
-		r.transfers.stopFetching(r) // A later checkpoint will reach its log.
-	case !c.Last && r.isObserver():
-		r.host.Loop.After(time.Duration(len(c.Data))*time.Second/moveBytesPerSecond, func() {
-			if r.transfers.fetched == f {
-				f.askNext(r)
-			}
-		})
-	case !c.Last:
-		f.askNext(r)
-	case c.Index <= r.appliedIndex() || r.node != nil && !r.logOnly && c.Index <= r.node.raft.BasicStatus().GetCommit():
-		// Another leader had the log after all.
-		r.transfers.stopFetching(r)
-	default:
-		r.logger.Info("installing a snapshot", "index", c.Index)
-		r.transfers.fetched = nil
-		r.transfers.installed = true
-		r.install(f.staged)
+// A download is one transfer, as its receiver knows it.
+type download struct {
+	id, from, nextChunk uint64
+	askedAt, answeredAt time.Duration
+	// staging says that a chunk has come, and that the next one is not to be asked for yet.
+	staging bool
+	// staged belongs to the background loop.
+	staged *store.Import
+}
+
+func (f *snapshotFetcher) active() bool { return f.download != nil }
+
+// tick repeats a request or gives up. It gives up sooner if source, the best node to ask now, is another one.
+func (f *snapshotFetcher) tick(source uint64) {
+	d := f.download
+	if d == nil || d.staging {
+		return
+	}
+	now := f.replica.host.Runtime.Now()
+	silence := now - d.answeredAt
+	if silence > transferTimeout || source != d.from && silence > chunkTimeout {
+		f.stop()
+	} else if now-d.askedAt > chunkTimeout {
+		f.request(d)
 	}
 }
 
-// install reopens the replica on other rows.
-//
-// It is tried once, since the rows may be half moved after a failure, or gone with their
-// parent. The replica then opens as it was, and comes by its rows again.
-func (r *Replica) install(rows *store.Import) {
+func (f *snapshotFetcher) stop() {
+	d := f.download
+	if d == nil {
+		return
+	}
+	f.download = nil
+	f.replica.host.background.Post(d.abort)
+}
+
+func (d *download) abort() {
+	if d.staged != nil {
+		d.staged.Abort()
+	}
+}
+
+// onOffer fetches a snapshot, unless one has just been installed. The leader offers its newest
+// checkpoint until it hears this replica's position, and has kept the log from there. Fetching each
+// of those offers would never end while the group is written to.
+func (f *snapshotFetcher) onOffer(offer *raftpb.Message) {
+	if !f.reportPosition(offer) && !f.active() && !f.replica.restorer.active() {
+		f.fetch(offer.GetFrom())
+	}
+}
+
+// reportPosition answers the leader's first offer after a snapshot, which Raft would leave
+// unanswered. A log-only replica answers a heartbeat too, because commits are waiting for it.
+func (f *snapshotFetcher) reportPosition(m *raftpb.Message) bool {
+	r := f.replica
+	if !f.owesReport || m.GetType() != raftpb.MsgSnap && !r.logOnly {
+		return false
+	}
+	f.owesReport = false
+	r.node.send(&raftpb.Message{
+		Type: raftpb.MsgAppResp.Enum(), From: m.To, To: m.From, Term: m.Term, Index: new(max(r.durable.Index, r.logBase())),
+	}, mesh.Immediate)
+	return true
+}
+
+func (f *snapshotFetcher) fetch(from uint64) {
+	r := f.replica
+	if f.active() {
+		panic(fmt.Sprintf("replica: group %d fetches a snapshot from node %d while it is fetching one from node %d", r.ID, from, f.download.from))
+	}
+	r.logger.Info("fetching a snapshot", "from", from)
+	f.download = &download{id: r.host.Rand.Uint64(), from: from, answeredAt: r.host.Runtime.Now()}
+	f.request(f.download)
+}
+
+func (f *snapshotFetcher) requestNext(d *download) {
+	d.staging = false
+	d.nextChunk++
+	d.answeredAt = f.replica.host.Runtime.Now()
+	f.request(d)
+}
+
+func (f *snapshotFetcher) request(d *download) {
+	h := f.replica.host
+	d.askedAt = h.Runtime.Now()
+	h.Mesh.Send(d.from, mesh.Chunk, mesh.Immediate, &wire.Chunk{Group: f.replica.ID, Transfer: d.id, Number: d.nextChunk})
+}
+
+func (f *snapshotFetcher) onChunk(c *wire.Chunk) {
+	d := f.download
+	if d == nil || d.staging || d.id != c.Transfer || d.nextChunk != c.Number {
+		return
+	}
+	d.staging = true
+	r := f.replica
 	a := r.applier
-	r.open(func() error {
-		err := a.setFlag(flagInstalling, true)
+	r.host.background.Post(func() {
+		var err error
+		if d.staged == nil {
+			d.staged, err = store.NewImport(r.dir, r.host.Store)
+		}
 		if err == nil {
-			err = rows.Install()
+			err = d.staged.Add(c.Data)
 		}
-		if err != nil {
-			r.logger.Error("cannot install this replica's new rows; starting over", "error", err)
-			r.host.Loop.Post(func() { r.birth.forked = false })
+		if err == nil && c.Last {
+			err = d.staged.Finish(store.Position{Index: c.Index, Term: c.Term})
 		}
-		return nil
+		a.postToControl(func(*Replica) { f.onStaged(d, c, err) })
 	})
+}
+
+func (f *snapshotFetcher) onStaged(d *download, c *wire.Chunk, err error) {
+	r := f.replica
+	switch {
+	case err != nil:
+		r.logger.Error("cannot stage a snapshot", "error", err)
+		f.stop()
+	case r.logOnly && c.Index < r.logBase():
+		f.stop() // This checkpoint would leave a gap before the log. A later one will not.
+	case !c.Last && r.isObserver():
+		r.host.Loop.After(time.Duration(len(c.Data))*time.Second/moveBytesPerSecond, func() {
+			if f.download == d {
+				f.requestNext(d)
+			}
+		})
+	case !c.Last:
+		f.requestNext(d)
+	case c.Index <= r.appliedIndex() || r.node != nil && !r.logOnly && c.Index <= r.node.raft.BasicStatus().GetCommit():
+		f.stop() // Another leader has sent the entries meanwhile.
+	default:
+		r.logger.Info("installing a snapshot", "index", c.Index)
+		f.download = nil
+		f.owesReport = true
+		r.install(d.staged)
+	}
 }

@@ -51,17 +51,17 @@ type writeSet struct {
 	indexDelta, rows []byte
 }
 
-func (p *writeSet) encode(frame []byte) []byte {
-	for _, field := range [...]uint64{p.group, p.after, p.index, p.term, uint64(len(p.indexDelta))} {
+func (ws *writeSet) encode(frame []byte) []byte {
+	for _, field := range [...]uint64{ws.group, ws.after, ws.index, ws.term, uint64(len(ws.indexDelta))} {
 		frame = binary.AppendUvarint(frame, field)
 	}
-	return append(append(frame, p.indexDelta...), p.rows...)
+	return append(append(frame, ws.indexDelta...), ws.rows...)
 }
 
 // decode leaves the news and the rows in the payload.
-func (p *writeSet) decode(payload []byte) bool {
+func (ws *writeSet) decode(payload []byte) bool {
 	var indexDelta uint64
-	for _, field := range [...]*uint64{&p.group, &p.after, &p.index, &p.term, &indexDelta} {
+	for _, field := range [...]*uint64{&ws.group, &ws.after, &ws.index, &ws.term, &indexDelta} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 {
 			return false
@@ -72,51 +72,56 @@ func (p *writeSet) decode(payload []byte) bool {
 	if indexDelta > uint64(len(payload)) {
 		return false
 	}
-	p.indexDelta = payload[:indexDelta]
-	p.rows = payload[indexDelta:]
+	ws.indexDelta = payload[:indexDelta]
+	ws.rows = payload[indexDelta:]
 	return true
 }
 
-// writeSetRecorder is a leading applier's part.
+// A writeSetRecorder makes a leader's write sets. It belongs to the apply loop.
 type writeSetRecorder struct {
-	// patcher is nil unless write sets are being made.
+	applier *applier
+	// source is nil unless write sets are being made.
 	source WriteSetSource
 	// The next write set is for the entries after sentTo.
 	sentTo uint64
 }
 
-func (a *applier) beginWriteSets() {
+func (w *writeSetRecorder) begin() {
+	a := w.applier
 	if source, ok := a.machine.(WriteSetSource); ok && a.host.WriteSetEvery > 0 && len(a.replica.Replicas) > 1 {
-		a.writeSetRecorder = writeSetRecorder{source, a.applied.Index}
+		w.source = source
+		w.sentTo = a.applied.Index
 		a.store.Record(true)
 		source.Record(true)
 	}
 }
 
-func (a *applier) endWriteSets() {
-	if a.writeSetRecorder.source != nil {
+func (w *writeSetRecorder) end() {
+	a := w.applier
+	if w.source != nil {
 		a.store.Record(false)
-		a.writeSetRecorder.source.Record(false)
-		a.writeSetRecorder.source = nil
+		w.source.Record(false)
+		w.source = nil
 	}
 }
 
-// sendWriteSetIfDue is called after each entry.
-func (a *applier) sendWriteSetIfDue(e *raftpb.Entry) {
-	switch from := a.writeSetRecorder.sentTo; {
-	case a.writeSetRecorder.source == nil:
+// onApplied is called after each entry.
+func (w *writeSetRecorder) onApplied(e *raftpb.Entry) {
+	a := w.applier
+	switch from := w.sentTo; {
+	case w.source == nil:
 	case holdsComparison(e):
 		// A write set for no entries tells the followers to apply this one now.
-		a.writeSetRecorder.sentTo = a.applied.Index
-		a.sendWriteSet()
+		w.sentTo = a.applied.Index
+		w.send()
 	case !holdsCommands(e):
-		a.takeWriteSet() // The followers apply this entry at once, and so all before it.
+		w.take() // The followers apply this entry at once, and so all before it.
 	case a.store.RecordedBytes() > writeSetBytes:
-		a.sendWriteSet()
+		w.send()
 	case a.applied.Index == from+1:
 		a.After(a.host.WriteSetEvery, func() {
-			if a.writeSetRecorder.source != nil && a.writeSetRecorder.sentTo == from {
-				a.sendWriteSet()
+			if w.source != nil && w.sentTo == from {
+				w.send()
 			}
 		})
 	}
@@ -124,38 +129,41 @@ func (a *applier) sendWriteSetIfDue(e *raftpb.Entry) {
 
 func holdsCommands(e *raftpb.Entry) bool { return len(e.Data) > 0 && e.Data[0] == entryFormat }
 
-// sendPendingWriteSet is called before an entry that the followers must apply themselves.
-func (a *applier) sendPendingWriteSet() {
-	if a.writeSetRecorder.source != nil && a.writeSetRecorder.sentTo < a.applied.Index {
-		a.sendWriteSet()
+// flush is called before an entry that the followers must apply themselves.
+func (w *writeSetRecorder) flush() {
+	a := w.applier
+	if w.source != nil && w.sentTo < a.applied.Index {
+		w.send()
 	}
 }
 
-// takeWriteSet returns one for no entries if theirs is not worth sending, which tells a follower
+// take returns one for no entries if theirs is not worth sending, which tells a follower
 // not to wait. In a burst it is the leader's time that is short, and sending would take some.
-func (a *applier) takeWriteSet() *writeSet {
-	p := &writeSet{group: a.replica.ID, after: a.applied.Index, index: a.applied.Index}
-	indexDelta := a.writeSetRecorder.source.TakeIndexDelta()
-	if rows, ok := a.store.TakeWriteSet(); ok && !a.host.bursting() {
-		p.after = a.writeSetRecorder.sentTo
-		p.term = a.applied.Term
-		p.rows = rows
-		p.indexDelta = indexDelta
+func (w *writeSetRecorder) take() *writeSet {
+	a := w.applier
+	ws := &writeSet{group: a.replica.ID, after: a.applied.Index, index: a.applied.Index}
+	indexDelta := w.source.TakeIndexDelta()
+	if rows, ok := a.store.TakeWriteSet(); ok && !a.host.load.bursting() {
+		ws.after = w.sentTo
+		ws.term = a.applied.Term
+		ws.rows = rows
+		ws.indexDelta = indexDelta
 	}
-	a.writeSetRecorder.sentTo = a.applied.Index
-	return p
+	w.sentTo = a.applied.Index
+	return ws
 }
 
-func (a *applier) sendWriteSet() {
-	p := a.takeWriteSet()
+func (w *writeSetRecorder) send() {
+	a := w.applier
+	ws := w.take()
 	a.postToControl(func(r *Replica) {
 		if r.node == nil || !r.node.leading {
 			return
 		}
 		r.node.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			// A follower that is short of entries needs its link for those.
-			if id != r.host.Self && progress.State == tracker.StateReplicate && progress.Match+writeSetSlack >= p.after {
-				r.host.Mesh.SendBytes(id, mesh.WriteSet, mesh.Piggyback, p.encode)
+			if id != r.host.Self && progress.State == tracker.StateReplicate && progress.Match+writeSetSlack >= ws.after {
+				r.host.Mesh.SendBytes(id, mesh.WriteSet, mesh.Piggyback, ws.encode)
 			}
 		})
 	})
@@ -165,30 +173,33 @@ var errWriteSetDiffers = errors.New("a row came out of the leader's patch with a
 
 // audited reports whether the followers are to run a write set's commands and compare the results
 // with it. They all choose the same write sets, so that together they can outvote their leader.
-func (p *writeSet) audited(oneIn uint64) bool {
-	return oneIn > 0 && xxhash.Sum64(binary.BigEndian.AppendUint64(nil, p.index))%oneIn == 0
+func (ws *writeSet) audited(oneIn uint64) bool {
+	return oneIn > 0 && xxhash.Sum64(binary.BigEndian.AppendUint64(nil, ws.index))%oneIn == 0
 }
 
 // audit is posted just after the write set's entries.
-func (a *applier) audit(p *writeSet) {
+func (a *applier) audit(ws *writeSet) {
 	a.Post(func() {
-		if a.applied.Index != p.index {
-			panic(fmt.Sprintf("replica: group %d audits the patch up to entry %d at entry %d", a.replica.ID, p.index, a.applied.Index))
+		if a.applied.Index != ws.index {
+			panic(fmt.Sprintf("replica: group %d audits the patch up to entry %d at entry %d", a.replica.ID, ws.index, a.applied.Index))
 		}
-		if differs := a.store.CheckWriteSet(p.rows); differs != nil {
+		if differs := a.store.CheckWriteSet(ws.rows); differs != nil {
 			a.postToControl(func(r *Replica) { r.comparer.suspectRow(differs) })
 		}
 	})
 }
 
-func (a *applier) applyWriteSet(p *writeSet, done func()) {
-	handed := a.host.Runtime.Now()
+func (a *applier) applyWriteSet(ws *writeSet, done func()) {
+	handedAt := a.host.Runtime.Now()
 	a.Post(func() {
+		if a.applied.Index != ws.after {
+			panic(fmt.Sprintf("replica: group %d is at entry %d, and is handed the write set for the entries after %d", a.replica.ID, a.applied.Index, ws.after))
+		}
 		var differs []byte
-		a.withPriority(handed, func() {
-			differs = a.store.ApplyWriteSet(p.rows)
+		a.scheduler.run(handedAt, func() {
+			differs = a.store.ApplyWriteSet(ws.rows)
 			if differs == nil {
-				a.machine.(WriteSetSource).WriteSetApplied(p.indexDelta)
+				a.machine.(WriteSetSource).WriteSetApplied(ws.indexDelta)
 			}
 		})
 		if differs != nil {
@@ -197,9 +208,9 @@ func (a *applier) applyWriteSet(p *writeSet, done func()) {
 			a.fail(errWriteSetDiffers)
 			return
 		}
-		a.applied = store.Position{Index: p.index, Term: p.term}
-		a.writeSetEntries.Add(p.index - p.after)
+		a.applied = store.Position{Index: ws.index, Term: ws.term}
+		a.writeSetEntries.Add(ws.index - ws.after)
 		a.postToControl(func(*Replica) { done() })
-		a.checkpointIfFull()
+		a.checkpointer.beginIfFull()
 	})
 }

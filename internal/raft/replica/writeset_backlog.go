@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,107 +10,167 @@ import (
 
 const (
 	// writeSetTimeout is how long after the latest write set a follower waits for another. It ends
-	// before an election begins, so a dead leader's successor has little left to apply.
+	// before an election begins, so that a new leader has little left to apply.
 	writeSetTimeout = 700 * time.Millisecond
-	// maxWriteSets bounds those that wait for their entries.
+	// maxWriteSets bounds the write sets that wait for their entries.
 	maxWriteSets = 8
 )
 
-// A backlog has the committed entries that the apply loop has not been handed, and the write sets
-// for them. Raft bounds the entries, by maxApplyingBytes.
+// A backlog has the committed entries that have not been handed to the apply loop, and the write
+// sets that may replace them; see writeset.go. Raft bounds the entries by maxApplyingBytes.
 type backlog struct {
+	// handed is the last index handed to the apply loop. The waiting entries follow it without a gap.
+	handed    uint64
 	waiting   []waitingEntry
 	writeSets []*writeSet
-	// expectedBy is when the next write set will have come, if the leader is well.
+	// expectedBy is when the next write set will have come, if the leader is healthy.
 	expectedBy time.Duration
 }
 
 type waitingEntry struct {
 	committedEntry
-	// until is when it stops waiting for a write set. That has passed already if none has come of late.
+	// until is when it stops waiting for a write set. That has passed already if none has come recently.
 	until time.Duration
 	// response tells Raft that the entries up to this one are applied. Only the last of a batch has one.
 	response *raftpb.Message
 }
 
-func (h *Host) receiveWriteSet(from uint64, payload []byte) {
-	if p := new(writeSet); p.decode(payload) {
-		if r := h.sharedWith(from, p.group); r != nil && r.node != nil && !r.logOnly {
-			r.node.receiveWriteSet(p)
-		}
+func (b *backlog) add(e committedEntry) {
+	if next := b.handed + uint64(len(b.waiting)) + 1; e.GetIndex() != next {
+		panic(fmt.Sprintf("replica: entry %d is committed where entry %d should be; %d is handed to the apply loop", e.GetIndex(), next, b.handed))
 	}
+	b.waiting = append(b.waiting, waitingEntry{committedEntry: e, until: b.expectedBy})
 }
 
-func (rn *raftNode) receiveWriteSet(p *writeSet) {
-	if len(rn.backlog.writeSets) == maxWriteSets {
-		rn.backlog.writeSets = slices.Delete(rn.backlog.writeSets, 0, 1)
+func (b *backlog) endBatch(response *raftpb.Message) { b.waiting[len(b.waiting)-1].response = response }
+
+func (b *backlog) addWriteSet(ws *writeSet, now time.Duration) {
+	if len(b.writeSets) == maxWriteSets {
+		b.dropWriteSet()
 	}
-	rn.backlog.writeSets = append(rn.backlog.writeSets, p)
-	rn.backlog.expectedBy = rn.host.Runtime.Now() + writeSetTimeout
-	rn.workOffBacklog()
+	b.writeSets = append(b.writeSets, ws)
+	b.expectedBy = now + writeSetTimeout
 }
 
-// workOffBacklog hands over all entries that have a write set or are not to wait for one.
-func (rn *raftNode) workOffBacklog() {
-	for len(rn.backlog.writeSets) > 0 && rn.useWriteSet(rn.backlog.writeSets[0]) {
-		rn.backlog.writeSets = slices.Delete(rn.backlog.writeSets, 0, 1)
-	}
-	now := rn.host.Runtime.Now()
-	for _, e := range slices.Backward(rn.backlog.waiting) {
-		if rn.leading || now >= e.until || !holdsCommands(e.Entry) && !holdsComparison(e.Entry) {
-			rn.handThrough(e.GetIndex())
-			return
-		}
-	}
-}
+func (b *backlog) dropWriteSet() { b.writeSets = slices.Delete(b.writeSets, 0, 1) }
 
-// useWriteSet reports whether the follower is done with a write set.
-func (rn *raftNode) useWriteSet(p *writeSet) bool {
-	rn.handThrough(p.after)
-	switch n := p.index - p.after; {
-	case rn.handed >= p.index:
-	case rn.handed > p.after:
-		// Some of its entries did not wait. The next write set begins after the rest.
-		rn.handThrough(p.index)
-		return rn.handed == p.index
-	case rn.handed < p.after || uint64(len(rn.backlog.waiting)) < n:
-		return false
-	case rn.backlog.waiting[n-1].GetTerm() != p.term:
-	case rn.replica.comparer.differs():
-		rn.handThrough(p.index) // The leader's rows may be the wrong ones.
-	case p.audited(rn.host.AuditOneIn):
-		rn.handThrough(p.index)
-		rn.replica.applier.audit(p)
+// A writeSetMatch says how a write set relates to the waiting entries.
+type writeSetMatch int
+
+const (
+	// writeSetUseless: its entries have been handed over, or other entries were committed in their place.
+	writeSetUseless writeSetMatch = iota
+	// writeSetLate: some of its entries did not wait for it, so the others must be run too.
+	writeSetLate
+	// writeSetEarly: its entries are not all next in the backlog yet.
+	writeSetEarly
+	// writeSetUsable: it can replace the first waiting entries.
+	writeSetUsable
+)
+
+// match relies on Raft's log matching: if the last entry has the leader's term, all are the leader's.
+func (b *backlog) match(ws *writeSet) writeSetMatch {
+	switch n := ws.index - ws.after; {
+	case b.handed >= ws.index:
+		return writeSetUseless
+	case b.handed > ws.after:
+		return writeSetLate
+	case b.handed < ws.after || uint64(len(b.waiting)) < n:
+		return writeSetEarly
+	case b.waiting[n-1].GetTerm() != ws.term:
+		return writeSetUseless
 	default:
-		_, done := rn.takeWaiting(int(n))
-		rn.replica.applier.applyWriteSet(p, done)
-	}
-	return true
-}
-
-// handThrough has the commands of the waiting entries up to an index run.
-func (rn *raftNode) handThrough(index uint64) {
-	if index > rn.handed && len(rn.backlog.waiting) > 0 {
-		rn.replica.applier.apply(rn.takeWaiting(int(min(index-rn.handed, uint64(len(rn.backlog.waiting))))))
+		return writeSetUsable
 	}
 }
 
-// takeWaiting returns the first entries, and what to call once they are applied.
-func (rn *raftNode) takeWaiting(n int) (work []committedEntry, done func()) {
-	work = make([]committedEntry, n)
-	var responses []*raftpb.Message
-	for i, e := range rn.backlog.waiting[:n] {
-		work[i] = e.committedEntry
+// due returns the last entry that is not to wait for a write set, or zero. All before it go with it.
+func (b *backlog) due(now time.Duration, leading bool) uint64 {
+	for _, e := range slices.Backward(b.waiting) {
+		if leading || now >= e.until || !holdsCommands(e.Entry) && !holdsComparison(e.Entry) {
+			return e.GetIndex()
+		}
+	}
+	return 0
+}
+
+// take removes the waiting entries up to an index. It returns them, and what to tell Raft once they are applied.
+func (b *backlog) take(index uint64) (entries []committedEntry, responses []*raftpb.Message) {
+	n := int(min(index-b.handed, uint64(len(b.waiting))))
+	entries = make([]committedEntry, n)
+	for i, e := range b.waiting[:n] {
+		entries[i] = e.committedEntry
 		if e.response != nil {
 			responses = append(responses, e.response)
 		}
 	}
-	last := work[n-1].GetIndex()
-	rn.handed = last
-	rn.backlog.waiting = slices.Delete(rn.backlog.waiting, 0, n)
-	return work, func() {
+	b.handed += uint64(n)
+	b.waiting = slices.Delete(b.waiting, 0, n)
+	return entries, responses
+}
+
+func (h *Host) receiveWriteSet(from uint64, payload []byte) {
+	ws := new(writeSet)
+	if !ws.decode(payload) {
+		return
+	}
+	if r := h.sharedWith(from, ws.group); r != nil && r.node != nil && !r.logOnly {
+		r.node.backlog.addWriteSet(ws, h.Runtime.Now())
+		r.node.workOffBacklog()
+	}
+}
+
+// workOffBacklog hands the apply loop all entries that have a write set, or are not to wait for one.
+func (rn *raftNode) workOffBacklog() {
+	b := &rn.backlog
+	for len(b.writeSets) > 0 && rn.useWriteSet(b.writeSets[0]) {
+		b.dropWriteSet()
+	}
+	rn.handThrough(b.due(rn.host.Runtime.Now(), rn.leading))
+}
+
+// useWriteSet reports whether the follower is done with a write set.
+func (rn *raftNode) useWriteSet(ws *writeSet) bool {
+	rn.handThrough(ws.after)
+	switch match := rn.backlog.match(ws); {
+	case match == writeSetUseless:
+	case match == writeSetEarly:
+		return false
+	case match == writeSetLate:
+		rn.handThrough(ws.index)
+		return rn.backlog.handed == ws.index
+	case rn.replica.comparer.differs():
+		rn.handThrough(ws.index) // The leader's rows may be the wrong ones.
+	case ws.audited(rn.host.AuditOneIn):
+		rn.handThrough(ws.index)
+		rn.replica.applier.audit(ws)
+	default:
+		_, done := rn.takeFromBacklog(ws.index)
+		rn.replica.applier.applyWriteSet(ws, done)
+	}
+	return true
+}
+
+// handThrough has the apply loop run the commands of the waiting entries up to an index.
+func (rn *raftNode) handThrough(index uint64) {
+	if index > rn.backlog.handed && len(rn.backlog.waiting) > 0 {
+		rn.replica.applier.apply(rn.takeFromBacklog(index))
+	}
+}
+
+// takeFromBacklog returns the waiting entries up to an index, and what to call once they are applied.
+func (rn *raftNode) takeFromBacklog(index uint64) (_ []committedEntry, done func()) {
+	entries, responses := rn.backlog.take(index)
+	last := rn.backlog.handed
+	if last > rn.committed {
+		panic(fmt.Sprintf("replica: group %d hands entry %d to its apply loop, but only %d is committed", rn.replica.ID, last, rn.committed))
+	}
+	return entries, func() {
+		if last <= rn.applied {
+			panic(fmt.Sprintf("replica: group %d has applied entry %d after entry %d", rn.replica.ID, last, rn.applied))
+		}
 		rn.applied = last
-		rn.measureDelay()
+		rn.flow.measureDelay()
 		for _, response := range responses {
 			_ = rn.raft.Step(response)
 		}

@@ -1,0 +1,119 @@
+package handoff
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// ReportTTL is how long a node's report of its stage is believed.
+	ReportTTL = 500 * time.Millisecond
+	// StallTimeout is how long a node may make no progress before the move is abandoned.
+	StallTimeout = 10 * time.Second
+	// moveTimeout is how long one leader waits for nodes that do make progress.
+	moveTimeout = time.Hour
+)
+
+// An Action is what the parent's leader is to do.
+type Action int
+
+const (
+	// Wait means that there is nothing to do in this tick.
+	Wait Action = iota
+	// RequestCheckpoints means that it is to ask every participant for a checkpoint.
+	RequestCheckpoints
+	// Seal and Abandon mean that it is to propose that Decision, and call OnProposed if Raft takes it.
+	Seal
+	Abandon
+)
+
+func (a Action) String() string {
+	return [...]string{"wait", "request checkpoints", "seal", "abandon"}[a]
+}
+
+type coordinatorState int
+
+const (
+	// idle: this replica has not led since it heard of the move.
+	idle coordinatorState = iota
+	// watching: it leads, and collects the participants' reports.
+	watching
+	// proposed: it has proposed a decision in this term, and proposes no other.
+	proposed
+)
+
+func (s coordinatorState) String() string { return [...]string{"idle", "watching", "proposed"}[s] }
+
+// A Coordinator is the part of the parent's leader in one move. Each term starts over, because a
+// proposal of an earlier term may have been lost:
+//
+//	idle → watching → proposed
+//	          ↑__________|  a later term
+type Coordinator struct {
+	state coordinatorState
+	term  uint64
+	// since is when it began to watch in this term.
+	since   time.Duration
+	reports map[uint64]report
+}
+
+type report struct {
+	stage Stage
+	// heardAt is when the node last reported, and progressAt when it last reported anything but Stalled.
+	heardAt, progressAt time.Duration
+}
+
+// OnReport records a participant's stage. It is ignored before the first Tick of the leader's term.
+func (c *Coordinator) OnReport(now time.Duration, term, from uint64, stage Stage) {
+	if c.state == idle || term != c.term {
+		return
+	}
+	latest := report{stage: stage, heardAt: now, progressAt: now}
+	if stage == Stalled {
+		latest.progressAt = c.reports[from].progressAt
+	}
+	c.reports[from] = latest
+}
+
+// Tick is called while the replica leads and the move is undecided. It returns the next action,
+// and the participants that have stalled. If maySeal is false, the seal is put off.
+func (c *Coordinator) Tick(now time.Duration, term uint64, participants []uint64, maySeal bool) (_ Action, stalled []uint64) {
+	if term == 0 || term < c.term {
+		panic(fmt.Sprintf("handoff: a coordinator that was %v in term %d leads term %d", c.state, c.term, term))
+	}
+	if term > c.term {
+		*c = Coordinator{state: watching, term: term, since: now, reports: map[uint64]report{}}
+	}
+	if c.state == proposed {
+		return Wait, nil
+	}
+	slowest := Ready
+	for _, node := range participants {
+		report := c.reports[node]
+		if now-max(c.since, report.progressAt) > StallTimeout {
+			stalled = append(stalled, node)
+		}
+		if now-report.heardAt > ReportTTL {
+			report.stage = Stalled
+		}
+		slowest = min(slowest, report.stage)
+	}
+	switch {
+	case slowest == Ready && maySeal:
+		return Seal, stalled
+	case now-c.since > moveTimeout || len(stalled) > 0:
+		return Abandon, stalled
+	case slowest == Current:
+		return RequestCheckpoints, stalled
+	default:
+		return Wait, stalled
+	}
+}
+
+// OnProposed says that Raft has taken the decision that Tick asked for.
+func (c *Coordinator) OnProposed() {
+	if c.state != watching {
+		panic(fmt.Sprintf("handoff: a coordinator that is %v in term %d has proposed a decision", c.state, c.term))
+	}
+	c.state = proposed
+}

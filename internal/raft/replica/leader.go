@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+// leadership is all that a leader forgets at the end of its term.
+type leadership struct {
+	// preamble is the term's first command, until it has been proposed.
+	preamble  []byte
+	proposals proposalQueue
+	reads     readQueue
+	control   proposedControl
+
+	// lastFlush is when the last batch was flushed, and flushScheduled says that a timer is set for the next.
+	lastFlush      time.Duration
+	flushScheduled bool
+	// awaitingClock says that a timer is set for the end of the batch's clock uncertainty. If that
+	// is soon, readsAwaitClock has the reads wait too, so that they share the batch's frames.
+	awaitingClock, readsAwaitClock bool
+	// ticksWithoutTime counts the ticks for which no quorum of clocks has agreed.
+	ticksWithoutTime int
+}
+
+func (rn *raftNode) serve(call *wire.Call, reply Reply) {
+	if rn.replica.comparer.stopped() {
+		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
+		return
+	}
+	switch call.Kind {
+	case wire.Call_PING:
+		reply(&wire.Reply{Leader: rn.host.Self, Term: rn.term})
+	case wire.Call_CONTROL_STATE:
+		reply(&wire.Reply{ControlState: rn.replica.controlState})
+	case wire.Call_OVERRIDE:
+		rn.serveOverride(call.Body, reply)
+	case wire.Call_LEASE:
+		rn.replica.applier.query([]query{{call, reply}})
+	case wire.Call_READ:
+		rn.enqueueRead(call, reply)
+	case wire.Call_FIRST_ANSWER:
+		if rn.flow.admitsUrgentRead() {
+			rn.enqueueRead(call, reply)
+		} else {
+			reply(&wire.Reply{Status: wire.Reply_OVERLOADED})
+		}
+	default:
+		if reason := rn.flow.refusal(call); reason != "" {
+			reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: reason})
+		} else {
+			rn.enqueue(call.Body, reply)
+		}
+	}
+}
+
+func (rn *raftNode) enqueueRead(call *wire.Call, reply Reply) {
+	rn.leadership.reads.add(call, reply)
+	rn.host.wake()
+}
+
+func (rn *raftNode) enqueue(command []byte, reply Reply) {
+	rn.leadership.proposals.add(command, reply)
+	rn.host.wake()
+}
+
+// flushBatchIfDue flushes at most once in each batch interval, because Raft's cost is per entry and
+// per frame, and hardly per command. A group that has been quiet does not wait.
+func (rn *raftNode) flushBatchIfDue() {
+	l := &rn.leadership
+	if !rn.leading || l.flushScheduled || l.proposals.empty() && l.reads.empty() {
+		return
+	}
+	now := rn.host.Runtime.Now()
+	if wait := l.lastFlush + rn.host.Mesh.BatchInterval() - now; wait > 0 {
+		l.flushScheduled = true
+		rn.host.Loop.After(wait, func() {
+			rn.leadership.flushScheduled = false
+			rn.host.wake()
+		})
+		return
+	}
+	l.lastFlush = now
+	rn.flushBatch()
+}
+
+// flushBatch sends the new entries, and the heartbeat that confirms the reads, in one frame.
+func (rn *raftNode) flushBatch() {
+	l := &rn.leadership
+	rn.proposeBatch()
+	if !l.reads.empty() && !l.readsAwaitClock {
+		rn.raft.ReadIndex(l.reads.beginBatch(rn.term))
+	}
+	rn.drain()
+}
+
+// proposeBatch packs the queued commands into entries.
+func (rn *raftNode) proposeBatch() {
+	l := &rn.leadership
+	at, ok := rn.awaitClockUncertainty()
+	if !ok || rn.replica.comparer.stopped() || !rn.proposeBackupBarrier() {
+		return
+	}
+	if l.preamble != nil {
+		if !rn.propose(encodeEntry(at, [][]byte{l.preamble}, len(l.preamble))) {
+			return
+		}
+		l.preamble = nil
+	}
+	for l.proposals.batched > 0 {
+		commands, size := l.proposals.nextEntry()
+		if !rn.propose(encodeEntry(at, commands, size)) {
+			return
+		}
+		l.proposals.onProposed(rn.appended, len(commands), size)
+	}
+	l.proposals.endBatch()
+	rn.flow.measureDelay()
+}
+
+// propose reports whether Raft has taken an entry, whose index is then rn.appended. Raft refuses
+// while the lead is being transferred.
+func (rn *raftNode) propose(entry []byte) bool {
+	if rn.raft.Propose(entry) != nil {
+		return false
+	}
+	rn.appended++
+	return true
+}
+
+// awaitClockUncertainty returns the stamp for the batch, or false if the batch must wait.
+//
+// The problem: the time is known only within bounds, from a quorum of clocks.
+//
+// The invariant: a command's time is no earlier than its sending, and does not lie in the future.
+// Otherwise a slow link or a wrong clock would drag the shard's time along and fire timers early.
+//
+// The steps: the leader takes the upper bound when it forms the batch, and waits until the lower
+// bound has passed that. On a healthy network there is no wait at all.
+func (rn *raftNode) awaitClockUncertainty() (Stamp, bool) {
+	l := &rn.leadership
+	now, ok := rn.readClock()
+	if !ok || l.proposals.empty() {
+		return now, false
+	}
+	at, uncertainty := l.proposals.stampBatch(now)
+	if uncertainty > roundingUncertainty && !l.awaitingClock {
+		wait := time.Duration(uncertainty-roundingUncertainty) * time.Millisecond
+		l.awaitingClock = true
+		l.readsAwaitClock = wait < rn.host.Mesh.BatchInterval()/2
+		rn.host.Loop.After(wait, rn.onClockAwaited)
+	}
+	return at, uncertainty <= roundingUncertainty
+}
+
+func (rn *raftNode) onClockAwaited() {
+	rn.leadership.awaitingClock = false
+	rn.leadership.readsAwaitClock = false
+	if rn.leading {
+		rn.drain()
+		rn.flushBatch()
+		rn.host.wake()
+	}
+}
+
+// readClock returns the bounds of the time, if a quorum of clocks agrees. It also sets the state machine's clock.
+func (rn *raftNode) readClock() (Stamp, bool) {
+	earliest, latest, ok := rn.host.Mesh.Time(rn.replica.Replicas)
+	if ok {
+		rn.replica.applier.clockOffset.Store(earliest - rn.host.Runtime.Now().Milliseconds())
+	}
+	return Stamp{earliest, latest}, ok
+}
+
+func (rn *raftNode) tickLeader() {
+	rn.updateReplicated()
+	rn.raft.Tick()
+	rn.flow.tickLeader()
+	if rn.serving {
+		rn.tickControlEntries()
+	}
+	if _, ok := rn.readClock(); ok {
+		rn.leadership.ticksWithoutTime = 0
+	} else {
+		rn.leadership.ticksWithoutTime++
+	}
+	rn.leadership.proposals.tick()
+	rn.watchStall()
+	if rn.election.tickLeader() {
+		rn.transferLeadership()
+	}
+}
+
+// releaseReads queues the confirmed reads behind the entries that they must see.
+func (rn *raftNode) releaseReads() {
+	for {
+		queries, ok := rn.leadership.reads.takeReady(rn.backlog.handed)
+		if !ok {
+			return
+		}
+		rn.replica.applier.query(queries)
+	}
+}
+
+// stepDown ends the term's leadership, if there is one, and answers all who wait for it.
+func (rn *raftNode) stepDown() {
+	if rn.serving {
+		rn.replica.applier.follow()
+	}
+	rn.leading = false
+	rn.serving = false
+	rn.leadership.proposals.onLeadLost()
+	rn.leadership.reads.onLeadLost()
+	rn.leadership = leadership{}
+	rn.flow.onLeadLost()
+}
