@@ -8,8 +8,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
-// Failures counts the answers that speak ill of the cluster rather than of a request.
-// It is safe on any goroutine.
+// Failures counts the answers that point to a problem of the cluster, and not of a request. It is safe on
+// any goroutine.
 type Failures struct{ refused, unknown atomic.Uint64 }
 
 // Note takes the code of an answer to a client.
@@ -22,16 +22,15 @@ func (f *Failures) Note(code api.Code) {
 	}
 }
 
-// activity is a few counters, so a survey costs the same at any traffic. Whoever
-// wants rates asks twice.
-func (e *Engine) activity() *api.Activity {
-	tally := e.Counters.Tally()
+// activity returns counters, so a survey costs the same under any load. Rates take two surveys.
+func (s *surveyor) activity() *api.Activity {
+	tally := s.counters.Tally()
 	events := maps.Collect(tally.Events.All())
 	return &api.Activity{
-		Uptime:  e.Runtime.Now().Milliseconds(),
+		Uptime:  s.runtime.Now().Milliseconds(),
 		Started: events["INSTANCE_STARTED"], Completed: events["INSTANCE_COMPLETED"],
 		JobsCompleted: events["JOB_COMPLETED"], TimersFired: events["TIMER_FIRED"],
-		Refused: e.Failures.refused.Load(), Unknown: e.Failures.unknown.Load(),
+		Refused: s.failures.refused.Load(), Unknown: s.failures.unknown.Load(),
 	}
 }
 

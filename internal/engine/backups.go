@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -14,70 +16,83 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
-// A backup's id is the version of the catalog that announced it. The node that was asked
-// saves the catalog up to there, and the shards do the rest by themselves; see replica/cut.go.
+// backups begins backups and reports their progress.
+//
+// A backup's id is the version of the catalog that announced it. The node that was asked saves the catalog
+// up to that version. Each shard writes its own part at a backup barrier in its log; see
+// replica/backup.go.
+type backups struct {
+	*core
+	fs vfs.FS
+	// dir is empty if the node has no folder for backups.
+	dir string
+	// archive runs a function on the loop that writes backups.
+	archive func(func())
+}
 
 const noBackupDir = "it has no --backup-dir: give one to every node"
 
-func (e *Engine) backupFolder(id uint64) backup.Folder {
-	return backup.In(e.BackupFS, e.BackupDir, e.catalog.Map().Cluster, id)
+func (b *backups) backupFolder(id uint64) backup.Folder {
+	return backup.In(b.fs, b.dir, b.catalog.Map().Cluster, id)
 }
 
 // createPart returns what a replica calls to write some slots. That is safe on any loop.
-func (e *Engine) createPart(slots keys.Range) func(id uint64) (*backup.Writer, error) {
+func (b *backups) createPart(slots keys.Range) func(id uint64) (*backup.Writer, error) {
 	return func(id uint64) (*backup.Writer, error) {
-		if e.BackupDir == "" {
+		if b.dir == "" {
 			return nil, errors.New(noBackupDir)
 		}
-		return e.backupFolder(id).CreatePart(slots, e.self)
+		return b.backupFolder(id).CreatePart(slots, b.self)
 	}
 }
 
-func (e *Engine) beginBackup(cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
-	if e.BackupDir == "" {
-		done(api.Failure(api.Code_INVALID_STATE, "node %d cannot begin a backup, since %s", e.self, noBackupDir))
+func (f *frontend) beginBackup(cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
+	b := f.backups
+	if b.dir == "" {
+		done(api.Failure(api.Code_INVALID_STATE, "node %d cannot begin a backup, since %s", b.self, noBackupDir))
 		return
 	}
-	e.changeResources(cmd, &record.CatalogCommand{Backup: true}, deadline, func(response *api.Response) {
+	f.changeResources(cmd, &record.CatalogCommand{Backup: true}, deadline, func(response *api.Response) {
 		id := response.Key
-		m := e.catalog.Map()
+		m := b.catalog.Map()
 		switch {
 		case response.Code != api.Code_OK:
 			done(response)
 		case m.Version() < id:
 			done(api.Failure(api.Code_UNKNOWN, "backup %d has begun, but this node has no catalog to save for it yet: repeat this with the same request id", id))
 		default:
-			e.host.Archive(func() { done(e.saveCatalog(m, id)) })
+			b.archive(func() { done(b.saveCatalog(m, id)) })
 		}
 	})
 }
 
-func (e *Engine) saveCatalog(m *catalog.Map, id uint64) *api.Response {
-	folder := e.backupFolder(id)
-	if err := folder.WriteCatalog(m.Changes[:id], e.self); err != nil {
-		return api.Failure(api.Code_UNKNOWN, "backup %d has begun, but lacks its catalog: mend node %d's --backup-dir, and repeat this with the same request id: %v", id, e.self, err)
+func (b *backups) saveCatalog(m *catalog.Map, id uint64) *api.Response {
+	folder := b.backupFolder(id)
+	if err := folder.WriteCatalog(m.Changes[:id], b.self); err != nil {
+		return api.Failure(api.Code_UNKNOWN, "backup %d has begun, but lacks its catalog: mend node %d's --backup-dir, and repeat this with the same request id: %v", id, b.self, err)
 	}
 	return &api.Response{Key: id, Result: &api.Response_Backup{Backup: &api.Backup{Id: id, Name: folder.Name, Shards: uint32(len(m.Shards))}}}
 }
 
-// An inquiry asks each shard how its part of a backup stands.
-type inquiry struct {
-	engine   *Engine
+// A backupStatus asks each shard whether it has written its part of a backup.
+type backupStatus struct {
+	core     *core
 	backup   *api.Backup
 	awaited  int
 	deadline time.Duration
 	done     func(*api.Response)
 }
 
-// inquiryPatience is short, since a shard that does not answer is not done either.
-const inquiryPatience = 2 * time.Second
+// backupStatusTimeout is short, since a shard that does not answer is not done either.
+const backupStatusTimeout = 2 * time.Second
 
-func (e *Engine) inquire(id uint64, done func(*api.Response)) {
-	switch m := e.catalog.Map(); {
+// status reports how far the latest backup has got.
+func (b *backups) status(id uint64, done func(*api.Response)) {
+	switch m := b.catalog.Map(); {
 	case id > m.Version():
-		e.gossip.Refresh(func(fresh bool) {
-			if id <= e.catalog.Map().Version() {
-				e.inquire(id, done)
+		b.gossip.Refresh(func(fresh bool) {
+			if id <= b.catalog.Map().Version() {
+				b.status(id, done)
 			} else if fresh {
 				done(noSuchBackup(id))
 			} else {
@@ -89,7 +104,7 @@ func (e *Engine) inquire(id uint64, done func(*api.Response)) {
 	case id < m.LastBackup:
 		done(api.Failure(api.Code_INVALID_STATE, "backup %d has taken the place of backup %d: `millrace backup verify` says whether its folder is whole", m.LastBackup, id))
 	default:
-		q := &inquiry{engine: e, backup: &api.Backup{Id: id, Name: e.backupFolder(id).Name}, deadline: e.Runtime.Now() + inquiryPatience, done: done}
+		q := &backupStatus{core: b.core, backup: &api.Backup{Id: id, Name: b.backupFolder(id).Name}, deadline: b.runtime.Now() + backupStatusTimeout, done: done}
 		q.awaited++
 		for _, p := range m.Shards {
 			q.ask(catalog.Slots(p))
@@ -102,30 +117,30 @@ func noSuchBackup(id uint64) *api.Response {
 	return api.Failure(api.Code_NOT_FOUND, "this cluster has begun no backup %d", id)
 }
 
-func (q *inquiry) ask(slots keys.Range) {
+func (q *backupStatus) ask(slots keys.Range) {
 	q.awaited++
 	q.backup.Shards++
 	req := &router.Request{To: router.Slot(slots.First), Kind: wire.Call_CONTROL_STATE, Deadline: q.deadline}
 	req.Done = func(reply *wire.Reply) {
 		defer q.answered()
-		note := reply.GetControlState()
-		shard := q.engine.catalog.Map().Placement(req.Group())
-		if shard == nil || note.GetBackup() != q.backup.Id || !note.Ended {
+		state := reply.GetControlState()
+		shard := q.core.catalog.Map().Placement(req.Group())
+		if shard == nil || state.GetBackup() != q.backup.Id || !state.Ended {
 			return
 		}
-		if note.Failure == "" {
+		if state.Failure == "" {
 			q.backup.ShardsDone++
 		} else {
-			q.backup.Failure = fmt.Sprintf("shard %d was not written by %s", shard.Id, note.Failure)
+			q.backup.Failure = fmt.Sprintf("shard %d was not written by %s", shard.Id, state.Failure)
 		}
 		if shard.LastSlot < slots.Last { // It has split meanwhile.
 			q.ask(keys.Range{First: shard.LastSlot + 1, Last: slots.Last})
 		}
 	}
-	q.engine.router.Send(req)
+	q.core.router.Send(req)
 }
 
-func (q *inquiry) answered() {
+func (q *backupStatus) answered() {
 	q.awaited--
 	if q.awaited == 0 {
 		q.done(&api.Response{Key: q.backup.Id, Result: &api.Response_Backup{Backup: q.backup}})

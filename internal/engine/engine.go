@@ -1,14 +1,26 @@
-// Package engine is one node without its sockets: it wires replicas, routing, job
-// dispatch and the catalog together, and answers requests.
+// Package engine is one node without its sockets. It is handed its clocks, loops, network, files and
+// randomness, so that a simulation can run a whole cluster of engines from one seed.
 //
-// It is handed its clocks, loops, network, files and randomness, so that a
-// simulation can run a whole cluster of engines from one seed.
+// An Engine starts its parts and connects them. Each part owns its state:
+//
+//   - The frontend decides which group a client's request is for (frontend.go). Start reading there.
+//   - The caller sends requests through the router, and turns the outcomes into answers (calls.go).
+//   - The broadcaster sends signals (broadcast.go).
+//   - The parking holds the writes that must wait for the catalog (parked.go).
+//   - The shardNode serves the shards on this node, and delivers their envelopes (shard_node.go).
+//   - The holdings open and close replicas as the catalog says (holdings.go).
+//   - The membership tells the catalog of nodes and moves (membership.go).
+//   - The surveyor describes the cluster (survey.go), and backups begins and tracks backups (backups.go).
+//
+// Unless a comment says otherwise, all of this runs on the control loop.
 package engine
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +32,7 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/raft/wal"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/storage/folder"
@@ -28,7 +41,7 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
-// Config is all that an engine has of the world.
+// Config is everything that an engine knows of the world outside.
 type Config struct {
 	Runtime loop.Runtime
 	Network mesh.Network
@@ -45,7 +58,7 @@ type Config struct {
 
 	FS  vfs.FS
 	Dir string
-	// MarkDir holds the log's high-water mark, apart from Dir; see raftlog.
+	// MarkDir holds the log's high-water mark, apart from Dir; see package wal.
 	MarkFS     vfs.FS
 	MarkDir    string
 	TrustDisks bool
@@ -100,52 +113,60 @@ var DefaultSizes = Sizes{
 type Engine struct {
 	Config
 	Counters shardhost.Counters
-	// Failures is for the doors to fill in.
+	// Failures is filled in by whoever passes the engine's answers to clients.
 	Failures Failures
 
-	loop      loop.Loop
-	rand      *rand.Rand
-	catalog   *catalog.LocalCache
-	bootstrap *catalog.Bootstrap
-	cache     *store.Cache
-	origin    *origin
-	loneRun   loneRunFile
-	// aside takes work that would hold up the control loop.
-	aside loop.Loop
+	core
+	rand       *rand.Rand
+	bootstrap  *catalog.Bootstrap
+	cache      *store.Cache
+	origin     *origin
+	loneRun    loneRunFile
+	knownPeers knownPeersFile
+	// idPrefix begins the request ids that this run of the node makes up.
+	idPrefix string
 
-	// These are set once the node is a member.
-	self       uint64
+	// member says that the node has joined a cluster, and that the fields below are set.
+	member     atomic.Bool
 	log        *wal.Log
 	mesh       *mesh.Mesh
 	host       *replica.Host
-	router     *router.Router
-	gossip     *catalog.Gossip
 	dispatcher *dispatch.Dispatcher
-	member     atomic.Bool
-	// settled says that the copy of the catalog can be trusted for starts. Until then
-	// they wait in unsettled.
-	settled   atomic.Bool
-	unsettled []*parked
+	frontend   *frontend
+	surveyor   *surveyor
+	holdings   *holdings
+	membership *membership
+}
 
-	requests
-	surveys
-	holdings
-	membership
+// core is what the parts of an engine have in common: the loops, the node's cache of the catalog, and
+// the means to call a group.
+type core struct {
+	runtime loop.Runtime
+	// loop is the control loop, and background takes work that would hold it up.
+	loop, background loop.Loop
+	catalog          *catalog.LocalCache
+	// settled says that the cache has been checked against other nodes since this one started, so
+	// that it can be trusted for starts.
+	settled atomic.Bool
+
+	// These are set when the node joins.
+	self   uint64
+	router *router.Router
+	gossip *catalog.Gossip
 }
 
 // Start reads what is on disk and starts the engine's loops.
 func Start(config Config) (*Engine, error) {
-	if err := checkNotOutrun(config.FS, config.Dir); err != nil {
+	if err := checkNoSplitBrain(config.FS, config.Dir); err != nil {
 		return nil, err
 	}
 	e := &Engine{
 		Config:     config,
-		loop:       config.Runtime.NewLoop(loop.Control),
-		aside:      config.Runtime.NewLoop(loop.Background),
+		core:       core{runtime: config.Runtime, loop: config.Runtime.NewLoop(loop.Control), background: config.Runtime.NewLoop(loop.Background)},
 		rand:       rand.New(rand.NewChaCha8(config.Seed)),
-		membership: membership{telling: map[string]bool{}},
+		knownPeers: newKnownPeersFile(&config),
 	}
-	e.requests.init(e.rand)
+	e.idPrefix = "~" + strconv.FormatUint(e.rand.Uint64(), 36) + "-"
 	var err error
 	e.origin, err = e.openOrigin()
 	if err != nil {
@@ -155,16 +176,16 @@ func Start(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := e.recallLoneRun(); err != nil {
+	if err := e.loadLoneRun(); err != nil {
 		return nil, err
 	}
-	former := e.recallFellows()
+	former := e.formerPeers()
 	e.cache = store.NewCache(int64(e.Sizes.BlockCache))
 	e.loop.Post(func() {
 		e.bootstrap = catalog.NewBootstrap(catalog.BootstrapConfig{
 			Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Rand: e.rand, Logger: e.Logger, Cache: e.catalog,
-			Self: e.Self, Join: e.Join, Expect: e.Expect, Former: former, Found: e.found, Admit: e.admit,
-			WentOn: func(group uint64) bool { return e.host != nil && e.host.Verified(group) }, SplitBrain: e.stopOutrun,
+			Self: e.Self, Join: e.Join, Expect: e.Expect, Former: former, Found: e.foundCluster, Admit: e.admit,
+			WentOn: func(group uint64) bool { return e.host != nil && e.host.Verified(group) }, SplitBrain: e.stopOnSplitBrain,
 		})
 		e.catalog.Watch(e.joinIfMember)
 		e.joinIfMember()
@@ -172,8 +193,9 @@ func Start(config Config) (*Engine, error) {
 	return e, nil
 }
 
-// catalogMarks go by the node's address, which is all that it knows of itself when it is wiped.
-// A disk that is trusted never to be an older copy can keep a mark through a reboot.
+// catalogMarks returns the files that record how far the node's cache of the catalog got. They are named
+// after the node's address, which is all that a wiped node knows of itself. A disk that is trusted never
+// to be rolled back keeps a second mark, which survives a reboot.
 func (e *Engine) catalogMarks() []catalog.MarkFile {
 	name := fmt.Sprintf("catalog-%016x", xxhash.Sum64String(e.Self.PeerAddress))
 	marks := []catalog.MarkFile{{FS: e.MarkFS, Path: e.MarkFS.PathJoin(e.MarkDir, name)}}
@@ -181,6 +203,15 @@ func (e *Engine) catalogMarks() []catalog.MarkFile {
 		marks = append(marks, catalog.MarkFile{FS: e.FS, Path: e.FS.PathJoin(e.Dir, name)})
 	}
 	return marks
+}
+
+// Submit implements api.Backend. It does what it can on the caller's goroutine.
+func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	if !e.member.Load() {
+		done(refuseForNow(req.Role() != api.RoleRead, api.Code_UNAVAILABLE, "this node has not joined a cluster yet (try another, or check its --join and --expect)"))
+		return
+	}
+	e.frontend.submit(ctx, req, done)
 }
 
 // Receive takes a frame from the network. It is safe on any goroutine, and calls
@@ -211,6 +242,8 @@ func (e *Engine) Close() error {
 	return e.log.Close()
 }
 
+// joinIfMember runs at each change of the catalog, and joins the cluster the first time that it lists this
+// node.
 func (e *Engine) joinIfMember() {
 	m := e.catalog.Map()
 	if err := e.checkCatalog(m); err != nil {
@@ -230,18 +263,23 @@ func (e *Engine) joinIfMember() {
 	e.Logger.Info("member of a cluster", "cluster", clusterName(m), "nodes", len(m.Members), "shards", len(m.Shards))
 	e.member.Store(true)
 	e.gossip.Settle(func() {
-		e.lastOldGroup = e.catalog.Map().LastGroup
+		e.holdings.lastOldGroup = e.catalog.Map().LastGroup
 		e.settled.Store(true)
-		for _, p := range e.unsettled {
-			p.proceed()
-		}
-		e.unsettled = nil
+		e.frontend.parking.resume()
 	})
-	e.correctListing()
+	e.membership.correctListing()
+}
+
+// admit asks the catalog to list another node, which asks again if this fails.
+func (e *Engine) admit(node *record.Member) {
+	if e.member.Load() {
+		e.membership.admit(node)
+	}
 }
 
 func clusterName(m *catalog.Map) string { return fmt.Sprintf("%016x", m.Cluster) }
 
+// join opens the log, and starts everything that needs the node's id.
 func (e *Engine) join(m *catalog.Map) error {
 	// Logs and stores are filed under who wrote them, so that they cannot be taken
 	// for another node's, or another cluster's.
@@ -268,8 +306,10 @@ func (e *Engine) join(m *catalog.Map) error {
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
 		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Pacer: e.Pacer, Strict: e.Strict},
-		PollMembers: e.canvass,
-		Established: e.finishMove, Abandoned: e.abandonMove, CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
+		PollMembers:     e.pollMembers,
+		Established:     func(move uint64) { e.membership.finishMove(move) },
+		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
+		CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
 		WriteSetEvery: e.Sizes.WriteSetEvery, ScrubEvery: e.Sizes.ScrubEvery, CompareEvery: e.Sizes.CompareEvery, AuditOneIn: e.Sizes.AuditOneIn,
 		FenceAfter: e.FenceAfter,
 	})
@@ -278,7 +318,8 @@ func (e *Engine) join(m *catalog.Map) error {
 	}
 	e.router = router.New(router.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Transport: e.mesh, Replicas: e.host, Rand: e.rand,
-		ShardMap: func() router.ShardMap { return e.catalog.Map() }, AskForCatalog: func(node uint64) { e.gossip.Ask(node) }, Neighbours: e.neighbours,
+		ShardMap: func() router.ShardMap { return e.catalog.Map() }, AskForCatalog: func(node uint64) { e.gossip.Ask(node) },
+		Neighbours: func() []uint64 { return e.holdings.neighbours() },
 	})
 	mesh.Handle(e.mesh, mesh.Call, e.router.ReceiveCall)
 	mesh.Handle(e.mesh, mesh.Reply, e.router.ReceiveReply)
@@ -286,15 +327,40 @@ func (e *Engine) join(m *catalog.Map) error {
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Cache: e.catalog, Bootstrap: e.bootstrap,
 	})
 	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.catalog.Map})
-	mesh.Handle(e.mesh, mesh.Report, e.receiveReport)
+	e.makeParts()
+	mesh.Handle(e.mesh, mesh.Report, e.surveyor.receiveReport)
 
-	e.arrange()
-	e.catalog.Watch(e.arrange)
-	e.catalog.Watch(e.correctListing)
-	e.noteFellows()
-	e.catalog.Watch(e.noteFellows)
-	loop.Every(e.loop, watchEvery, e.watch)
+	e.holdings.arrange()
+	e.catalog.Watch(e.holdings.arrange)
+	e.catalog.Watch(func() {
+		if e.member.Load() {
+			e.membership.correctListing()
+		}
+	})
+	e.updateKnownPeers()
+	e.catalog.Watch(e.updateKnownPeers)
+	loop.Every(e.loop, watchEvery, e.membership.watch)
 	return nil
+}
+
+// makeParts connects the parts that the package's comment lists.
+func (e *Engine) makeParts() {
+	calls := newCaller(&e.core)
+	backups := &backups{core: &e.core, fs: e.BackupFS, dir: e.BackupDir, archive: e.host.Archive}
+	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures}
+	e.frontend = &frontend{
+		core: &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
+		broadcaster: &broadcaster{core: &e.core, calls: calls, fallback: fallbackSender{core: &e.core}},
+	}
+	e.frontend.parking = &parking{core: &e.core, load: &calls.load, write: e.frontend.write}
+	e.holdings = &holdings{
+		core: &e.core, config: &e.Config, mesh: e.mesh, host: e.host, origin: e.origin, backups: backups, counters: &e.Counters,
+		shardNode: &shardNode{core: &e.core, calls: calls, dispatcher: e.dispatcher, expectMemory: e.ExpectMemory},
+	}
+	e.membership = &membership{
+		core: &e.core, mesh: e.mesh, host: e.host, logger: e.Logger, description: e.Self, replaceAfter: e.ReplaceAfter,
+		neighbours: e.holdings.neighbours, inFlight: map[string]bool{},
+	}
 }
 
 func marshal(m interface{ MarshalVT() ([]byte, error) }) []byte {

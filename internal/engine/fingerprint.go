@@ -9,8 +9,9 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// fingerprint hashes what a write says, beyond what scopes its id. It is stored, so
-// it must stay the same from release to release. It is never zero.
+// fingerprint hashes a write's contents, apart from those that scope its request id. A shard compares it
+// to tell a repeat from another request that reuses the id. It is stored, so it must stay the same from
+// release to release. It is never zero.
 func fingerprint(req *api.Request) uint64 {
 	f := make(fields, 0, 64)
 	switch op := req.Op.(type) {
@@ -80,7 +81,7 @@ func (f fields) texts(list []string) fields {
 	return f
 }
 
-// encoding suits a message without variables, whose order must not count.
+// encoding hashes a whole message. That must have no variables, since their order must not count.
 func (f fields) encoding(m interface{ MarshalVT() ([]byte, error) }) fields {
 	return f.number(xxhash.Sum64(marshal(m)))
 }

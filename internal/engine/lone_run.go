@@ -11,7 +11,7 @@ import (
 )
 
 // A loneRunFile keeps the id of the latest run in which the node served as the catalog's only
-// replica. catalog/outrun.go explains its purpose.
+// replica. Package catalog uses it to detect a split brain.
 //
 // The id is the hash of the file, so a damaged file names a run that no cluster has listed.
 type loneRunFile struct {
@@ -48,8 +48,8 @@ func (f *loneRunFile) renew(random uint64) (uint64, error) {
 
 func loneRunID(text string) uint64 { return xxhash.Sum64String(text) | 1 }
 
-// recallLoneRun puts the latest lone run into the node's description of itself.
-func (e *Engine) recallLoneRun() (err error) {
+// loadLoneRun puts the latest lone run into the node's description of itself.
+func (e *Engine) loadLoneRun() (err error) {
 	// A blank node either joins a cluster or founds one whose id is new.
 	blank := e.catalog.Map().Version() == 0
 	e.loneRun = loneRunFile{fs: e.FS, path: e.FS.PathJoin(e.Dir, "lone-run"), current: blank}
@@ -57,8 +57,8 @@ func (e *Engine) recallLoneRun() (err error) {
 	return err
 }
 
-// canvass is Newsroom.Canvass, and begins a lone run before it lets the first replica serve.
-func (e *Engine) canvass() (unsure []uint64, mustWait bool) {
+// pollMembers wraps Gossip.PollMembers, and records a new lone run before it lets the first replica serve.
+func (e *Engine) pollMembers() (unsure []uint64, mustWait bool) {
 	unsure, mustWait = e.gossip.PollMembers()
 	if mustWait || e.loneRun.current || !e.bootstrap.HoldsCatalogAlone() {
 		return unsure, mustWait

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -11,135 +12,135 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
-// The catalog watches nobody. What it needs to know of nodes and moves, it is told by
-// those who see it happen, and they say it again until their copy shows it.
-
 const (
 	watchEvery = time.Second
-	// retellAfter lets news of a change come back before it is asked for again.
-	retellAfter = 500 * time.Millisecond
+	// resendAfter gives a change time to come back by gossip before it is asked for again.
+	resendAfter = 500 * time.Millisecond
 )
 
+// membership is a node's duties towards the catalog.
+//
+// The catalog watches nobody, since that would not scale. Nodes tell it what they see: that a node
+// wants to join, that a neighbour is gone, or that a move has finished or failed. All these commands
+// are idempotent. Nothing waits for their replies: a node sends one again for as long as its cache of
+// the catalog does not show the effect.
 type membership struct {
-	// telling has the subjects of the calls under way.
-	telling map[string]bool
+	*core
+	mesh   *mesh.Mesh
+	host   *replica.Host
+	logger *slog.Logger
+	// description is this node as its flags describe it.
+	description  *record.Member
+	replaceAfter time.Duration
+	neighbours   func() []uint64
+
+	// inFlight has the subjects of the calls that are under way, or have ended within resendAfter.
+	inFlight map[string]bool
 	// silences counts how often in a row each node was found silent.
 	silences map[uint64]int
-	// fellows is what noteFellows last wrote.
-	fellows string
 }
 
-// once runs an errand, unless one on the same subject has not called done yet.
-func (e *Engine) once(subject string, errand func(done func())) {
-	if !e.telling[subject] {
-		e.telling[subject] = true
-		errand(func() { e.loop.After(retellAfter, func() { delete(e.telling, subject) }) })
+// once runs a task, unless one on the same subject is in flight. The task must call done.
+func (s *membership) once(subject string, task func(done func())) {
+	if !s.inFlight[subject] {
+		s.inFlight[subject] = true
+		task(func() { s.loop.After(resendAfter, func() { delete(s.inFlight, subject) }) })
 	}
 }
 
-func (e *Engine) tell(cmd *record.CatalogCommand, done func()) {
-	e.router.Send(&router.Request{To: router.Catalog, Body: marshal(cmd), Done: func(*wire.Reply) { done() }})
+func (s *membership) tell(cmd *record.CatalogCommand, done func()) {
+	s.router.Send(&router.Request{To: router.Catalog, Body: marshal(cmd), Done: func(*wire.Reply) { done() }})
 }
 
 // admit asks the catalog to list a node. The node asks again if this fails.
-func (e *Engine) admit(node *record.Member) {
-	if e.member.Load() {
-		e.once("address "+node.PeerAddress, func(done func()) { e.tell(&record.CatalogCommand{Join: node}, done) })
-	}
+func (s *membership) admit(node *record.Member) {
+	s.once("address "+node.PeerAddress, func(done func()) { s.tell(&record.CatalogCommand{Join: node}, done) })
 }
 
 // correctListing tells the catalog if this node was restarted with other flags, or was given up for dead.
-func (e *Engine) correctListing() {
-	m := e.catalog.Map()
-	if listing := m.Listing(e.Self); !proto.Equal(listing, m.Member(e.self)) {
-		e.admit(listing)
+func (s *membership) correctListing() {
+	m := s.catalog.Map()
+	if listing := m.Listing(s.description); !proto.Equal(listing, m.Member(s.self)) {
+		s.admit(listing)
 	}
 }
 
-// watch gives up on a neighbour that has been silent for the whole period of grace. Only a
-// leader may, since that is in touch with a majority and so is not the one that is cut off.
-func (e *Engine) watch() {
-	e.correctListing()
-	before := e.silences
-	m := e.catalog.Map()
-	e.silences = map[uint64]int{}
-	if e.ReplaceAfter == 0 || !e.leads() {
+// watch gives up on a neighbour that has been silent for replaceAfter. Only a node that leads a group may
+// do so, since it is in touch with a quorum and so is not the one that is cut off.
+func (s *membership) watch() {
+	s.correctListing()
+	before := s.silences
+	m := s.catalog.Map()
+	s.silences = map[uint64]int{}
+	if s.replaceAfter == 0 || !s.leads() {
 		return
 	}
-	for _, node := range e.neighbours() {
-		if m.Member(node).Gone || !e.mesh.Suspect(node) {
+	for _, node := range s.neighbours() {
+		if m.Member(node).Gone || !s.mesh.Suspect(node) {
 			continue
 		}
-		e.silences[node] = before[node] + 1
-		if time.Duration(e.silences[node])*watchEvery > e.ReplaceAfter {
-			e.once(fmt.Sprint("node ", node), func(done func()) {
-				e.Logger.Warn("giving up on a silent node; its replicas will be made again elsewhere", "silent", node)
-				e.tell(&record.CatalogCommand{Gone: node}, done)
+		s.silences[node] = before[node] + 1
+		if time.Duration(s.silences[node])*watchEvery > s.replaceAfter {
+			s.once(fmt.Sprint("node ", node), func(done func()) {
+				s.logger.Warn("giving up on a silent node; its replicas will be made again elsewhere", "silent", node)
+				s.tell(&record.CatalogCommand{Gone: node}, done)
 			})
 		}
 	}
 }
 
-func (e *Engine) leads() bool {
-	return slices.ContainsFunc(e.host.Status(), func(s replica.Status) bool { return s.Leading })
+func (s *membership) leads() bool {
+	return slices.ContainsFunc(s.host.Status(), func(r replica.Status) bool { return r.Leading })
 }
 
-// finishMove tells the catalog once every heir of a move has a leader. Each is then on a
-// majority of its disks, and needs its parent no more.
-func (e *Engine) finishMove(id uint64) {
-	var ask func(heirs []*record.Placement, done func())
-	ask = func(heirs []*record.Placement, done func()) {
-		if len(heirs) == 0 {
-			e.tell(&record.CatalogCommand{Outcome: &record.MoveOutcome{Move: id}}, done)
+// finishMove tells the catalog once every successor of a move has a leader. Each is then on a quorum of
+// its disks, and no longer needs its predecessor. The first successor's leader calls it.
+func (s *membership) finishMove(id uint64) {
+	var ask func(successors []*record.Placement, done func())
+	ask = func(successors []*record.Placement, done func()) {
+		if len(successors) == 0 {
+			s.tell(&record.CatalogCommand{Outcome: &record.MoveOutcome{Move: id}}, done)
 			return
 		}
-		e.router.Send(&router.Request{To: router.Shard(heirs[0].Id), Kind: wire.Call_PING, Done: func(reply *wire.Reply) {
+		s.router.Send(&router.Request{To: router.Shard(successors[0].Id), Kind: wire.Call_PING, Done: func(reply *wire.Reply) {
 			if reply != nil && reply.Status == wire.Reply_DONE {
-				ask(heirs[1:], done)
+				ask(successors[1:], done)
 			} else {
 				done()
 			}
 		}})
 	}
-	if move := e.catalog.Map().Move(id); move != nil {
-		e.once(moveName(id), func(done func()) { ask(move.To[1:], done) })
+	if move := s.catalog.Map().Move(id); move != nil {
+		s.once(moveName(id), func(done func()) { ask(move.To[1:], done) })
 	}
 }
 
-func (e *Engine) abandonMove(id uint64) {
-	e.once(moveName(id), func(done func()) {
-		e.tell(&record.CatalogCommand{Outcome: &record.MoveOutcome{Move: id, Abandoned: true}}, done)
+func (s *membership) abandonMove(id uint64) {
+	s.once(moveName(id), func(done func()) {
+		s.tell(&record.CatalogCommand{Outcome: &record.MoveOutcome{Move: id, Abandoned: true}}, done)
 	})
 }
 
 func moveName(id uint64) string { return fmt.Sprint("move ", id) }
 
-// Resign has the node pass on the lead of its groups before it stops, and calls done once
-// it leads none, or when its patience is at an end. It is safe on any goroutine.
-func (e *Engine) Resign(patience time.Duration, done func()) {
-	deadline := e.Runtime.Now() + patience
-	var look func()
-	look = func() {
-		if e.host == nil {
-			done()
-		} else {
-			e.host.Resign()
-			if !e.leadsWithOthers(e.catalog.Map()) || e.Runtime.Now() >= deadline {
-				done()
-			} else {
-				e.loop.After(20*time.Millisecond, look)
-			}
-		}
+// resign transfers the leadership of the node's groups. It calls done once the node leads none that
+// another could lead, or at the deadline.
+func (s *membership) resign(deadline time.Duration, done func()) {
+	s.host.Resign()
+	if !s.leadsWithOthers(s.catalog.Map()) || s.runtime.Now() >= deadline {
+		done()
+		return
 	}
-	e.loop.Post(look)
+	s.loop.After(20*time.Millisecond, func() { s.resign(deadline, done) })
 }
 
 // leadsWithOthers reports whether the node leads a group that another could.
-func (e *Engine) leadsWithOthers(m *catalog.Map) bool {
-	return slices.ContainsFunc(e.host.Status(), func(s replica.Status) bool {
-		return s.Leading && slices.ContainsFunc(m.Placement(s.Group).GetReplicas(), func(id uint64) bool { return id != e.self && !e.mesh.Suspect(id) })
+func (s *membership) leadsWithOthers(m *catalog.Map) bool {
+	return slices.ContainsFunc(s.host.Status(), func(r replica.Status) bool {
+		return r.Leading && slices.ContainsFunc(m.Placement(r.Group).GetReplicas(), func(id uint64) bool { return id != s.self && !s.mesh.Suspect(id) })
 	})
 }

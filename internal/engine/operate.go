@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/raft/replica"
@@ -13,15 +14,15 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
-// These are for an operator, and speak of this node alone. Each is safe on any
-// goroutine, and any done is called on one of the engine's loops.
+// These methods are for an operator, and concern this node alone. Each is safe on any goroutine, and calls
+// done on one of the engine's loops.
 
 var errNoCluster = errors.New("this node has not joined a cluster yet")
 
 // Catalog returns the latest version that the node has.
 func (e *Engine) Catalog() *catalog.Map { return e.catalog.Map() }
 
-// Health is how a node is.
+// Health is a node's readiness and the figures for its metrics.
 type Health struct {
 	// Trouble says why the node is not ready, or is empty.
 	Trouble  string
@@ -35,12 +36,12 @@ type Health struct {
 // Health reports how the node is.
 func (e *Engine) Health(done func(Health)) {
 	e.loop.Post(func() {
-		if e.host == nil {
+		if !e.member.Load() {
 			done(Health{Trouble: errNoCluster.Error()})
 			return
 		}
 		replicas := e.host.Status()
-		done(Health{e.trouble(replicas), replicas, e.log.Bytes(), e.host.LogWrites(), e.mesh.Relayed(), e.host.Scrubbed()})
+		done(Health{e.surveyor.whyNotReady(replicas), replicas, e.log.Bytes(), e.host.LogWrites(), e.mesh.Relayed(), e.host.Scrubbed()})
 	})
 }
 
@@ -76,7 +77,7 @@ func (e *Engine) SteerView(group uint64, order shardhost.ViewOrder, done func(sh
 	})
 }
 
-// AcceptLoss overrides a replica that waits for proof; see replica.Host.AcceptLoss.
+// AcceptLoss overrides a replica that waits to verify its disk; see replica.Host.AcceptLoss.
 func (e *Engine) AcceptLoss(group uint64, done func(silent []uint64, err error)) {
 	e.loop.Post(func() {
 		if e.host == nil {
@@ -100,8 +101,21 @@ func (e *Engine) SetAside(shard uint64, order *record.SetAside, done func(*api.R
 	case order.Instance != 0 && !catalog.Slots(m.Placement(shard)).Contains(keys.Slot(order.Instance)):
 		done(api.Failure(api.Code_INVALID_ARGUMENT, "instance %d does not belong to shard %d", order.Instance, shard))
 	default:
-		e.send(router.Shard(shard), wire.Call_OVERRIDE, marshal(&record.Command{SetAside: order}), e.Runtime.Now()+router.Timeout, done)
+		e.frontend.calls.send(router.Shard(shard), wire.Call_OVERRIDE, marshal(&record.Command{SetAside: order}), e.Runtime.Now()+router.Timeout, done)
 	}
+}
+
+// Resign transfers the leadership of the node's groups before it stops. It calls done once the node
+// leads none that another could lead, or after the timeout.
+func (e *Engine) Resign(timeout time.Duration, done func()) {
+	deadline := e.Runtime.Now() + timeout
+	e.loop.Post(func() {
+		if e.membership == nil {
+			done()
+			return
+		}
+		e.membership.resign(deadline, done)
+	})
 }
 
 // EndPolls answers the workers that wait for jobs, so that the node can stop without

@@ -1,7 +1,10 @@
 package engine
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
@@ -9,53 +12,75 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// A parked write waits on the control loop for news of the catalog. It counts
-// towards the node's load, and lets go of its request as soon as it is over.
+// The parking holds the starts and migrations that the node's cache of the catalog cannot serve yet.
+//
+// A write normally takes its process definition from the cache, so that it needs no call to the
+// catalog. There are two exceptions. A node that has just started may have missed a deployment, so
+// its starts wait until the cache is settled. And only the catalog can say that a process does not
+// exist, so a write whose process is not in the cache waits for a refresh.
+type parking struct {
+	*core
+	// load is the caller's, which parked writes count towards.
+	load  *atomic.Int64
+	write func(req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response))
+	// unsettled has the writes that wait for the cache to settle, oldest first.
+	unsettled []*parked
+}
+
+// A parked write is one that waits. req is nil once it has gone on or been refused, which also frees the
+// request's memory before the timer for its deadline runs.
 type parked struct {
-	engine   *Engine
+	parking  *parking
 	req      *api.Request
 	deadline time.Duration
 	weight   int64
 	done     func(*api.Response)
 }
 
-// park has a write wait for the catalog's copy to be trusted, and, if it needs a
-// process that the copy lacks, for the catalog's word. Only that can say that a
-// process does not exist.
-func (e *Engine) park(req *api.Request, deadline time.Duration, done func(*api.Response)) {
-	p := &parked{engine: e, req: req, deadline: deadline, weight: weigh(req.SizeVT()), done: done}
-	if e.load.Add(p.weight) > maxLoadForStarts {
+// park holds a write until it can go on or must be refused. It is safe on any goroutine.
+func (k *parking) park(req *api.Request, deadline time.Duration, done func(*api.Response)) {
+	p := &parked{parking: k, req: req, deadline: deadline, weight: weigh(req.SizeVT()), done: done}
+	if k.load.Add(p.weight) > maxLoadForStarts {
 		p.refuse(tooManyRequests(true))
 		return
 	}
-	e.loop.After(deadline-e.Runtime.Now(), p.giveUp)
-	e.loop.Post(p.proceed)
+	k.loop.After(deadline-k.runtime.Now(), p.giveUp)
+	k.loop.Post(p.proceed)
+}
+
+// resume lets the waiting writes go on. It is called once, when the cache has settled.
+func (k *parking) resume() {
+	for _, p := range k.unsettled {
+		p.proceed()
+	}
+	k.unsettled = nil
 }
 
 func (p *parked) proceed() {
-	switch e := p.engine; {
+	switch k := p.parking; {
 	case p.req == nil:
-	case !e.settled.Load():
-		e.unsettled = append(e.unsettled, p)
+	case !k.settled.Load():
+		k.unsettled = append(k.unsettled, p)
 	case p.placeable(false):
 		p.write(false)
 	default:
-		e.gossip.Refresh(p.refreshed)
+		k.gossip.Refresh(p.refreshed)
 	}
 }
 
 func (p *parked) write(fresh bool) {
 	req, done := p.end()
-	p.engine.write(req, fresh, p.deadline, done)
+	p.parking.write(req, fresh, p.deadline, done)
 }
 
 func (p *parked) placeable(fresh bool) bool {
 	want := wanted(p.req)
-	return want == nil || bind(new(record.Command), p.engine.catalog.Map(), want, fresh)
+	return want == nil || bind(new(record.Command), p.parking.catalog.Map(), want, fresh)
 }
 
-// bind gives a command its definition, if it can. A deleted one will do once the
-// copy is known to be fresh, since the shard still owes a repeat its first answer.
+// bind puts the wanted definition into a command, and reports whether the command can be sent. A deleted
+// definition will do once the cache is fresh, since the shard still owes a repeated request its first
+// answer.
 func bind(cmd *record.Command, m *catalog.Map, want *api.Start, fresh bool) bool {
 	d := definitionFor(m, want)
 	if d == nil {
@@ -79,18 +104,18 @@ func (p *parked) refreshed(ok bool) {
 }
 
 func (p *parked) giveUp() {
-	switch e := p.engine; {
+	switch k := p.parking; {
 	case p.req == nil:
-	case e.settled.Load():
+	case k.settled.Load():
 		p.refuse(api.RefuseForNow(api.Code_UNAVAILABLE, "this node does not have %s and cannot reach the catalog", describeProcess(wanted(p.req))))
 	default:
 		p.refuse(api.RefuseForNow(api.Code_UNAVAILABLE, "this node has just started and has not heard what is deployed"))
 		// Requests end in about the order they came.
-		ended := slices.IndexFunc(e.unsettled, func(other *parked) bool { return other.req != nil })
+		ended := slices.IndexFunc(k.unsettled, func(other *parked) bool { return other.req != nil })
 		if ended < 0 {
-			ended = len(e.unsettled)
+			ended = len(k.unsettled)
 		}
-		e.unsettled = e.unsettled[ended:]
+		k.unsettled = k.unsettled[ended:]
 	}
 }
 
@@ -104,6 +129,34 @@ func (p *parked) end() (*api.Request, func(*api.Response)) {
 	done := p.done
 	p.req = nil
 	p.done = nil
-	p.engine.load.Add(-p.weight)
+	p.parking.load.Add(-p.weight)
 	return req, done
+}
+
+// wanted returns the definition that a start or a migration needs, in the form of a start. It is nil for
+// other requests.
+func wanted(req *api.Request) *api.Start {
+	if migrate := req.GetMigrate(); migrate != nil {
+		return &api.Start{DefinitionKey: migrate.DefinitionKey}
+	}
+	return req.GetStart()
+}
+
+// definitionFor finds the definition that a start names, which may be a deleted one.
+func definitionFor(m *catalog.Map, op *api.Start) *catalog.Definition {
+	if op.DefinitionKey != 0 {
+		return m.Definition(op.DefinitionKey)
+	}
+	return m.Process(op.ProcessId, max(0, op.Version))
+}
+
+func describeProcess(op *api.Start) string {
+	switch {
+	case op.DefinitionKey != 0:
+		return fmt.Sprint("process definition ", op.DefinitionKey)
+	case op.Version > 0:
+		return fmt.Sprintf("version %d of process %q", op.Version, op.ProcessId)
+	default:
+		return "process " + strconv.Quote(op.ProcessId)
+	}
 }

@@ -59,8 +59,8 @@ func (l *rateLimit) allow(perSecond int, now time.Duration) bool {
 
 // A possibleRepeat is a start with its client's own request id, on its way to be admitted.
 type possibleRepeat struct {
-	engine *Engine
-	done   func(*api.Response)
+	frontend *frontend
+	done     func(*api.Response)
 
 	command     *record.Command
 	deadline    time.Duration
@@ -69,12 +69,12 @@ type possibleRepeat struct {
 }
 
 // unlessRepeat wraps the callback of a start, so that a refusal for overload gives way to the first answer.
-func (e *Engine) unlessRepeat(m *catalog.Map, req *api.Request, cmd *record.Command, deadline time.Duration, done func(*api.Response)) func(*api.Response) {
-	if strings.HasPrefix(req.RequestId, e.idPrefix) {
+func (f *frontend) unlessRepeat(m *catalog.Map, req *api.Request, cmd *record.Command, deadline time.Duration, done func(*api.Response)) func(*api.Response) {
+	if strings.HasPrefix(req.RequestId, f.idPrefix) {
 		return done // This node has just made the id up.
 	}
 	start := &possibleRepeat{
-		engine: e, done: done, probablyNew: req.ProbablyNew, command: cmd, deadline: deadline,
+		frontend: f, done: done, probablyNew: req.ProbablyNew, command: cmd, deadline: deadline,
 		processID: m.Definition(cmd.Definitions[0]).Definition.ProcessId,
 	}
 	return start.answered
@@ -82,8 +82,8 @@ func (e *Engine) unlessRepeat(m *catalog.Map, req *api.Request, cmd *record.Comm
 
 // answered runs on any goroutine.
 func (p *possibleRepeat) answered(response *api.Response) {
-	e := p.engine
-	if response.Code != api.Code_RESOURCE_EXHAUSTED || !e.lookUps.allow(p.probablyNew, e.Runtime.Now()) {
+	f := p.frontend
+	if response.Code != api.Code_RESOURCE_EXHAUSTED || !f.lookUps.allow(p.probablyNew, f.runtime.Now()) {
 		p.done(response)
 		return
 	}
@@ -93,10 +93,10 @@ func (p *possibleRepeat) answered(response *api.Response) {
 		To:       router.Slot(cmd.Slot),
 		Kind:     wire.Call_FIRST_ANSWER,
 		Body:     marshal(&record.Command{Slot: cmd.Slot, Fingerprint: cmd.Fingerprint, Request: &api.Request{RequestId: cmd.Request.RequestId, Op: start}}),
-		Deadline: e.Runtime.Now() + lookUpTimeout,
+		Deadline: f.runtime.Now() + lookUpTimeout,
 		Done:     func(reply *wire.Reply) { p.lookedUp(response, reply.GetResponse()) },
 	}
-	e.loop.Post(func() { e.router.Send(lookUp) })
+	f.loop.Post(func() { f.router.Send(lookUp) })
 }
 
 // lookedUp tells the client what was found, which is nil if the leader did not answer.
@@ -109,7 +109,7 @@ func (p *possibleRepeat) lookedUp(refusal, found *api.Response) {
 	case found.Code == api.Code_UNKNOWN:
 		// The start is stored, and its answer waits for its signal waits to open. So the repeat
 		// brings no new work, and can wait for that like any write to a live instance.
-		p.engine.send(router.Slot(p.command.Slot), wire.Call_WRITE, marshal(p.command), p.deadline, p.done)
+		p.frontend.calls.send(router.Slot(p.command.Slot), wire.Call_WRITE, marshal(p.command), p.deadline, p.done)
 	default:
 		p.done(found)
 	}

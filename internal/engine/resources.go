@@ -15,20 +15,20 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// A lookUp finds a resource in a copy of the catalog, and answers a request with it.
-type lookUp struct {
+// A resourceQuery finds a resource in a version of the catalog, and answers a request with it.
+type resourceQuery struct {
 	what   string
 	find   func(*catalog.Map) *catalog.Resource
 	answer func(*catalog.Resource) *api.Response
 }
 
-func (l lookUp) notFound() *api.Response {
+func (l resourceQuery) notFound() *api.Response {
 	return api.Failure(api.Code_NOT_FOUND, "%s is not deployed: deploy it first, or check the spelling", l.what)
 }
 
 // readResource answers a read, which must not show what another node has shown to be replaced or deleted.
-func (e *Engine) readResource(l lookUp, done func(*api.Response)) {
-	e.readCatalog(func(m *catalog.Map) *api.Response {
+func (f *frontend) readResource(l resourceQuery, done func(*api.Response)) {
+	f.readCatalog(func(m *catalog.Map) *api.Response {
 		if r := l.find(m); r != nil {
 			return l.answer(r)
 		}
@@ -36,26 +36,26 @@ func (e *Engine) readResource(l lookUp, done func(*api.Response)) {
 	}, done)
 }
 
-// consult answers a request that runs a resource, on the caller's goroutine if it can. As for a
-// start, the node's own copy will do, and only the catalog can say that there is no such thing.
-func (e *Engine) consult(l lookUp, weight int64, done func(*api.Response)) {
-	if r := l.find(e.catalog.Map()); r != nil && e.settled.Load() {
+// withResource answers a request that runs a resource, on the caller's goroutine if it can. As for a
+// start, the node's cache will do, and only the catalog can say that there is no such thing.
+func (f *frontend) withResource(l resourceQuery, weight int64, done func(*api.Response)) {
+	if r := l.find(f.catalog.Map()); r != nil && f.settled.Load() {
 		done(l.answer(r))
 		return
 	}
 	finish := func(response *api.Response) {
-		e.load.Add(-weight)
+		f.calls.load.Add(-weight)
 		done(response)
 	}
-	if e.load.Add(weight) > maxLoadForStarts {
+	if f.calls.load.Add(weight) > maxLoadForStarts {
 		finish(tooManyRequests(false))
 		return
 	}
-	e.loop.Post(func() {
-		e.gossip.Refresh(func(fresh bool) {
-			switch r := l.find(e.catalog.Map()); {
-			case r != nil && (fresh || e.settled.Load()):
-				e.aside.Post(func() { finish(l.answer(r)) })
+	f.loop.Post(func() {
+		f.gossip.Refresh(func(fresh bool) {
+			switch r := l.find(f.catalog.Map()); {
+			case r != nil && (fresh || f.settled.Load()):
+				f.background.Post(func() { finish(l.answer(r)) })
 			case fresh:
 				finish(l.notFound())
 			default:
@@ -65,8 +65,8 @@ func (e *Engine) consult(l lookUp, weight int64, done func(*api.Response)) {
 	})
 }
 
-func (e *Engine) evaluateDecision(op *api.EvaluateDecision, done func(*api.Response)) {
-	l := lookUp{
+func (f *frontend) evaluateDecision(op *api.EvaluateDecision, done func(*api.Response)) {
+	l := resourceQuery{
 		what: fmt.Sprintf("decision %q", cmp.Or(op.DecisionId, fmt.Sprint(op.DecisionKey))),
 		find: func(m *catalog.Map) *catalog.Resource {
 			if op.DecisionKey != 0 {
@@ -74,9 +74,9 @@ func (e *Engine) evaluateDecision(op *api.EvaluateDecision, done func(*api.Respo
 			}
 			return m.BoundResource(&record.Binding{Kind: record.Binding_DECISION, Id: op.DecisionId})
 		},
-		answer: func(r *catalog.Resource) *api.Response { return e.evaluate(r, op.Variables) },
+		answer: func(r *catalog.Resource) *api.Response { return f.evaluate(r, op.Variables) },
 	}
-	e.consult(l, weigh(len(op.Variables)), done)
+	f.withResource(l, weigh(len(op.Variables)), done)
 }
 
 // A requestScope is the variables of a request to evaluate a decision.
@@ -88,30 +88,30 @@ type requestScope struct {
 // Seed implements feel.Seeded.
 func (s requestScope) Seed() feel.Seed { return s.seed }
 
-func (e *Engine) evaluate(r *catalog.Resource, doc []byte) *api.Response {
+func (f *frontend) evaluate(r *catalog.Resource, doc []byte) *api.Response {
 	graph, err := r.Graph()
 	if err != nil {
 		return api.Failure(api.Code_INVALID_STATE, "this node cannot read a file that another accepted, so upgrade it: %v", err)
 	}
-	scope := requestScope{variables.IndexOf(doc), feel.Seed{xxhash.Sum64String(e.idPrefix), e.lastID.Add(1)}}
-	evaluation := graph.Decision(r.Decision.Id).Evaluate(scope, e.Runtime.Wall()).Explain(func(id string) *api.Decision {
+	scope := requestScope{variables.IndexOf(doc), feel.Seed{xxhash.Sum64String(f.idPrefix), f.lastID.Add(1)}}
+	evaluation := graph.Decision(r.Decision.Id).Evaluate(scope, f.runtime.Wall()).Explain(func(id string) *api.Decision {
 		return r.Decisions[slices.IndexFunc(r.Decisions, func(d *api.Decision) bool { return d.Id == id })]
 	})
 	evaluation.Decision = r.Decision
 	return &api.Response{Result: &api.Response_Evaluation{Evaluation: evaluation}}
 }
 
-func (e *Engine) getResource(op *api.GetResource, done func(*api.Response)) {
+func (f *frontend) getResource(op *api.GetResource, done func(*api.Response)) {
 	if op.Kind == api.GetResource_USER_TASK {
-		e.getTaskForm(op.Key, done)
+		f.getTaskForm(op.Key, done)
 		return
 	}
 	find := func(m *catalog.Map) *catalog.Resource { return resourceOfKind(m, op.Kind, op.Key) }
-	e.readResource(lookUp{fmt.Sprint(strings.ToLower(op.Kind.String()), " ", op.Key), find, describeResource}, done)
+	f.readResource(resourceQuery{fmt.Sprint(strings.ToLower(op.Kind.String()), " ", op.Key), find, describeResource}, done)
 }
 
-func (e *Engine) getTaskForm(key uint64, done func(*api.Response)) {
-	e.read(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: key}}}, func(response *api.Response) {
+func (f *frontend) getTaskForm(key uint64, done func(*api.Response)) {
+	f.read(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: key}}}, func(response *api.Response) {
 		switch task := response.GetUserTask(); {
 		case task == nil:
 			done(response)
@@ -122,7 +122,7 @@ func (e *Engine) getTaskForm(key uint64, done func(*api.Response)) {
 				Kind: record.Binding_FORM, Id: task.FormId, Type: record.Binding_Type(task.FormBinding), Tag: task.FormVersionTag, From: task.Definition.GetKey(),
 			}
 			find := func(m *catalog.Map) *catalog.Resource { return m.BoundResource(binding) }
-			e.readResource(lookUp{fmt.Sprintf("the task's version of form %q", task.FormId), find, describeResource}, done)
+			f.readResource(resourceQuery{fmt.Sprintf("the task's version of form %q", task.FormId), find, describeResource}, done)
 		}
 	})
 }

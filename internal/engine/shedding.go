@@ -16,10 +16,10 @@ const (
 	minShare            = 0.01
 )
 
-// A shedder refuses starts at the door on behalf of shards that have lately refused
+// A shedder refuses starts on the node that receives them, on behalf of shards that have lately refused
 // some. A refusal then takes no trip through two busy nodes, and costs them nothing.
 type shedder struct {
-	// until spares a cluster that is well the lock.
+	// until is when the last shedding ends. It spares a healthy cluster the lock.
 	until  atomic.Int64
 	mu     sync.Mutex
 	shards map[uint64]*shedding
@@ -53,7 +53,7 @@ func (s *shedder) refusal(shard uint64, now time.Duration) string {
 }
 
 // refused notes that a shard has refused a start. The refusals of one batch count
-// as one, or a single burst would shut the door.
+// as one, or a single burst would stop all starts.
 func (s *shedder) refused(shard uint64, reason string, now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -22,7 +22,7 @@ func TestShedderFollowsAShardsRefusals(t *testing.T) {
 	for range 500 {
 		s.refused(1, "busy", now)
 	}
-	require.Greater(t, passed(s, 1, now), 800, "one batch of refusals is one piece of news")
+	require.Greater(t, passed(s, 1, now), 800, "one batch of refusals counts as one")
 
 	for range 100 {
 		now += 2 * cutEvery

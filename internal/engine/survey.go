@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,56 +11,66 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
-// surveyPatience is how long a node has to report before it counts as unreachable.
-const surveyPatience = 600 * time.Millisecond
+// surveyTimeout is how long a node has to report before it counts as unreachable.
+const surveyTimeout = 600 * time.Millisecond
 
-// No node keeps track of all the others. One that is asked about the cluster asks
-// them, once for all who are waiting.
-type surveys struct {
+// A surveyor describes the cluster. No node keeps track of all the others, so a node that is asked asks
+// them for reports. Callers that arrive during a survey share the next one, so that no answer is older
+// than its question.
+type surveyor struct {
+	*core
+	mesh     *mesh.Mesh
+	host     *replica.Host
+	rand     *rand.Rand
+	counters *shardhost.Counters
+	failures *Failures
+
 	surveyID uint64
 	// reports is nil between surveys.
-	reports          map[uint64]*wire.Report
-	expected         int
-	asking, askAfter []func(*api.Response)
-	// judged is the catalog that was last found to be at rest or not, which takes a whole plan.
+	reports  map[uint64]*wire.Report
+	expected int
+	// current has the callers of the survey under way, and next those of the following one.
+	current, next []func(*api.Response)
+	// atRest caches whether the catalog version judged needs no moves, since finding out takes a whole plan.
 	judged *catalog.Map
 	atRest bool
 }
 
-func (e *Engine) survey(done func(*api.Response)) {
-	e.askAfter = append(e.askAfter, done)
-	if e.reports == nil {
-		e.beginSurvey()
+func (s *surveyor) survey(done func(*api.Response)) {
+	s.next = append(s.next, done)
+	if s.reports == nil {
+		s.beginSurvey()
 	}
 }
 
-func (e *Engine) beginSurvey() {
-	id := e.rand.Uint64()
-	e.surveyID = id
-	e.reports = map[uint64]*wire.Report{}
-	e.expected = 1
-	e.asking = e.askAfter
-	e.askAfter = nil
-	for _, member := range e.catalog.Map().Members {
-		if member.Id != e.self && !member.Gone && !e.mesh.Suspect(member.Id) {
-			e.expected++
-			e.mesh.Send(member.Id, mesh.Report, mesh.Batched, &wire.Report{Survey: id})
+func (s *surveyor) beginSurvey() {
+	id := s.rand.Uint64()
+	s.surveyID = id
+	s.reports = map[uint64]*wire.Report{}
+	s.expected = 1
+	s.current = s.next
+	s.next = nil
+	for _, member := range s.catalog.Map().Members {
+		if member.Id != s.self && !member.Gone && !s.mesh.Suspect(member.Id) {
+			s.expected++
+			s.mesh.Send(member.Id, mesh.Report, mesh.Batched, &wire.Report{Survey: id})
 		}
 	}
-	e.loop.After(surveyPatience, func() {
-		if e.surveyID == id && e.reports != nil {
-			e.endSurvey()
+	s.loop.After(surveyTimeout, func() {
+		if s.surveyID == id && s.reports != nil {
+			s.endSurvey()
 		}
 	})
-	e.receiveReport(e.self, e.report(id))
+	s.receiveReport(s.self, s.report(id))
 }
 
-func (e *Engine) report(survey uint64) *wire.Report {
-	replicas := e.host.Status()
-	report := &wire.Report{Survey: survey, Answer: true, Trouble: e.trouble(replicas), Activity: e.activity()}
+func (s *surveyor) report(survey uint64) *wire.Report {
+	replicas := s.host.Status()
+	report := &wire.Report{Survey: survey, Answer: true, Trouble: s.whyNotReady(replicas), Activity: s.activity()}
 	for _, r := range replicas {
 		if r.Leading {
 			report.Leads = append(report.Leads, &wire.Leadership{Group: r.Group, Term: r.Term, TimerLateness: r.Lateness.Milliseconds()})
@@ -68,44 +79,45 @@ func (e *Engine) report(survey uint64) *wire.Report {
 	return report
 }
 
-func (e *Engine) trouble(replicas []replica.Status) string {
+// whyNotReady returns an empty string if the node is ready.
+func (s *surveyor) whyNotReady(replicas []replica.Status) string {
 	for _, r := range replicas {
 		if r.Trouble != "" {
-			return fmt.Sprintf("its replica of %s: %s", groupName(e.catalog.Map(), r.Group), r.Trouble)
+			return fmt.Sprintf("its replica of %s: %s", groupName(s.catalog.Map(), r.Group), r.Trouble)
 		}
 	}
-	if !e.settled.Load() {
+	if !s.settled.Load() {
 		return "checking what is deployed"
 	}
 	return ""
 }
 
-func (e *Engine) receiveReport(from uint64, report *wire.Report) {
+func (s *surveyor) receiveReport(from uint64, report *wire.Report) {
 	if !report.Answer {
-		e.mesh.Send(from, mesh.Report, mesh.Batched, e.report(report.Survey))
-	} else if report.Survey == e.surveyID && e.reports != nil {
-		e.reports[from] = report
-		if len(e.reports) == e.expected {
-			e.endSurvey()
+		s.mesh.Send(from, mesh.Report, mesh.Batched, s.report(report.Survey))
+	} else if report.Survey == s.surveyID && s.reports != nil {
+		s.reports[from] = report
+		if len(s.reports) == s.expected {
+			s.endSurvey()
 		}
 	}
 }
 
-func (e *Engine) endSurvey() {
-	cluster := e.describeCluster(e.catalog.Map())
-	addActivity(cluster, e.reports)
-	for _, done := range e.asking {
+func (s *surveyor) endSurvey() {
+	cluster := s.describeCluster(s.catalog.Map())
+	addActivity(cluster, s.reports)
+	for _, done := range s.current {
 		done(&api.Response{Result: &api.Response_Cluster{Cluster: cluster}})
 	}
-	e.reports = nil
-	e.asking = nil
-	if len(e.askAfter) > 0 {
-		e.beginSurvey()
+	s.reports = nil
+	s.current = nil
+	if len(s.next) > 0 {
+		s.beginSurvey()
 	}
 }
 
-func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
-	cluster := &api.Cluster{Id: clusterName(m), Self: e.self, ClusterVersion: m.ClusterVersion, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: e.settledIn(m)}
+func (s *surveyor) describeCluster(m *catalog.Map) *api.Cluster {
+	cluster := &api.Cluster{Id: clusterName(m), Self: s.self, ClusterVersion: m.ClusterVersion, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: s.settledIn(m)}
 	leaders := map[uint64]uint64{}
 	terms := map[uint64]uint64{}
 	holders := catalog.NodesOf(m.Groups()...)
@@ -113,7 +125,7 @@ func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
 		if _, holds := slices.BinarySearch(holders, member.Id); member.Gone && member.Draining && !holds {
 			continue // It has left.
 		}
-		report := e.reports[member.Id]
+		report := s.reports[member.Id]
 		state := "READY"
 		if report == nil {
 			state = "UNREACHABLE"
@@ -135,15 +147,15 @@ func (e *Engine) describeCluster(m *catalog.Map) *api.Cluster {
 	return cluster
 }
 
-func (e *Engine) settledIn(m *catalog.Map) bool {
-	if e.judged != m {
-		e.judged = m
-		e.atRest = m.Settled()
+func (s *surveyor) settledIn(m *catalog.Map) bool {
+	if s.judged != m {
+		s.judged = m
+		s.atRest = m.Settled()
 	}
-	return e.atRest
+	return s.atRest
 }
 
-// describeShards lists heirs as soon as one leads, whether or not the catalog has heard.
+// describeShards lists successors as soon as one leads, whether or not the catalog has heard.
 func describeShards(cluster *api.Cluster, m *catalog.Map, leaders map[uint64]uint64) {
 	describe := func(groups ...*record.Placement) (shards []*api.Shard) {
 		for _, p := range groups {
@@ -153,8 +165,8 @@ func describeShards(cluster *api.Cluster, m *catalog.Map, leaders map[uint64]uin
 		return shards
 	}
 	for _, p := range m.Shards {
-		if heirs := m.Successors(p.Id); slices.ContainsFunc(heirs, func(heir *record.Placement) bool { return leaders[heir.Id] != 0 }) {
-			cluster.Shards = append(cluster.Shards, describe(heirs...)...)
+		if successors := m.Successors(p.Id); slices.ContainsFunc(successors, func(successor *record.Placement) bool { return leaders[successor.Id] != 0 }) {
+			cluster.Shards = append(cluster.Shards, describe(successors...)...)
 		} else {
 			cluster.Shards = append(cluster.Shards, describe(p)...)
 		}

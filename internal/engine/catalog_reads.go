@@ -7,26 +7,26 @@ import (
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
-// readCatalog answers a read of what is deployed from a copy that has all that the catalog had
-// committed when the read came. A node's own copy alone would not do: it may have missed a change that
-// another node has already shown. Reads that come together share one question to the catalog.
-func (e *Engine) readCatalog(answer func(*catalog.Map) *api.Response, done func(*api.Response)) {
+// readCatalog answers a read of what is deployed. It first refreshes the node's cache, which may have
+// missed a change that another node has already shown. Reads that arrive together share one call to the
+// catalog.
+func (f *frontend) readCatalog(answer func(*catalog.Map) *api.Response, done func(*api.Response)) {
 	finish := func(response *api.Response) {
-		e.load.Add(-1)
+		f.calls.load.Add(-1)
 		done(response)
 	}
-	if e.load.Add(1) > maxLoadForStarts {
+	if f.calls.load.Add(1) > maxLoadForStarts {
 		finish(tooManyRequests(false))
 		return
 	}
-	e.loop.Post(func() {
-		e.gossip.Refresh(func(fresh bool) {
+	f.loop.Post(func() {
+		f.gossip.Refresh(func(fresh bool) {
 			if !fresh {
 				finish(api.Failure(api.Code_UNAVAILABLE, "this node cannot reach the catalog, so it may not know all that is deployed; try again, or ask another node"))
 				return
 			}
-			m := e.catalog.Map()
-			e.aside.Post(func() { finish(withCatalogVersion(answer(m), m)) })
+			m := f.catalog.Map()
+			f.background.Post(func() { finish(withCatalogVersion(answer(m), m)) })
 		})
 	})
 }
@@ -36,8 +36,8 @@ func withCatalogVersion(response *api.Response, m *catalog.Map) *api.Response {
 	return response
 }
 
-func (e *Engine) searchDefinitions(op *api.Search, done func(*api.Response)) {
-	e.readCatalog(func(m *catalog.Map) *api.Response {
+func (f *frontend) searchDefinitions(op *api.Search, done func(*api.Response)) {
+	f.readCatalog(func(m *catalog.Map) *api.Response {
 		if m.Version() < op.MinCatalogVersion {
 			return api.Failure(api.Code_INVALID_ARGUMENT, "minPosition names version %d of the catalog, which is at %d: send a position that this cluster gave",
 				op.MinCatalogVersion, m.Version())
@@ -55,7 +55,7 @@ func matchingDefinitions(m *catalog.Map, op *api.Search) *api.Found {
 			continue
 		}
 		matches.Total++
-		// Its key is a counter, as a block is.
+		// A definition's key is a counter, so it sorts like a block of keys in slot zero.
 		if place := (&api.Place{Key: keys.New(0, key)}); !search.Skips(op, place) {
 			matches.Items = append(matches.Items, &api.Item{Place: place, Instance: &api.View{Definition: d}})
 		}
@@ -79,9 +79,9 @@ func ofListing(d *api.Definition, latest bool) search.Facts {
 	}
 }
 
-// getDefinition also gives a deleted one, which instances may still run. So a definition never
-// changes or goes away, and a node that has it need not ask the catalog.
-func (e *Engine) getDefinition(key uint64, done func(*api.Response)) {
+// getDefinition returns a definition even if it is deleted, since instances may still run it. So the
+// answer never changes, and a node that has it need not ask the catalog.
+func (f *frontend) getDefinition(key uint64, done func(*api.Response)) {
 	answer := func(m *catalog.Map) *api.Response {
 		d := m.Definition(key)
 		if d == nil {
@@ -89,9 +89,9 @@ func (e *Engine) getDefinition(key uint64, done func(*api.Response)) {
 		}
 		return found(&api.Found{Items: []*api.Item{{Instance: &api.View{Definition: d.Definition}, Xml: d.XML}}})
 	}
-	if m := e.catalog.Map(); m.Definition(key) != nil {
+	if m := f.catalog.Map(); m.Definition(key) != nil {
 		done(answer(m))
 		return
 	}
-	e.readCatalog(answer, done)
+	f.readCatalog(answer, done)
 }

@@ -25,18 +25,20 @@ func (e *Engine) openOrigin() (*origin, error) {
 		return nil, fmt.Errorf("--restore: %w", err)
 	}
 	o := &origin{b, new(catalog.Map).With(b.Changes...)}
-	return o, e.mayRun("the backup", o.catalog)
+	return o, e.checkClusterVersion("the backup", o.catalog)
 }
 
-func (e *Engine) mayRun(what string, m *catalog.Map) error {
+// checkClusterVersion refuses a catalog that has switched to rules which this build does not know.
+func (e *Engine) checkClusterVersion(what string, m *catalog.Map) error {
 	if m.ClusterVersion > e.Self.ClusterVersion {
-		return fmt.Errorf("%s has switched to behaviour %d, and this node goes only as far as %d: run a newer build, without --max-cluster-version",
+		return fmt.Errorf("%s has switched to cluster version %d, and this node goes only as far as %d: run a newer build, without --max-cluster-version",
 			what, m.ClusterVersion, e.Self.ClusterVersion)
 	}
 	return nil
 }
 
-func (e *Engine) found(cluster uint64, founders []*record.Member) *record.Change {
+// foundCluster returns the first change of a new cluster's catalog.
+func (e *Engine) foundCluster(cluster uint64, founders []*record.Member) *record.Change {
 	first := catalog.Found(cluster, founders)
 	if o := e.origin; o != nil {
 		catalog.Refound(first, o.Name, o.catalog, o.Parts)
@@ -45,8 +47,8 @@ func (e *Engine) found(cluster uint64, founders []*record.Member) *record.Change
 	return first
 }
 
-// checkCatalog says why the node must not go on with its cluster. It also fills in the
-// rest of a restored catalog, which it does again if a crash came between.
+// checkCatalog returns an error if the node must not go on with its cluster. It also adds the backup's
+// contents to a restored catalog that lacks them, as it may again after a crash.
 func (e *Engine) checkCatalog(m *catalog.Map) error {
 	if o := e.origin; o != nil && m.Version() > 0 {
 		if m.Restored().GetBackup() != o.Name {
@@ -56,14 +58,14 @@ func (e *Engine) checkCatalog(m *catalog.Map) error {
 			e.catalog.Add(1, o.catalog.Legacy())
 		}
 	}
-	return e.mayRun("the cluster", m)
+	return e.checkClusterVersion("the cluster", m)
 }
 
-// originOf describes a shard that its cluster began with.
-func (e *Engine) originOf(m *catalog.Map, p *record.Placement) replica.Origin {
+// describe says where the rows of a group that the cluster began with come from. o may be nil.
+func (o *origin) describe(m *catalog.Map, p *record.Placement) replica.Origin {
 	from := replica.Origin{Restored: m.Restored() != nil && !m.HoldsCatalog(p.Id)}
-	if from.Restored && e.origin != nil {
-		from.OpenPart = func() (*backup.Reader, error) { return e.origin.OpenPart(catalog.Slots(p)) }
+	if from.Restored && o != nil {
+		from.OpenPart = func() (*backup.Reader, error) { return o.OpenPart(catalog.Slots(p)) }
 	}
 	return from
 }

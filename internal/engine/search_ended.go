@@ -20,9 +20,9 @@ func refuseEnded(kind api.Search_Kind) *api.Response {
 	return api.Failure(api.Code_INVALID_ARGUMENT, "%s, or read an instance's past at /api/v1/instances/{key}/journal", endedRefusals[kind])
 }
 
-// refuseIfOnlyEndedMatch returns what takes the first page of a search, and refuses the search if the
-// page is empty only because ended items are not served; see search/history.go.
-func (e *Engine) refuseIfOnlyEndedMatch(op *api.Search, slots keys.Range, done func(*api.Response)) func(*api.Response) {
+// refuseIfOnlyEndedMatch wraps the callback for the first page of a search. It refuses the search if the
+// page is empty only because ended items are not served; see package search.
+func (f *frontend) refuseIfOnlyEndedMatch(op *api.Search, slots keys.Range, done func(*api.Response)) func(*api.Response) {
 	return func(response *api.Response) {
 		page := response.GetFound()
 		if len(page.Items) > 0 || page.Next != nil || len(page.Coverage.MissingShards) > 0 {
@@ -32,7 +32,7 @@ func (e *Engine) refuseIfOnlyEndedMatch(op *api.Search, slots keys.Range, done f
 		probe := proto.CloneOf(op)
 		probe.Ended = true
 		probe.Limit = 1
-		e.searchShards(probe, slots, probe.Limit, func(answer *api.Response) {
+		f.searchShards(probe, slots, probe.Limit, func(answer *api.Response) {
 			ended := answer.GetFound()
 			switch {
 			case len(ended.Items) > 0 || ended.Next != nil:

@@ -10,18 +10,18 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
-// fenceRetryInterval is how soon a shard that lacks a deployment's start events is asked again.
-const fenceRetryInterval = 25 * time.Millisecond
+// rolloutRetryInterval is how soon a shard that lacks a deployment's start events is asked again.
+const rolloutRetryInterval = 25 * time.Millisecond
 
-// A fenceWait holds back the reply to a deployment or a deletion until the shards concerned have
+// A rolloutWait holds back the reply to a deployment or a deletion until the shards concerned have
 // logged its message and signal start events; shard/start_events.go explains why.
 //
 // A shard that does not answer cannot be left out. It may be alive beyond a partition, where it
 // must go on taking messages, because it cannot tell that from a catalog that is down.
 //
-// A fenceWait belongs to the control loop.
-type fenceWait struct {
-	engine   *Engine
+// A rolloutWait belongs to the control loop.
+type rolloutWait struct {
+	core     *core
 	version  uint64
 	deadline time.Duration
 	// pending counts the ranges of slots that have neither confirmed nor timed out.
@@ -31,23 +31,23 @@ type fenceWait struct {
 	done   func(behind []uint64)
 }
 
-// awaitFence calls done once all the fence's shards have confirmed it, or at the deadline with those
-// that have not. A nil fence has no shards.
-func (e *Engine) awaitFence(fence *record.Rollout, deadline time.Duration, done func(behind []uint64)) {
-	w := &fenceWait{engine: e, version: fence.GetCatalogVersion(), deadline: deadline, pending: 1, done: done}
-	if fence.GetAllSlots() {
+// awaitRollout calls done once all the rollout's shards have confirmed it, or at the deadline with those
+// that have not. A nil rollout has no shards.
+func (c *core) awaitRollout(rollout *record.Rollout, deadline time.Duration, done func(behind []uint64)) {
+	w := &rolloutWait{core: c, version: rollout.GetCatalogVersion(), deadline: deadline, pending: 1, done: done}
+	if rollout.GetAllSlots() {
 		w.askOwners(allSlots)
 	}
-	for _, slot := range fence.GetSlots() {
+	for _, slot := range rollout.GetSlots() {
 		w.askOwners(keys.Range{First: slot, Last: slot})
 	}
 	w.finishOne()
 }
 
 // askOwners asks each shard that owns some of the slots, as far as this node knows.
-func (w *fenceWait) askOwners(slots keys.Range) {
+func (w *rolloutWait) askOwners(slots keys.Range) {
 	for slots.First <= slots.Last {
-		last := min(slots.Last, w.engine.catalog.Map().Owner(slots.First).LastSlot)
+		last := min(slots.Last, w.core.catalog.Map().Owner(slots.First).LastSlot)
 		w.pending++
 		w.ask(keys.Range{First: slots.First, Last: last})
 		slots.First = last + 1
@@ -55,8 +55,8 @@ func (w *fenceWait) askOwners(slots keys.Range) {
 }
 
 // ask logs an empty update, whose receipt says how far the shard is. The commit also prompts the
-// leader to look at its node's copy of the catalog.
-func (w *fenceWait) ask(slots keys.Range) {
+// leader to look at its node's cache of the catalog.
+func (w *rolloutWait) ask(slots keys.Range) {
 	req := &router.Request{To: router.Slot(slots.First), Body: marshal(&record.Command{StartEvents: new(record.StartEvents)}), Deadline: w.deadline}
 	req.Done = func(reply *wire.Reply) {
 		progress := reply.GetReceipt().GetStartEvents()
@@ -65,17 +65,17 @@ func (w *fenceWait) ask(slots keys.Range) {
 			w.behind = append(w.behind, req.Group())
 			w.finishOne()
 		case progress.GetCatalogVersion() < w.version:
-			w.engine.loop.After(fenceRetryInterval, func() { w.ask(slots) })
+			w.core.loop.After(rolloutRetryInterval, func() { w.ask(slots) })
 		default:
 			// The shard may have split, and then it speaks only for the first of these slots.
 			w.askOwners(keys.Range{First: progress.LastSlot + 1, Last: slots.Last})
 			w.finishOne()
 		}
 	}
-	w.engine.router.Send(req)
+	w.core.router.Send(req)
 }
 
-func (w *fenceWait) finishOne() {
+func (w *rolloutWait) finishOne() {
 	w.pending--
 	if w.pending == 0 {
 		slices.Sort(w.behind)

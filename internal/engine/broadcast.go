@@ -1,0 +1,78 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// A broadcaster takes clients' signals to the shards.
+//
+// Normally a broadcast is one write, to the shard that owns the signal's name. That shard keeps the
+// directory of the shards with subscriptions, and sends each of them an envelope; shard/signal.go
+// goes on from there. If it does not answer in time, this node also takes the signal to all other
+// shards itself; see broadcast_fallback.go.
+type broadcaster struct {
+	*core
+	calls    *caller
+	fallback fallbackSender
+}
+
+// A broadcastCall is one client's broadcast. Once it is sent, it belongs to the control loop.
+type broadcastCall struct {
+	// home is the slot of the signal's name.
+	home     uint32
+	deadline time.Duration
+	// done is nil once the client has been answered.
+	done func(*api.Response)
+	// answer is that of the name's shard, once there is one.
+	answer *api.Response
+
+	// envelope is what the fallback sends to each of the other shards.
+	envelope *record.Envelope
+	// fellBack says that the fallback has sent it to some shard, and taken that one may deliver it.
+	fellBack, taken bool
+	// inFlight counts the fallback's calls that have not ended.
+	inFlight int
+}
+
+// broadcast sends a signal to the shard of its name, which cmd.Slot gives. It is safe on any goroutine.
+func (b *broadcaster) broadcast(cmd *record.Command, op *api.Broadcast, deadline time.Duration, done func(*api.Response)) {
+	c := &broadcastCall{home: cmd.Slot, deadline: deadline, done: done, envelope: &record.Envelope{
+		Variables: op.Variables, BarrierPaths: cmd.BarrierPaths, Signal: &record.Signal{Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint},
+	}}
+	b.calls.send(router.Slot(cmd.Slot), wire.Call_WRITE, marshal(cmd), deadline, func(answer *api.Response) {
+		c.answer = answer
+		c.conclude()
+	})
+	b.loop.After(fallbackAfter, func() {
+		if c.answer == nil {
+			b.fallback.begin(c)
+		}
+	})
+}
+
+// conclude passes the answer on to the client, if it is final.
+//
+// A refusal promises that nothing happened, but after a fallback other shards may deliver the signal.
+// So a refusal then becomes UNKNOWN. Only a reused request id is still refused, once every shard has
+// said that it knew the id.
+func (c *broadcastCall) conclude() {
+	if c.answer == nil || c.done == nil {
+		return
+	}
+	if code := c.answer.Code; c.fellBack && code != api.Code_OK && code != api.Code_UNKNOWN {
+		if c.taken || code != api.Code_REQUEST_ID_REUSED {
+			c.answer = api.Failure(api.Code_UNKNOWN, "the shard of this signal's name has not confirmed it, and others may deliver it: repeat it with the same request id")
+		} else if c.inFlight > 0 {
+			return
+		}
+	}
+	done := c.done
+	c.done = nil
+	c.envelope = nil
+	done(c.answer)
+}

@@ -1,0 +1,186 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// maxLoad bounds the requests that a node holds for its clients, in the units of weigh. Starts get only
+// a part of it, so that running instances can go on when that part is full.
+const maxLoad, maxLoadForStarts = 100_000, 40_000
+
+// retryBusyAfter is the pause before a call that a shard had no room for is tried again.
+const retryBusyAfter = 100 * time.Millisecond
+
+// A caller sends requests through the router, bounds how many the node holds, and turns what the
+// router reports into an answer for a client. send and ask are safe on any goroutine.
+type caller struct {
+	*core
+	// load is the weight of the requests that are in flight or wait for the catalog.
+	load    atomic.Int64
+	shedder shedder
+	// installing has the calls that wait for a shard to log a model.
+	installing map[installation][]*call
+}
+
+func newCaller(c *core) *caller {
+	return &caller{core: c, shedder: shedder{shards: map[uint64]*shedding{}}, installing: map[installation][]*call{}}
+}
+
+// A call is a client's request on its way to a shard.
+type call struct {
+	router.Request
+	caller *caller
+	weight int64
+	// receipt is what the shard answered beside the response, if anything.
+	receipt *record.Receipt
+	done    func(*api.Response)
+}
+
+// send makes a call, and passes its answer to done.
+func (r *caller) send(to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response)) {
+	r.begin(&call{done: done}, to, kind, body, deadline)
+}
+
+// ask is send for a command that may be answered with a receipt.
+func (r *caller) ask(to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response, *record.Receipt)) {
+	c := new(call)
+	c.done = func(response *api.Response) { done(response, c.receipt) }
+	r.begin(c, to, kind, body, deadline)
+}
+
+func (r *caller) begin(c *call, to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration) {
+	c.caller = r
+	c.weight = weigh(len(body))
+	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Done: c.replied}
+	if load := r.load.Add(c.weight); load > maxLoad || kind == wire.Call_START && load > maxLoadForStarts {
+		c.finish(tooManyRequests(c.isWrite()))
+		return
+	}
+	r.loop.Post(c.attempt)
+}
+
+// weigh returns a request's share of the load: one unit, and one more for each KiB.
+func weigh(bytes int) int64 { return 1 + int64(bytes)/1024 }
+
+// refuseForNow builds a refusal that the client may try again.
+func refuseForNow(isWrite bool, code api.Code, format string, args ...any) *api.Response {
+	if isWrite {
+		return api.RefuseForNow(code, format, args...)
+	}
+	return api.Failure(code, format+"; try again later", args...)
+}
+
+func tooManyRequests(isWrite bool) *api.Response {
+	return refuseForNow(isWrite, api.Code_RESOURCE_EXHAUSTED, "this node has too many requests under way")
+}
+
+func (c *call) isWrite() bool { return c.Kind == wire.Call_WRITE || c.Kind == wire.Call_START }
+
+func (c *call) attempt() { c.caller.router.Send(&c.Request) }
+
+func (c *call) finish(response *api.Response) {
+	if load := c.caller.load.Add(-c.weight); load < 0 {
+		panic(fmt.Sprintf("a call of weight %d leaves the node with a load of %d, so some request was answered twice", c.weight, load))
+	}
+	c.done(response)
+}
+
+// replied turns the router's outcome into one of the three that a write can have: done, refused with no
+// effect, or UNKNOWN. A write that is in doubt is never refused, whatever its last attempt was told.
+func (c *call) replied(reply *wire.Reply) {
+	response := reply.GetResponse()
+	c.receipt = reply.GetReceipt()
+	switch {
+	case reply.GetStatus() == wire.Reply_NEEDS_MODEL:
+		c.caller.install(c, reply.Model)
+		return
+	case reply.GetStatus() == wire.Reply_MOVED:
+		response = noSuchShard(c.Group())
+	case reply.GetStatus() == wire.Reply_OVERLOADED && c.worthWaiting():
+		c.caller.loop.After(retryBusyAfter, c.attempt)
+		return
+	case reply.GetStatus() == wire.Reply_OVERLOADED:
+		if c.Kind == wire.Call_START {
+			c.caller.shedder.refused(c.Group(), reply.Reason, c.caller.runtime.Now())
+		}
+		response = overloaded(c.isWrite(), c.groupName(), reply.Reason)
+	case response == nil && c.Kind == wire.Call_READ:
+		response = api.Failure(api.Code_UNAVAILABLE, "%s had no answer in time: it has no leader, or has not reached the version asked for; try again", c.groupName())
+	case response == nil:
+		response = api.RefuseForNow(api.Code_UNAVAILABLE, "%s has no leader that this node can reach", c.groupName())
+	}
+	if c.InDoubt && c.Kind != wire.Call_READ {
+		response = api.Failure(api.Code_UNKNOWN, "%s did not confirm this in time, and it may still take effect: repeat it with the same request id", c.groupName())
+	}
+	c.finish(response)
+}
+
+// worthWaiting reports whether a call that a shard has no room for is tried again, since the shard may
+// soon have room or another leader. A start is tried again only if it is in doubt, because it can then no
+// longer be refused.
+func (c *call) worthWaiting() bool {
+	return c.InDoubt && c.Kind == wire.Call_START || c.Kind == wire.Call_WRITE && c.caller.runtime.Now()+retryBusyAfter < c.Deadline
+}
+
+func overloaded(isWrite bool, group, reason string) *api.Response {
+	return refuseForNow(isWrite, api.Code_RESOURCE_EXHAUSTED, "%s refuses this because %s", group, reason)
+}
+
+func noSuchShard(id uint64) *api.Response {
+	return api.Failure(api.Code_NOT_FOUND, "there is no shard %d, or it has been split or moved: /api/v1/cluster lists them", id)
+}
+
+func (c *call) groupName() string { return groupName(c.caller.catalog.Map(), c.Group()) }
+
+func groupName(m *catalog.Map, group uint64) string {
+	if m.HoldsCatalog(group) {
+		return "the catalog"
+	}
+	return "shard " + strconv.FormatUint(group, 10)
+}
+
+// An installation is a shard's logging of a model.
+type installation struct{ shard, definition uint64 }
+
+// install serves a call that was answered NEEDS_MODEL. A shard never reads the catalog while it applies
+// its log, so a model must be logged there before its first use. install sends it once for all the calls
+// that need it, and then tries those again.
+func (r *caller) install(c *call, definition uint64) {
+	id := installation{c.Group(), definition}
+	_, underWay := r.installing[id]
+	r.installing[id] = append(r.installing[id], c)
+	if underWay {
+		// The installation runs to the deadline of the call that began it, which may be later than c's.
+		r.loop.After(c.Deadline-r.runtime.Now(), func() {
+			if at := slices.Index(r.installing[id], c); at >= 0 {
+				r.installing[id] = slices.Delete(r.installing[id], at, at+1)
+				c.attempt()
+			}
+		})
+		return
+	}
+	r.router.Send(&router.Request{
+		To: c.To, Deadline: c.Deadline, Body: marshal(&record.Command{Model: r.catalog.Map().Model(definition)}),
+		Done: func(reply *wire.Reply) {
+			calls := r.installing[id]
+			delete(r.installing, id)
+			for _, c := range calls {
+				if reply.GetStatus() == wire.Reply_OVERLOADED {
+					c.replied(reply)
+				} else {
+					c.attempt()
+				}
+			}
+		},
+	})
+}

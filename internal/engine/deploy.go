@@ -1,0 +1,54 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/model/deployment"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// deploy parses the files on this node, so that the catalog logs only valid ones.
+func (f *frontend) deploy(cmd *record.Command, op *api.Deploy, deadline time.Duration, done func(*api.Response)) {
+	sources, err := deployment.Parse(op.Resources)
+	if err != nil {
+		done(api.Failure(api.Code_INVALID_ARGUMENT, "%v", err))
+		return
+	}
+	f.changeResources(cmd, &record.CatalogCommand{Deploy: sources}, deadline, done)
+}
+
+// changeResources has the catalog log a change. Before it answers, it announces the change to every node
+// and waits for its rollout, so that the client's next request finds the change in force.
+func (f *frontend) changeResources(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, done func(*api.Response)) {
+	change.RequestId = cmd.Request.RequestId
+	change.Fingerprint = cmd.Fingerprint
+	f.calls.ask(router.Catalog, wire.Call_WRITE, marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response, receipt *record.Receipt) {
+		deployed := response.GetDeployment()
+		if deployed == nil {
+			done(response)
+			return
+		}
+		pending := 2
+		finishOne := func() {
+			pending--
+			if pending == 0 {
+				done(response)
+			}
+		}
+		f.gossip.Announce(deployed.Key, deployed.UnreachedNodes, func(unreached []uint64) {
+			deployed.UnreachedNodes = unreached
+			finishOne()
+		})
+		f.awaitRollout(receipt.GetRollout(), deadline, func(behind []uint64) {
+			if len(behind) > 0 {
+				response = api.Failure(api.Code_UNKNOWN, "this change is stored, but the shards %v have not confirmed its message and signal start events, "+
+					"and may still start what they did before: repeat it with the same request id", behind)
+			}
+			finishOne()
+		})
+	})
+}

@@ -1,0 +1,170 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/cluster/dispatch"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// The frontend takes a client's request to the group that must answer it. Any node accepts any request.
+//
+// A write goes through these steps:
+//
+//  1. submit gives it a request id if it has none, so that the router can safely repeat it.
+//  2. write wraps it in a command and chooses a slot. A request that names a key goes to that key's
+//     slot. A start hashes its business id, a message its correlation key, and a signal its name.
+//     Where there is none of those, the request id is hashed, so a repeat meets the same shard.
+//  3. The caller hands it to the router, which finds the leader of the shard that owns the slot.
+//  4. The leader logs the command, and package shardhost replies once it has been applied.
+//
+// Its methods are safe on any goroutine.
+type frontend struct {
+	*core
+	calls       *caller
+	parking     *parking
+	broadcaster *broadcaster
+	dispatcher  *dispatch.Dispatcher
+	surveyor    *surveyor
+	backups     *backups
+
+	// A request without an id gets this prefix and the next number.
+	idPrefix string
+	lastID   atomic.Uint64
+	lookUps  lookUpBudgets
+}
+
+// submit answers any request. It calls done once, on any goroutine.
+func (f *frontend) submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	m := f.catalog.Map()
+	deadline := f.runtime.Now() + router.Timeout
+	switch op := req.Op.(type) {
+	case *api.Request_ActivateJobs:
+		f.loop.Post(func() { f.dispatcher.Activate(ctx, op.ActivateJobs, done) })
+	case *api.Request_EvaluateDecision:
+		f.evaluateDecision(op.EvaluateDecision, done)
+	case *api.Request_GetResource:
+		f.getResource(op.GetResource, done)
+	case *api.Request_GetBackup:
+		f.loop.Post(func() { f.backups.status(op.GetBackup.Id, done) })
+	case *api.Request_GetCluster:
+		f.loop.Post(func() { f.surveyor.survey(done) })
+	case *api.Request_ListInstances:
+		if id := op.ListInstances.Shard; m.HoldsCatalog(id) || m.Placement(id) == nil {
+			done(noSuchShard(id))
+		} else {
+			f.calls.send(router.Shard(id), wire.Call_READ, marshal(req), deadline, done)
+		}
+	case *api.Request_Search:
+		f.search(op.Search, done)
+	case *api.Request_Count:
+		f.count(req, done)
+	case *api.Request_GetDefinition:
+		f.getDefinition(op.GetDefinition.DefinitionKey, done)
+	case *api.Request_ReadFeed:
+		f.calls.send(router.Slot(op.ReadFeed.Cursor.Progress.FirstSlot), wire.Call_READ, marshal(req), deadline, done)
+	case *api.Request_Drain:
+		f.calls.send(router.Catalog, wire.Call_WRITE, marshal(&record.CatalogCommand{Drain: op.Drain}), deadline, done)
+	case *api.Request_GetInstance:
+		f.getInstance(ctx, op.GetInstance, done)
+	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
+		f.read(req, done)
+	default:
+		if req.RequestId == "" || forgetRequestIDs {
+			req.RequestId = f.idPrefix + strconv.FormatUint(f.lastID.Add(1), 36)
+		}
+		if req.GetStart().GetAwait() != nil {
+			done = f.thenAwait(ctx, req.GetStart().Await, done)
+		}
+		f.write(req, false, deadline, done)
+	}
+}
+
+// read takes a query to the shard of the key that it names.
+func (f *frontend) read(req *api.Request, done func(*api.Response)) {
+	key, _ := req.Target()
+	f.calls.send(router.Slot(keys.Slot(key)), wire.Call_READ, marshal(req), f.runtime.Now()+router.Timeout, done)
+}
+
+// write takes a write to its group. fresh says that the node's cache of the catalog was refreshed after
+// the request came.
+func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response)) {
+	m := f.catalog.Map()
+	kind := wire.Call_WRITE
+	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), BarrierPaths: m.BarrierPaths()}
+	switch op := req.Op.(type) {
+	case *api.Request_Deploy:
+		f.deploy(cmd, op.Deploy, deadline, done)
+		return
+	case *api.Request_BeginBackup:
+		f.beginBackup(cmd, deadline, done)
+		return
+	case *api.Request_DeleteResource:
+		f.changeResources(cmd, &record.CatalogCommand{Delete: op.DeleteResource.ResourceKey}, deadline, func(response *api.Response) {
+			response.Key = op.DeleteResource.ResourceKey
+			done(response)
+		})
+		return
+	case *api.Request_Start:
+		if !bind(cmd, m, op.Start, fresh) || !f.settled.Load() {
+			f.parking.park(req, deadline, done)
+			return
+		}
+		kind = wire.Call_START
+		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Start.BusinessId, req.RequestId))
+		done = f.unlessRepeat(m, req, cmd, deadline, done)
+	case *api.Request_Migrate:
+		if !bind(cmd, m, wanted(req), fresh) {
+			f.parking.park(req, deadline, done)
+			return
+		}
+		cmd.Slot = keys.Slot(op.Migrate.InstanceKey)
+	case *api.Request_Publish:
+		// The shard decides what a message starts. This node's cache of the catalog only decides how it is admitted.
+		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Publish.CorrelationKey, req.RequestId))
+		if op.Publish.CorrelationKey == "" && len(m.StartedBy(op.Publish.Name)) > 0 && !m.Caught(op.Publish.Name) {
+			kind = wire.Call_START // It can only start an instance, so it is admitted like a start.
+		}
+	case *api.Request_Broadcast:
+		cmd.Slot = keys.SlotOf(m.Salt, op.Broadcast.Name)
+		f.broadcaster.broadcast(cmd, op.Broadcast, deadline, done)
+		return
+	default:
+		key, _ := req.Target()
+		cmd.Slot = keys.Slot(key)
+	}
+	owner := m.Owner(cmd.Slot).Id
+	if kind == wire.Call_START {
+		if reason := f.calls.shedder.refusal(owner, f.runtime.Now()); reason != "" {
+			done(overloaded(true, groupName(m, owner), reason))
+			return
+		}
+	}
+	if op := req.GetPublish(); op != nil && op.CorrelationKey == "" {
+		f.publishKeyless(cmd, kind, deadline, done)
+	} else {
+		f.calls.send(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, done)
+	}
+}
+
+// publishKeyless publishes a message without a correlation key. The first shard may refer it to a second;
+// see shard/message_keyless.go.
+func (f *frontend) publishKeyless(cmd *record.Command, kind wire.Call_Kind, deadline time.Duration, done func(*api.Response)) {
+	f.calls.ask(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, func(response *api.Response, receipt *record.Receipt) {
+		if !receipt.GetReferred() {
+			done(response)
+			return
+		}
+		next := shard.Referred(cmd, f.catalog.Map().Salt)
+		f.calls.send(router.Slot(next.Slot), wire.Call_WRITE, marshal(next), deadline, done)
+	})
+}

@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/view/search"
+)
+
+func (f *frontend) search(op *api.Search, done func(*api.Response)) {
+	m := f.catalog.Map()
+	if op.Kind == api.Search_DEFINITIONS {
+		f.searchDefinitions(op, done)
+		return
+	}
+	if search.AsksWhereEndedInstancesWere(op) {
+		done(refuseEnded(op.Kind))
+		return
+	}
+	slots := slotsOf(search.NewFilter(op.Conditions), m.Salt)
+	share := op.Limit
+	if slots == allSlots {
+		// Instances are spread evenly, so a shard seldom has more of a page than this.
+		share = min(share, 2*op.Limit/uint32(len(m.Shards))+8)
+	}
+	if op.From == nil && search.IncludesEnded(op) {
+		done = f.refuseIfOnlyEndedMatch(op, slots, done)
+	}
+	f.searchShards(op, slots, share, done)
+}
+
+// searchShards asks each shard for its share of the page. If that was too little to fill the page, it asks
+// each for a whole one.
+func (f *frontend) searchShards(op *api.Search, slots keys.Range, share uint32, done func(*api.Response)) {
+	asked := proto.CloneOf(op)
+	asked.Limit = share
+	all := &api.Found{Exact: true, Coverage: new(api.Coverage)}
+	shortOfShare := false
+	f.calls.gather(&api.Request{Op: &api.Request_Search{Search: asked}}, slots, &gathering{
+		coverage: all.Coverage,
+		absorb: func(response *api.Response) *api.Coverage {
+			part := response.GetFound()
+			end := all.Next
+			search.MergeFound(op, all, part)
+			if all.Next != end {
+				shortOfShare = all.Next == part.Next && len(part.Items) == int(share)
+			}
+			return part.Coverage
+		},
+		done: func() {
+			whole := len(all.Coverage.MissingShards) == 0
+			if whole && shortOfShare && len(all.Items) < int(op.Limit) {
+				f.searchShards(op, slots, op.Limit, done)
+				return
+			}
+			all.Exact = all.Exact && whole
+			done(found(all))
+		},
+	})
+}
+
+func found(f *api.Found) *api.Response { return &api.Response{Result: &api.Response_Found{Found: f}} }
+
+// slotsOf returns the slots in which a filter can find anything.
+func slotsOf(f search.Filter, salt keys.Salt) keys.Range {
+	var slot uint32
+	if c, ok := f.Listed(search.KeyFields...); ok && len(c.Operands) == 1 && keys.Valid(uint64(c.Operands[0].Number)) {
+		slot = keys.Slot(uint64(c.Operands[0].Number))
+	} else if c, ok := f.Listed(api.FieldBusinessID); ok && len(c.Operands) == 1 {
+		slot = keys.SlotOf(salt, c.Operands[0].Text)
+	} else {
+		return allSlots
+	}
+	return keys.Range{First: slot, Last: slot}
+}
+
+func (f *frontend) count(req *api.Request, done func(*api.Response)) {
+	all := &api.Counts{Coverage: new(api.Coverage)}
+	f.calls.gather(req, allSlots, &gathering{
+		coverage: all.Coverage,
+		absorb: func(response *api.Response) *api.Coverage {
+			search.MergeCounts(all, response.GetCounts())
+			return response.GetCounts().Coverage
+		},
+		done: func() { done(&api.Response{Result: &api.Response_Counts{Counts: all}}) },
+	})
+}

@@ -1,0 +1,132 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/cluster/dispatch"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/transport/router"
+)
+
+// shardNode implements shardhost.Node for all shards on this node. Its methods are safe on any loop.
+type shardNode struct {
+	*core
+	calls      *caller
+	dispatcher *dispatch.Dispatcher
+	// expectMemory may be nil.
+	expectMemory func(bytes int)
+}
+
+func (n *shardNode) Owner(slot uint32) keys.Range { return n.catalog.Map().Span(slot) }
+
+func (n *shardNode) Deliver(slot uint32, binding *record.Binding, command []byte, done func(*record.Receipt, shardhost.Outcome)) {
+	if binding != nil {
+		n.loop.Post((&boundEnvelope{n, slot, binding, command, done}).lookUp)
+		return
+	}
+	req := &router.Request{To: router.Slot(slot), Body: command, Done: func(reply *wire.Reply) {
+		if reply != nil && reply.Status == wire.Reply_DONE {
+			done(reply.Receipt, shardhost.Logged)
+		} else {
+			done(nil, shardhost.Unconfirmed)
+		}
+	}}
+	n.loop.Post(func() { n.router.Send(req) })
+}
+
+// A boundEnvelope names a resource, such as the process that a call activity starts. A shard cannot read
+// the catalog, so the sender's node resolves the name and adds the definition's key.
+type boundEnvelope struct {
+	node    *shardNode
+	slot    uint32
+	binding *record.Binding
+	command []byte
+	done    func(*record.Receipt, shardhost.Outcome)
+}
+
+// resourceQuery follows the rule for a start: only the catalog can say that a resource does not exist. The
+// envelope stays in its outbox until the answer is known.
+func (m *boundEnvelope) lookUp() {
+	n := m.node
+	if m.binding.Kind == record.Binding_SIGNAL_STARTS {
+		// The receiver decides what a signal starts. These only decide how it is admitted.
+		m.deliver(n.catalog.Map().StartedBySignal(m.binding.Id)...)
+	} else if !n.settled.Load() {
+		m.done(nil, shardhost.Unconfirmed)
+	} else if key := n.catalog.Map().Bound(m.binding); key != 0 {
+		m.deliver(key)
+	} else {
+		n.gossip.Refresh(func(fresh bool) {
+			if key := n.catalog.Map().Bound(m.binding); key != 0 {
+				m.deliver(key)
+			} else if fresh {
+				m.deliver()
+			} else {
+				m.done(nil, shardhost.Unconfirmed)
+			}
+		})
+	}
+}
+
+// deliver sends the envelope. One that starts instances is admitted like a client's start. A signal whose
+// starts are refused is sent again without them, for the instances that wait for it.
+func (m *boundEnvelope) deliver(definitions ...uint64) {
+	kind := wire.Call_WRITE
+	if len(definitions) > 0 && m.binding.Kind != record.Binding_DECISION {
+		kind = wire.Call_START
+	}
+	m.send(kind, &record.Command{Definitions: definitions}, func(response *api.Response, receipt *record.Receipt) {
+		switch code := response.Code; {
+		case code == api.Code_OK:
+			m.done(receipt, shardhost.Logged)
+		case code != api.Code_RESOURCE_EXHAUSTED || kind != wire.Call_START:
+			m.done(nil, shardhost.Unconfirmed)
+		case m.binding.Kind == record.Binding_SIGNAL_STARTS:
+			m.send(wire.Call_WRITE, &record.Command{PostponeStarts: true}, func(*api.Response, *record.Receipt) { m.done(nil, shardhost.Postponed) })
+		default:
+			m.done(nil, shardhost.Postponed)
+		}
+	})
+}
+
+func (m *boundEnvelope) send(kind wire.Call_Kind, more *record.Command, done func(*api.Response, *record.Receipt)) {
+	n := m.node
+	more.BarrierPaths = n.catalog.Map().BarrierPaths()
+	// Two encoded messages, one after the other, decode as one.
+	body := slices.Concat(m.command, marshal(more))
+	n.calls.ask(router.Slot(m.slot), kind, body, n.runtime.Now()+router.Timeout, done)
+}
+
+func (n *shardNode) Schedules(slots keys.Range, known uint64) ([]*record.Schedule, uint64) {
+	m := n.catalog.Map()
+	if m.Version() == known {
+		return nil, known
+	}
+	return m.Schedules(slots), m.Version()
+}
+
+func (n *shardNode) StartEvents(slots keys.Range, since uint64) *record.StartEvents {
+	m := n.catalog.Map()
+	if m.StartEventsVersion() <= since {
+		return nil
+	}
+	return m.StartEvents(slots)
+}
+
+func (n *shardNode) Model(definition uint64) *record.Model {
+	return n.catalog.Map().Model(definition)
+}
+
+func (n *shardNode) Supply(shard uint64, jobType string, available bool) {
+	n.loop.Post(func() { n.dispatcher.Supply(shard, jobType, available) })
+}
+
+func (n *shardNode) Expect(bytes int) {
+	if n.expectMemory != nil {
+		n.expectMemory(bytes)
+	}
+}
