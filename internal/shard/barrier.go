@@ -9,27 +9,43 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A request is acknowledged only once the signal waits that it leads to are open, so
-// that a signal sent straight afterwards finds them. Until then its reply is held.
+// ackBarriers holds a reply back until the signal waits that its request leads to are open.
 //
-// An instance is held while a wait of its awaits the directory, or while it has work left,
-// such as a decision or the rest of a step, that may lead to such a wait.
+// The problem: a client completes a job, gets its reply, and broadcasts a signal at once. If the job
+// led to a signal wait, the client expects that wait to get the signal. But opening a signal wait can
+// take a round trip to the name's directory, and the way there can lead through a decision, a
+// message, a child or a parent on other shards.
 //
-// A wait is chained if ending it may lead there, and then the hold is passed back: the
-// instance's holds up the reply to the mail that moved it, so that stays unconfirmed, which
-// holds the publication, the broadcast, the parent or the child that sent it. The mailbox must
-// know of a chained wait for that, so until it does the instance is held too.
+// The invariant: when a request is acknowledged, every signal wait that it leads to is open.
 //
-// Whether calls, or the ends of instances that messages started, can lead there depends on
-// other models, even on ones deployed later. So a wait is filed with the relays that would
-// chain it, and whoever ends it compares those with what is deployed by then.
+// The steps:
 //
-// Parent and child never hold each other. The child's last news withdraws the call. A throw that
-// comes while the call is held is answered at once, and its echo holds the child for all but that call.
+//  1. A command whose instance may be heading for a signal wait is answered with Result.Barrier. The
+//     leader keeps that reply until the key appears in Effects.Released.
+//  2. An instance blocks its barrier while one of its signal waits awaits the directory, while it has
+//     work left that may lead to such a wait, or while an envelope that names it in
+//     Envelope.barrier_instance is unconfirmed.
+//  3. The receiver of such an envelope answers with a barrier of its own. The envelope therefore
+//     stays unconfirmed, and the barrier extends back to the publication, the broadcast, the parent
+//     or the child that began it.
+//  4. Whatever may have ended a barrier adds the instance to reviews. The end of the commit checks
+//     those instances and releases them.
 //
-// A signal that an instance throws holds nothing. Its takers may be throwing to that instance in turn.
+// A mailbox must know that a message wait leads to a signal wait before it acknowledges a message for
+// it. So the instance also blocks until the mailbox has confirmed that subscription.
 //
-// Models without chained waits pay for none of this.
+// Whether a call, or the end of an instance that a message started, can lead to a signal wait depends
+// on other models, even on ones deployed later. These two ways are the barrier paths. A wait is
+// stored with the paths that it could take, and whoever ends it compares them with
+// Meta.barrier_paths, the paths that are deployed by then.
+//
+// Two rules avoid deadlocks. A parent waiting for its call to be confirmed must not wait for a child
+// that is waiting for the parent to confirm its end or its throw. So the child's last update removes
+// the call from the outbox, and a throw that arrives early is answered at once and repeated as an
+// echo (see call_throw.go). Secondly, a signal that an instance throws has no barrier, because its
+// receivers may be throwing signals to that instance in turn.
+//
+// Models in which nothing leads to a signal wait pay for none of this.
 type ackBarriers struct {
 	*state
 	instances *instanceTable
@@ -40,10 +56,11 @@ type ackBarriers struct {
 	reviews []uint64
 }
 
-// forCaller is added to a child's key in the hold of its call. No key has this bit.
+// forCaller is added to a child's key to name the barrier of its call, which echoes do not block. No
+// key has this bit.
 const forCaller = 1 << 63
 
-// HasBarrier reports whether a Result.Hold still stands.
+// HasBarrier reports whether a Result.Barrier still stands. It is for use between commits.
 func (s *Shard) HasBarrier(key uint64) bool {
 	defer s.instances.cache.release()
 	if key&forCaller != 0 {
@@ -53,7 +70,7 @@ func (s *Shard) HasBarrier(key uint64) bool {
 	return b.GetUnlogged() > 0 || b.GetContested() || s.barriers.blocks(s.instances.get(key)) || s.fanouts.open.hasBarrier(key) || s.mailboxes.barrierStands(key)
 }
 
-// exits returns the relays that an instance's end, or a throw of its, may set off.
+// exitPaths returns the barrier paths that an instance's end, or a throw of its, may take.
 func exitPaths(inst *process.Instance) uint32 {
 	switch {
 	case inst.Caller.Instance != 0:
@@ -64,7 +81,7 @@ func exitPaths(inst *process.Instance) uint32 {
 	return 0
 }
 
-// relays returns those that the end of a wait may set off.
+// barrierPaths returns the barrier paths that the end of a wait may take.
 func barrierPaths(inst *process.Instance, w *process.Wait) (paths uint32) {
 	if w.Leads()&bpmn.ToChild != 0 {
 		paths = record.ByCall
@@ -75,10 +92,10 @@ func barrierPaths(inst *process.Instance, w *process.Wait) (paths uint32) {
 	return paths
 }
 
-// pathDeployed reports whether one of some relays may lead to a wait for a signal.
+// pathDeployed reports whether, by what is deployed, one of some paths may lead to a signal wait.
 func (ab *ackBarriers) pathDeployed(paths uint32) bool { return ab.meta.BarrierPaths&paths != 0 }
 
-// goals returns those by which an instance's course may open a wait for a signal.
+// goals returns the places in a model from which an instance may cause a signal wait to open.
 func (ab *ackBarriers) goals(inst *process.Instance) bpmn.Goals {
 	goals := bpmn.ToSignal
 	if ab.pathDeployed(record.ByCall) {
@@ -90,12 +107,13 @@ func (ab *ackBarriers) goals(inst *process.Instance) bpmn.Goals {
 	return goals
 }
 
-// leadsToSignalWait reports whether the end of a wait may open one for a signal.
+// leadsToSignalWait reports whether the end of a wait may open a signal wait.
 func (ab *ackBarriers) leadsToSignalWait(inst *process.Instance, w *process.Wait) bool {
 	return w.Leads()&ab.goals(inst) != 0
 }
 
-// keyFor returns the key that a reply about an instance may have to wait for, or zero.
+// keyFor returns the barrier that a reply about an instance may have to wait for, or zero. i may be
+// nil.
 func (ab *ackBarriers) keyFor(i *instance) uint64 {
 	if i != nil && (ab.pathDeployed(exitPaths(i.Instance)) || i.nears&ab.goals(i.Instance) != 0) {
 		return i.Key
@@ -103,17 +121,18 @@ func (ab *ackBarriers) keyFor(i *instance) uint64 {
 	return 0
 }
 
-// blocks is only right between commits, when no local mail is under way.
+// blocks reports whether an instance's barrier stands. The answer is right only while no local
+// envelope is waiting to be received.
 func (ab *ackBarriers) blocks(i *instance) bool {
 	return ab.blocksCall(i) || ab.keyFor(i) != 0 && ab.rows.Get(annex(i.Key, annexEchoCount)) != nil
 }
 
-// blocksCall reports whether an instance is held by anything but echoes.
+// blocksCall is like blocks, but ignores the echoes of throws.
 func (ab *ackBarriers) blocksCall(i *instance) bool {
 	return ab.keyFor(i) != 0 && (i.HeadsFor(ab.goals(i.Instance)) || ab.rows.Get(annex(i.Key, annexBarrierCount)) != nil)
 }
 
-// countEnvelope notes that a mail has entered or left the outbox.
+// countEnvelope records that an envelope has entered or left the outbox, if a barrier depends on it.
 func (ab *ackBarriers) countEnvelope(m *record.Envelope, entered bool) {
 	if m.GetBarrierInstance() == 0 {
 		return
@@ -132,14 +151,15 @@ func (ab *ackBarriers) countEnvelope(m *record.Envelope, entered bool) {
 	case count > 1:
 		ab.rows.Put(key, rows.NumberValue(count-1))
 	default:
-		if count == 1 { // Otherwise it has been swept with its instance.
+		if count == 1 { // Otherwise the count has been swept with its instance.
 			ab.rows.Delete(key)
 		}
 		ab.reviews = append(ab.reviews, m.BarrierInstance)
 	}
 }
 
-// detachEnvelope leaves a mail in the outbox, if it is there, without its hold.
+// detachEnvelope makes the envelope at an outbox key, if there is one, stop blocking its instance's
+// barrier. The envelope stays in the outbox.
 func (ab *ackBarriers) detachEnvelope(key rows.Key) {
 	if m := rows.Load[record.Envelope](ab.rows, key); m.GetBarrierInstance() != 0 {
 		ab.countEnvelope(m, false)
@@ -148,7 +168,8 @@ func (ab *ackBarriers) detachEnvelope(key rows.Key) {
 	}
 }
 
-// keyForExit returns what the mail of an instance's end or throw is to hold.
+// keyForExit returns the barrier that the envelope of an instance's end or throw is to block, or
+// zero.
 func (ab *ackBarriers) keyForExit(i *instance) uint64 {
 	if ab.pathDeployed(exitPaths(i.Instance)) {
 		return i.Key
@@ -156,11 +177,13 @@ func (ab *ackBarriers) keyForExit(i *instance) uint64 {
 	return 0
 }
 
-// openings begins the keys of the instances that a chained pass has left held.
+// fanoutBarrierKey is the prefix of the rows that list the instances whose barriers a fan-out waits
+// for.
 func fanoutBarrierKey(f *fanout) rows.Key { return rows.In(tableFanoutBarrier).Number(f.Serial) }
 
-// review ends a commit by releasing the instances that are no longer held, and
-// the passes that waited for them.
+// review ends a commit by releasing the barriers that no longer stand, and ending the fan-outs that
+// waited for them. That sends envelopes, which may end more barriers, so it repeats until nothing is
+// left to review.
 func (ab *ackBarriers) review() {
 	for len(ab.reviews) > 0 {
 		slices.Sort(ab.reviews)
@@ -184,6 +207,8 @@ func (ab *ackBarriers) review() {
 	}
 }
 
+// releaseInstance ends an instance's barrier, and takes it off the list of each fan-out that waits
+// for it.
 func (ab *ackBarriers) releaseInstance(key uint64) {
 	ab.effects.Released = append(ab.effects.Released, key)
 	for _, f := range ab.fanouts.open.all() {

@@ -11,6 +11,25 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
+// callTable connects call activities with their child instances. It owns tableCall.
+//
+// The problem: a child starts in a slot drawn from its parent's wait, so that children spread over
+// all shards. Parent and child therefore talk by envelopes, which can be repeated and can overtake
+// each other.
+//
+// The invariant: a call starts at most one child, and the child's end closes the parent's wait at
+// most once.
+//
+// The steps:
+//
+//  1. The parent sends a Call when its wait opens. If the wait closes for another reason, a Call that
+//     is marked as cancelled replaces the first in the outbox.
+//  2. The child's shard writes a row for each call that it receives. A repeat, or a call that its own
+//     cancellation has overtaken, finds that row and starts nothing.
+//  3. The child sends a ChildUpdate when it has started, and another when it has ended. The parent
+//     needs no row: it drops an update for a wait that is closed.
+//  4. The parent removes the Call from its outbox when it gets the last update. Some time after that
+//     update is confirmed, a sweep deletes the row on the child's shard.
 type callTable struct {
 	*state
 	models    *modelTable
@@ -26,25 +45,7 @@ type callTable struct {
 	returning *record.Caller
 }
 
-// timeOut terminates a child whose call was ended by a deadline.
-func (ct *callTable) timeOut(child *instance) {
-	ct.timingOut = true
-	ct.instances.record(child, ct.runner.TimeOut(child.Instance, process.Cause{Time: ct.meta.Now}))
-	ct.timingOut = false
-}
-
-// A call activity's child starts in a slot drawn from the parent's wait, so children
-// spread over all shards. The two speak by mail, each with one place in its outbox,
-// where later news replaces earlier:
-//
-//   - The parent's Call says that the wait is open, or that it is over.
-//   - The child's ChildNews says that it has started, or how it has ended.
-//
-// The child's shard keeps a row for each call that it has heard of, so a repeat, or a
-// call that its own cancellation has overtaken, starts nothing. The row goes some time
-// after the parent has surely stopped sending. The parent needs no row: news for a
-// wait that is over is dropped.
-
+// callSlot returns the slot in which a call's child starts.
 func callSlot(salt keys.Salt, c *record.Caller) uint32 {
 	return keys.SlotOf(salt, string(rows.Key(nil).Number(c.Instance).Number(c.Wait)))
 }
@@ -61,6 +62,7 @@ func (ct *callTable) callEnvelope(call *record.Call) *record.Envelope {
 	return &record.Envelope{Slot: callSlot(ct.Salt, call.Caller), Call: call}
 }
 
+// open sends the Call of a wait that has just opened.
 func (ct *callTable) open(inst *process.Instance, w *process.Wait) {
 	caller, binding, variables := ct.runner.Call(inst, w)
 	m := ct.callEnvelope(&record.Call{Caller: callerRecord(caller), BusinessId: inst.BusinessID, Variables: bytes.Clone(variables)})
@@ -75,14 +77,17 @@ func bindingOf(inst *process.Instance, kind record.Binding_Kind, id string, b bp
 	return &record.Binding{Kind: kind, Id: id, Type: record.Binding_Type(b.Type), Tag: b.Tag, From: inst.DefinitionKey}
 }
 
-// cancel goes by the outbox even to this shard, to replace a call that is still there.
+// cancel tells the child's shard that a call's wait has closed, unless the child's own end closed it.
+// The envelope goes through the outbox even to this shard, so that it replaces a Call that is still
+// there.
 func (ct *callTable) cancel(inst *process.Instance, w *process.Wait) {
 	if c := ct.returning; c.GetInstance() != inst.Key || c.Wait != w.ID {
 		ct.outbox.persist(ct.callEnvelope(&record.Call{Caller: &record.Caller{Instance: inst.Key, Wait: w.ID}, Cancelled: true, TimedOut: ct.timingOut}))
 	}
 }
 
-// onCall is given the definition to start, unless there is none. It returns the child, or zero.
+// onCall starts or terminates the child of a call. definitions holds the definition to start, and is
+// empty if none is deployed. It returns the child's key, or zero.
 func (ct *callTable) onCall(slot uint32, call *record.Call, definitions []uint64) (child uint64) {
 	key := callKey(slot, call.Caller)
 	switch row := ct.rows.Get(key); {
@@ -127,6 +132,7 @@ func (ct *callTable) startChild(slot uint32, call *record.Call, definitions []ui
 	return child.Key
 }
 
+// childEnded sends a child's result, or word of its termination, to its parent.
 func (ct *callTable) childEnded(child *instance) {
 	update := &record.ChildUpdate{Caller: callerRecord(child.Caller), Child: child.Key, Completed: child.State == api.State_COMPLETED}
 	if update.Completed {
@@ -141,13 +147,14 @@ func (ct *callTable) tellParent(update *record.ChildUpdate, barrier uint64) {
 	ct.outbox.send(&record.Envelope{Slot: keys.Slot(update.Caller.Instance), Child: update, BarrierInstance: barrier})
 }
 
-// pendingCall returns a call's mail if that is unconfirmed, or nil.
+// pendingCall returns the envelope of a call if it is still in the outbox, or nil.
 func (ct *callTable) pendingCall(c *record.Caller) *record.Envelope {
 	return rows.Load[record.Envelope](ct.rows, OutboxKey(ct.callEnvelope(&record.Call{Caller: c})))
 }
 
-// openCaller returns the parent of a call that is still open, or nil. After the child's last
-// news it must never send the call again, because the child's shard will forget it.
+// openCaller returns the parent of a call that is still open, or nil. It records the child's start if
+// the parent did not know of it. After the child's last update the Call must never be sent again,
+// because the child's shard will forget it, so it is removed from the outbox.
 func (ct *callTable) openCaller(c *record.Caller, child uint64, last bool) *instance {
 	parent := ct.instances.activeAndCaughtUp(c.Instance)
 	if parent == nil || parent.Wait(c.Wait) == nil {
@@ -164,6 +171,7 @@ func (ct *callTable) openCaller(c *record.Caller, child uint64, last bool) *inst
 	return parent
 }
 
+// onChildUpdate applies a child's update to its parent.
 func (ct *callTable) onChildUpdate(update *record.ChildUpdate) {
 	parent := ct.openCaller(update.Caller, update.Child, isLast(update))
 	cause := process.Cause{Time: ct.meta.Now}
@@ -178,6 +186,7 @@ func (ct *callTable) onChildUpdate(update *record.ChildUpdate) {
 	ct.returning = nil
 }
 
+// isLast reports whether the child will send nothing after this update.
 func isLast(update *record.ChildUpdate) bool { return update.Completed || update.Failure != "" }
 
 func (ct *callTable) onChildUpdateConfirmed(update *record.ChildUpdate) {
@@ -186,6 +195,8 @@ func (ct *callTable) onChildUpdateConfirmed(update *record.ChildUpdate) {
 	}
 }
 
+// forgetCallLater schedules the deletion of a call's row for a time when no copy of the Call can be
+// in flight.
 func (ct *callTable) forgetCallLater(key rows.Key) {
 	ct.sweeps.at(ct.meta.Now+max(ct.meta.Settings.DedupWindow, minSeenFor), sweepCall, key)
 }
@@ -194,4 +205,11 @@ func (ct *callTable) forgetCall(key rows.Key) {
 	if ct.rows.Get(key) != nil {
 		ct.rows.Delete(key)
 	}
+}
+
+// timeOut terminates a child whose call was ended by a deadline.
+func (ct *callTable) timeOut(child *instance) {
+	ct.timingOut = true
+	ct.instances.record(child, ct.runner.TimeOut(child.Instance, process.Cause{Time: ct.meta.Now}))
+	ct.timingOut = false
 }

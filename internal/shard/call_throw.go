@@ -8,10 +8,11 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// An error or an escalation that a child does not catch climbs from parent to parent,
-// while the element that threw it waits. If a catch interrupts, that ends a call, and
-// the cancellation comes down to the thrower. Otherwise the throw is sent back to it.
-// Each instance on the way keeps a receipt, and so sees a throw once.
+// An error or an escalation that a child does not catch climbs from parent to parent, while the
+// element that threw it waits. If a parent catches it with an interrupting event, that ends the call,
+// and the cancellation travels down to the thrower. Otherwise the throw is sent back to the thrower,
+// which goes on or raises an incident. Each instance on the way keeps a receipt, so that it sees a
+// repeated throw only once.
 
 // Throw implements process.Host.
 func (ph *processHost) Throw(inst *process.Instance, waitID uint64, thrown process.Thrown) {
@@ -21,6 +22,7 @@ func (ph *processHost) Throw(inst *process.Instance, waitID uint64, thrown proce
 	})
 }
 
+// throwUp passes a throw from an instance to its parent.
 func (ct *callTable) throwUp(from *instance, t *record.Throw) {
 	ct.outbox.send(&record.Envelope{Slot: keys.Slot(from.Caller.Instance), BarrierInstance: ct.barriers.keyForExit(from), Throw: &record.Throw{
 		Thrower: t.Thrower, Wait: t.Wait, From: from.Key, To: callerRecord(from.Caller),
@@ -28,6 +30,7 @@ func (ct *callTable) throwUp(from *instance, t *record.Throw) {
 	}})
 }
 
+// onThrow gives a throw to the parent that it is addressed to, or back to its thrower.
 func (ct *callTable) onThrow(t *record.Throw) {
 	cause := process.Cause{Time: ct.meta.Now}
 	if t.Echo {
@@ -56,7 +59,9 @@ func (ct *callTable) onThrow(t *record.Throw) {
 	}
 }
 
-// answerThrow holds the reply to a throw for the parent, unless that waits for this reply.
+// answerThrow returns the reply to a throw, which normally waits for the parent's barrier. If the
+// parent's barrier is itself waiting for this call, that would be a deadlock. The reply then says
+// that the throw was early, and the sender repeats it as an echo.
 func (ct *callTable) answerThrow(m *record.Envelope) Result {
 	switch t := m.Throw; {
 	case m.BarrierInstance == 0:
@@ -68,7 +73,8 @@ func (ct *callTable) answerThrow(m *record.Envelope) Result {
 	}
 }
 
-// echo sends a throw once more. Only its reply matters.
+// echo sends a throw once more. The parent does not act on it. Its reply waits for the parent's
+// barrier, and blocks the child's barrier for everybody but the call.
 func (ct *callTable) echo(m *record.Envelope) {
 	t := m.Throw
 	ct.outbox.send(&record.Envelope{Slot: m.Slot, BarrierInstance: m.BarrierInstance, Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: t.From, To: t.To, Echo: true}})

@@ -8,9 +8,11 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// The commit order says which journals grew in each commit. Views follow it at
-// their own pace, long after the Raft log has been truncated. Its rows are
-// numbered 1, 2, 3, … by a counter that both halves of a split carry on.
+// changeLog records which journals grew in each commit. It owns tableChange.
+//
+// A view follows these rows at its own pace, long after the Raft log has been truncated. The rows are
+// numbered 1, 2, 3, … without gaps, by a counter that both successors of a split carry on. Sweeps
+// delete them from the oldest on, once the retention has passed.
 type changeLog struct {
 	*state
 	sweeps *sweepQueue
@@ -26,14 +28,15 @@ const (
 	trimEvery     = 10 * second
 )
 
-// A Change says that a step took an instance's journal to a version, with so many
-// events. Version zero says that the instance was deleted.
+// A Change says that a step added some events to an instance's journal, and so took it to a version.
+// Version zero says that the instance was deleted.
 type Change struct{ Instance, Version, Events uint64 }
 
 // Listen has the shard call f with an instance after each of its steps, and with nil
 // once it is deleted. f must not keep the instance, nor call the shard.
 func (s *Shard) Listen(f func(key uint64, inst *process.Instance)) { s.changes.listener = f }
 
+// addStep records the events that an instance has gained since it was last reported.
 func (cl *changeLog) addStep(i *instance) {
 	cl.add(Change{i.Key, i.Version, i.Version - i.reportedVersion}, i.Instance)
 	i.reportedVersion = i.Version
@@ -46,6 +49,7 @@ func (cl *changeLog) add(c Change, inst *process.Instance) {
 	}
 }
 
+// save writes the changes of the current commit as one row.
 func (cl *changeLog) save() {
 	if len(cl.pending) == 0 {
 		return
@@ -65,25 +69,27 @@ func (cl *changeLog) scheduleTrim() {
 	cl.sweeps.at(cl.meta.Now+cl.lifetime(), sweepChanges, rows.NumberValue(cl.meta.LastChange))
 }
 
+// trim deletes the oldest rows up to a number, but no more than rowsPerItem at once.
 func (cl *changeLog) trim(through uint64) (deleted int) {
 	for ; cl.meta.TrimmedChange < through && deleted < rowsPerItem; deleted++ {
 		cl.meta.TrimmedChange++
 		cl.rows.Delete(rows.In(tableChange).Number(cl.meta.TrimmedChange))
 	}
-	// On a shard that has fallen idle, no later change will see to the last ones.
+	// A shard that has fallen idle saves no more changes, so nothing else would schedule the trimming of
+	// its last rows.
 	if through < cl.meta.LastChange && cl.meta.TrimScheduledAt+cl.lifetime() < cl.meta.Passed {
 		cl.scheduleTrim()
 	}
 	return deleted
 }
 
-// LastChange returns the number of the newest row of the commit order.
+// LastChange returns the number of the newest row of the change log.
 func (s *Shard) LastChange() uint64 { return s.meta.LastChange }
 
 // TrimmedChange returns the number of the newest row that is no longer kept.
 func (s *Shard) TrimmedChange() uint64 { return s.meta.TrimmedChange }
 
-// AppendChanges appends the changes of one row of the commit order.
+// AppendChanges appends to dst the changes in one row of the change log.
 func (s *Shard) AppendChanges(dst []Change, row uint64) []Change {
 	for b := s.rows.Get(rows.In(tableChange).Number(row)); len(b) > 0; {
 		version, n := binary.Uvarint(b[8:])

@@ -7,10 +7,14 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// A business rule task mails its own slot. On the way the leader's node looks up the
-// decision's version, and has the shard log the DMN file if it has not yet. So every
-// replica evaluates the same file, whatever its own node has heard of the catalog.
-// The wait ends with the first copy of the mail, and any other finds nothing to do.
+// decisionTasks evaluates the DMN decisions of business rule tasks.
+//
+// The problem: which version of a decision applies is known to the catalog, and the replicas' nodes
+// may each have heard a different amount of it. Yet all replicas must evaluate the same file.
+//
+// So the task sends an envelope to its own slot. On the way, the leader's node looks the version up,
+// and makes the shard log the DMN file if it has not done so yet. The first copy of the envelope to
+// arrive ends the wait, and any other finds nothing to do.
 type decisionTasks struct {
 	*state
 	models    *modelTable
@@ -21,6 +25,7 @@ type decisionTasks struct {
 	work int
 }
 
+// open asks for the decision of a wait that has just opened.
 func (dt *decisionTasks) open(inst *process.Instance, w *process.Wait) {
 	dt.outbox.send(&record.Envelope{
 		Slot: keys.Slot(inst.Key), Decide: &record.Decide{Instance: inst.Key, Wait: w.ID},
@@ -28,8 +33,9 @@ func (dt *decisionTasks) open(inst *process.Instance, w *process.Wait) {
 	})
 }
 
-// decide is given the decision's file, unless there is none. A multi-instance can ask
-// for thousands of decisions at once, so those beyond a batch are put off to a later commit.
+// decide evaluates a decision. files holds the key of its DMN file, and is empty if none is deployed.
+// A multi-instance can ask for thousands of decisions at once, so those beyond one batch of work are
+// postponed to a later commit.
 func (dt *decisionTasks) decide(m *record.Decide, files []uint64) (postponed bool) {
 	if dt.work >= process.BatchWork {
 		return true

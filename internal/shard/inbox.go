@@ -6,6 +6,8 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
+// inbox passes each envelope that arrives, and each confirmation of one that was sent, to the part
+// that it concerns. It has no state: every part recognizes a repeat by its own rows.
 type inbox struct {
 	*state
 	instances    *instanceTable
@@ -20,7 +22,8 @@ type inbox struct {
 	barriers     *ackBarriers
 }
 
-// receive is given the command that brought the mail, with what its binding names, or nil.
+// receive applies an envelope. cmd is the command that brought it, with the resource that its binding
+// names. It is nil for a local envelope.
 func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result) {
 	if !ib.addresseeIsCaughtUp(m) {
 		return putOff
@@ -76,8 +79,8 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 	return result
 }
 
-// addresseeIsCaughtUp gives the instance that a mail may move the signals that it is owed, as
-// far as the meter allows. It reports whether the mail can be received now.
+// addresseeIsCaughtUp delivers the signals that are owed to the instance which an envelope may move,
+// as far as the meter allows. It reports whether the envelope can be received now.
 func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
 	if len(ib.fanouts.open.queue) == 0 {
 		return true
@@ -106,6 +109,7 @@ func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
 	return i == nil || ib.fanouts.catchUp(i)
 }
 
+// onConfirmed tells the part that sent an envelope that the receiver has committed it.
 func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	switch {
 	case m.Offer != nil && m.Offer.Subscription.LeadsToSignalWait:

@@ -6,17 +6,17 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 )
 
-// instanceCache holds the instances in use, and keeps only long ones after that.
+// instanceCache holds the instances that the current command uses. After that it keeps only those
+// with long journals.
 //
-// A short journal is folded again for each step, into memory that the last instance
-// has just left and the processor still has in its cache. That is quicker than
-// visiting a decoded instance that has waited for seconds, and leaves the garbage
-// collector nothing to mark.
+// A short journal is replayed for each step, into memory that the previous instance has just left and
+// the processor still has in its cache. That is quicker than visiting a decoded instance that has
+// waited for seconds, and leaves the garbage collector nothing to mark.
 type instanceCache struct {
 	inUse, spare []*instance
 
-	// The long ones are in two generations: when the young one is full, the old one
-	// is dropped whole.
+	// The long instances are kept in two generations. When the young one is full, the old one is dropped
+	// whole, and the young one takes its place.
 	young, old  map[uint64]*instance
 	bytes, room int
 	// pinned is set while an entry is applied. The meter charges only once in an entry for a long
@@ -24,14 +24,15 @@ type instanceCache struct {
 	pinned bool
 }
 
-// shortJournal is in events. A few large ones are soon folded again.
+// maxSpare is how many unused instances are kept for their memory. shortJournal is the most events
+// that the chunks of a short journal have: a few large events are quick to replay.
 const maxSpare, shortJournal = 8, 64
 
 func newInstanceCache(bytes int) instanceCache {
 	return instanceCache{young: map[uint64]*instance{}, room: bytes / 2}
 }
 
-// get returns an instance that is then in use, or nil.
+// get returns a cached instance, or nil. The instance is then in use until release is called.
 func (c *instanceCache) get(key uint64) *instance {
 	for _, i := range c.inUse {
 		if i.Key == key {
@@ -45,6 +46,7 @@ func (c *instanceCache) get(key uint64) *instance {
 	return i
 }
 
+// take removes an instance from the two generations and returns it, or nil.
 func (c *instanceCache) take(key uint64) *instance {
 	if i := c.young[key]; i != nil {
 		c.bytes -= i.weight

@@ -9,6 +9,10 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
+// jobQueues keeps one queue of open jobs for each job type, oldest first. It owns tableJob.
+//
+// A job has a row exactly while its wait is open. Which worker holds a job is not stored: leases live
+// in the leader's memory, and the leader follows the queues through Effects.Jobs.
 type jobQueues struct {
 	*state
 }
@@ -29,7 +33,7 @@ type JobChange struct {
 	Type   string
 	Place  JobPlace
 	Queued bool
-	// Unasked says that a Work command brought it about.
+	// Unasked says that the shard's own work caused it, such as a timer or a signal's fan-out.
 	Unasked bool
 	// Lease, if set, says instead that the job's lease is to end in so many milliseconds.
 	Lease *int64
@@ -51,6 +55,8 @@ func (jq *jobQueues) dequeue(w *process.Wait) {
 	jq.effects.Jobs = append(jq.effects.Jobs, JobChange{Type: w.Name, Place: place})
 }
 
+// update applies an UpdateJob request. A new timeout concerns only the lease, so it is passed to the
+// leader.
 func (jq *jobQueues) update(inst *process.Instance, cause process.Cause, op *api.UpdateJob) ([]byte, *process.Refusal) {
 	step, refusal := jq.runner.UpdateJob(inst, cause, op)
 	if w := inst.JobWait(op.JobKey); refusal == nil && op.Timeout != nil && w != nil {
@@ -59,8 +65,8 @@ func (jq *jobQueues) update(inst *process.Instance, cause process.Cause, op *api
 	return step, refusal
 }
 
-// Jobs visits the queue of a type from a place on. Leases are not the shard's
-// business, so it includes jobs that workers hold.
+// Jobs visits the queue of a type from a place on. The shard knows nothing of leases, so this
+// includes the jobs that workers hold.
 func (s *Shard) Jobs(jobType string, from JobPlace, visit func(place JobPlace, instance uint64) bool) {
 	s.rows.Scan(jobKey(jobType, from), rows.In(tableJob).Text(jobType).End(), func(key, value []byte) bool {
 		return visit(JobPlace{int64(rows.Number(key[len(key)-16:])), rows.Number(key[len(key)-8:])}, rows.Number(value))

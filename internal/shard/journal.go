@@ -14,6 +14,22 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
+// instanceTable stores process instances. It owns tableInstance, tableAnnex and tableAlias.
+//
+// An instance is stored as its journal, and loaded by replaying that. The problem is that a journal
+// can grow without bound, while neither a step nor a load may cost more for a long history. So a
+// journal is stored in up to three forms:
+//
+//  1. The instance's row holds the tail: the newest steps, which for most instances are all of them.
+//     While that is so, the row also has a bookmark, which lets the replay skip what no longer
+//     matters.
+//  2. A tail that outgrows maxTail moves to a chunk in the annex, the rows that are keyed by the
+//     instance.
+//  3. Once the chunks since the last snapshot outweigh that snapshot, the instance's state is written
+//     as a new one. A load begins there.
+//
+// The invariant: the chunks and the tail together hold each version exactly once, and head.snapshot
+// <= head.chunked <= the instance's version.
 type instanceTable struct {
 	*state
 	models    *modelTable
@@ -29,14 +45,7 @@ type instanceTable struct {
 	lastUsed uint64
 }
 
-// An instance is stored as its journal, and loaded by folding it.
-//
-// Its row holds the journal's tail, which for most instances is all of it. A tail
-// that outgrows maxTail moves to a chunk in the annex. Once the chunks since the
-// last snapshot outweigh the state itself, a new snapshot is taken. So neither a
-// step nor a load costs more for a long history.
-//
-// A journal that is all in its row has a bookmark instead, from which the fold begins.
+// The sizes, in bytes, at which a tail becomes a chunk and at which chunks may earn a snapshot.
 const (
 	maxTail         = 4 << 10
 	minSnapshotSpan = 16 << 10
@@ -44,7 +53,7 @@ const (
 	stepRoom = 192
 )
 
-// The kinds of row in an instance's annex.
+// The kinds of row in an instance's annex, with the rest of each key and, after the arrow, the value.
 const (
 	annexChunk        = 'c' // last version → first version, steps
 	annexSnapshot     = 's'
@@ -52,38 +61,41 @@ const (
 	annexReceipt      = 'y' // target, request id → fingerprint
 	annexTook         = 't' // wait → its answer to the last offer that it accepted, while it stays open
 	annexThrow        = 'e' // thrower, wait
-	annexBarrierCount = 'h' // → how much mail in the outbox holds it
-	annexEchoCount    = 'o' // → the same of the echoes of throws
+	annexBarrierCount = 'h' // → how many envelopes in the outbox block its barrier
+	annexEchoCount    = 'o' // → how many echoes of throws block it
 	annexSetAside     = 'q' // → the instance's row, once an operator has set it aside
 	annexTask         = 'u' // user task → the task as it ended
 )
 
+// annex returns the prefix of an instance's annex rows of one kind.
 func annex(instance uint64, kind byte) rows.Key { return rows.In(tableAnnex).Key(instance).Kind(kind) }
 
 // instance is a process instance and the row that it came from.
 type instance struct {
 	*process.Instance
-	// row is the four numbers of head, then the tail. It is only ever appended to,
-	// because the instance's variables are slices of it.
+	// row is the four numbers of head, then the tail, which begins at tailAt. It is only ever appended
+	// to, because the instance's variables are slices of it.
 	row    []byte
 	tailAt int
-	// bookmark is stored after the tail, and its length in the row's last byte.
+	// bookmark is stored after the tail. The last byte of the stored row is its length.
 	bookmark []byte
 	head     head
 	// span is the memory into which the chunks since the snapshot were loaded.
 	span []byte
-	// nears is as of its last recorded step; see holds.go.
+	// nears is the goals that the instance was near after its last recorded step; see ackBarriers.
 	nears bpmn.Goals
-	// noted is the version that the commit order has for it.
+	// reportedVersion is the last version that the change log has for it.
 	reportedVersion uint64
 	// weight is what the cache has counted for it.
 	weight int
 }
 
+// head is the beginning of an instance's row. It says where the rest of the journal is.
 type head struct {
-	// definition is the instance's where the fold begins: at the snapshot, if there is one.
+	// definition is the one that the instance had where the replay begins: at the snapshot, if there is
+	// one.
 	definition uint64
-	// The versions up to which the journal is in chunks, and in the snapshot.
+	// chunked and snapshot are the last versions that the chunks and the snapshot cover.
 	chunked, snapshot uint64
 	// span is the size of the chunks since the snapshot.
 	span uint64
@@ -119,6 +131,8 @@ func (it *instanceTable) get(key uint64) *instance {
 	return i
 }
 
+// load reads an instance into the cache. Its reads are not metered, because a replica that has the
+// instance cached does not make them.
 func (it *instanceTable) load(key uint64) *instance {
 	row := it.rows.Unmetered.Get(rows.In(tableInstance).Key(key))
 	if row == nil {
@@ -137,14 +151,15 @@ func (it *instanceTable) load(key uint64) *instance {
 		*f = value
 		i.tailAt = i.tailAt + n
 	}
-	it.fold(i, key)
+	it.replay(i, key)
 	i.reportedVersion = i.Version
 	i.nears = i.Nears()
 	it.cache.add(i)
 	return i
 }
 
-func (it *instanceTable) fold(i *instance, key uint64) {
+// replay rebuilds an instance's state from its snapshot, the chunks since, and its tail.
+func (it *instanceTable) replay(i *instance, key uint64) {
 	m := it.models.process(i.head.definition).Process
 	if i.head.snapshot == 0 {
 		i.Reset(key, m)
@@ -161,8 +176,8 @@ func (it *instanceTable) fold(i *instance, key uint64) {
 	rows.Check(i.Resume(i.tail(), i.bookmark))
 }
 
-// loadSpan goes from the last chunk back, since each names the one before it, and a
-// few look-ups cost less than a scan.
+// loadSpan reads the chunks since the snapshot. It goes from the last one back, because each says
+// where the one before it ends, and a few look-ups cost less than a scan.
 func (it *instanceTable) loadSpan(i *instance) {
 	i.span = slices.Grow(i.span, int(i.head.span))[:i.head.span]
 	for last, rest := i.head.chunked, i.span; last > i.head.snapshot; {
@@ -181,7 +196,8 @@ func (it *instanceTable) chunks(key, version uint64, visit func(first uint64, st
 	})
 }
 
-// blank returns the memory in which the runner is to start an instance.
+// blank returns an empty instance with a new key, for the runner to start. Nothing is stored until
+// create is called.
 func (it *instanceTable) blank(slot uint32, m *model) *instance {
 	it.lastUsed = 0
 	i := it.cache.blank()
@@ -199,7 +215,8 @@ func (it *instanceTable) create(i *instance, step []byte) *instance {
 	return i
 }
 
-// record appends a step to the instance's journal and acts on where it ended up.
+// record appends a step to an instance's journal. If the step ended the instance, it schedules the
+// journal's deletion, and tells the mailbox or the parent that started the instance.
 func (it *instanceTable) record(i *instance, step []byte) {
 	first := i.head.chunked == 0 && len(i.tail()) == 0
 	if len(i.tail())+len(step) > maxTail {
@@ -230,7 +247,8 @@ func (it *instanceTable) record(i *instance, step []byte) {
 	}
 }
 
-// moveBookmark follows a step. An instance that has ended is seldom loaded, and long kept.
+// moveBookmark brings the bookmark up to date after a step. An instance that has ended gets none,
+// because it is kept for long and seldom loaded.
 func (i *instance) moveBookmark(stepSize int) {
 	if i.head.chunked > 0 || i.State != api.State_ACTIVE {
 		i.bookmark = i.bookmark[:0]
@@ -250,9 +268,9 @@ func (it *instanceTable) spill(i *instance, step []byte) {
 	i.head.chunked = i.Version
 	before := i.head.span
 	i.head.span += uint64(len(i.tail()) + len(step))
-	// Size is only an estimate, and may differ between an instance that ran here
-	// and one that was loaded. The last snapshot's size is the same everywhere.
-	// Finding that out reads it, and so waits for the span to double.
+	// Instance.Size cannot decide when to take a snapshot: it is an estimate, and may differ between an
+	// instance that ran here and one that was loaded. The last snapshot's size is the same on every
+	// replica. Learning it means reading the snapshot, so that is done only when the span has doubled.
 	if i.head.span >= minSnapshotSpan && bits.Len64(i.head.span) > bits.Len64(before) &&
 		i.head.span > uint64(len(it.rows.Get(annex(i.Key, annexSnapshot)))) {
 		it.rows.Put(annex(i.Key, annexSnapshot), i.Snapshot())
@@ -263,7 +281,8 @@ func (it *instanceTable) spill(i *instance, step []byte) {
 	i.beginRow(make([]byte, 0, stepRoom))
 }
 
-// fileReceipts gives the request ids in some steps rows of their own.
+// fileReceipts gives the request ids in some steps rows of their own, so that they are found once
+// those steps have left the tail.
 func (it *instanceTable) fileReceipts(instance uint64, steps []byte) {
 	for id, receipt := range process.Receipts(instance, steps) {
 		it.rows.Put(receiptKey(instance, receipt.Target, string(id)), rows.NumberValue(receipt.Fingerprint))
@@ -274,8 +293,8 @@ func receiptKey(instance, target uint64, requestID string) rows.Key {
 	return annex(instance, annexReceipt).Number(target).Text(requestID)
 }
 
-// receipt returns the fingerprint that a request id was accepted with, or zero.
-// i is nil if the instance is no longer kept, which its ids can outlast.
+// receipt returns the fingerprint of the request that was accepted under a request id, or zero. i is
+// nil if the instance is no longer kept: its request ids can outlast it.
 func (it *instanceTable) receipt(i *instance, key, target uint64, requestID string) uint64 {
 	if i != nil {
 		for id, receipt := range process.Receipts(key, i.tail()) {
@@ -306,7 +325,8 @@ func (it *instanceTable) owner(member uint64) (uint64, *instance) {
 	return key, nil
 }
 
-// activeAndCaughtUp returns an instance that has had what it is owed and is still active, or nil.
+// activeAndCaughtUp delivers the signals that an instance is owed, and returns it if it is then still
+// active. Otherwise it returns nil.
 func (it *instanceTable) activeAndCaughtUp(key uint64) *instance {
 	i := it.get(key)
 	if i == nil {

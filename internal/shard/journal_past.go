@@ -8,11 +8,11 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// maxPastBytes is where folding a journal from its start for an earlier version stops, since
-// the shard's writes wait meanwhile.
+// maxPastBytes bounds how much of a journal is replayed from its start to read an earlier version.
+// The shard's writes wait meanwhile.
 const maxPastBytes = 1 << 20
 
-// past folds an instance's journal up to a version, which may lie inside a step.
+// past replays an instance's journal up to a version, which may lie inside a step.
 func (it *instanceTable) past(i *instance, version uint64) (*process.Instance, *api.Response) {
 	if version > i.Version {
 		return nil, api.Failure(api.Code_NOT_FOUND, "instance %d has no version %d: its last is %d", i.Key, version, i.Version)
@@ -20,7 +20,7 @@ func (it *instanceTable) past(i *instance, version uint64) (*process.Instance, *
 	then := process.New(i.Key, i.ModelAt(1))
 	room := maxPastBytes
 	if i.head.snapshot != 0 && version >= i.head.snapshot {
-		// What follows the snapshot is folded by every load, so it needs no bound here.
+		// Every load replays what follows the snapshot, so that needs no bound here.
 		var err error
 		then, err = process.Restore(i.Key, it.models.processOf(i.head.definition), bytes.Clone(it.rows.Get(annex(i.Key, annexSnapshot))))
 		rows.Check(err)

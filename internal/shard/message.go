@@ -10,6 +10,31 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
+// mailboxTable is the mailbox's side of message correlation, and messageWaits is the instance's side.
+// It owns tableMessage, tableMailbox, tableMessageID, tableBuffered and tableMessageSubscription.
+//
+// The problem: a message and the wait for it can come in either order, and the waiting instance can
+// be on any shard. They meet in a mailbox. There is one for each name and correlation key, in the
+// slot of that key. A mailbox buffers messages in order of arrival, and has one consumer for each
+// process, which queues that process's subscriptions by the time they opened.
+//
+// The invariant: a message reaches at most one instance of each process, and an instance takes the
+// messages of a mailbox in order.
+//
+// The steps:
+//
+//  1. publish stores the message and adds it to the mailbox's buffer (message_buffer.go).
+//  2. An instance that opens a message wait sends a SubscriptionUpdate, and the consumer queues it.
+//  3. When a consumer has both a message and a subscription, advance sends an offer
+//     (message_offer.go).
+//  4. The instance takes the message if its wait is still open. Either way it answers with another
+//     SubscriptionUpdate, and the consumer goes on to its next offer.
+//  5. A consumer with nothing to offer lets a message start an instance, if the process has a start
+//     event for it and the instance that it last started has ended.
+//
+// A consumer has one offer in flight at a time. With more, a message whose subscription had closed
+// could go on to an instance that has already taken a later one. One offer can carry many messages
+// instead.
 type mailboxTable struct {
 	*state
 	models      *modelTable
@@ -23,32 +48,14 @@ type mailboxTable struct {
 	pool mailboxPool
 }
 
-func (mb *mailboxTable) status(key uint64, msg *record.Message, now int64) *api.MessageStatus {
-	status := &api.MessageStatus{
-		Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, MessageId: msg.MessageId,
-		PublishedAt: msg.PublishedAt, ExpiresAt: msg.ExpiresAt, Deliveries: msg.Deliveries,
-	}
-	if len(msg.Deliveries) > 0 {
-		status.State = api.MessageStatus_DELIVERED
-	} else if now > msg.ExpiresAt && !mb.loadFor(key, msg).offering(msg) {
-		status.State = api.MessageStatus_EXPIRED
-	}
-	return status
-}
-
-// A mailbox is where the messages and the waits of one name and correlation key
-// meet, in the slot of that key. Each process has a lane through it, because a
-// message reaches one instance of each.
-//
-// A lane makes one offer at a time and waits for the answer. With more under way,
-// a message whose taker had left could pass to an instance that has already taken
-// a later one. An offer can carry many messages instead; see offers.go.
+// A mailbox is the decoded row of one name and correlation key. Changes to it are lost unless it is
+// saved.
 type mailbox struct {
 	record.Mailbox
 	key                  rows.Key
 	name, correlationKey string
 	stored               bool
-	// published is the newest letter's message, while that is being published and is as stored.
+	// published is the newest message, while it is being published and equals its row. It saves a read.
 	published *record.Message
 }
 
@@ -69,9 +76,9 @@ func (r *mailboxPool) blank() *mailbox {
 	return b
 }
 
-// load loads a mailbox or makes an empty one. A message without a correlation key
-// has one of its own, named by its id, unless it was referred; see keyless.go.
-// It is valid until the next command.
+// load reads a mailbox, or makes an empty one. The result is valid until the next command. A message
+// without a correlation key has a mailbox of its own, named by its id, unless it was referred; see
+// message_keyless.go.
 func (mb *mailboxTable) load(slot uint32, name, correlationKey, messageID string) *mailbox {
 	b := mb.pool.blank()
 	b.key = append(b.key, tableMailbox).Slot(slot).Text(name).Text(correlationKey)
@@ -87,6 +94,7 @@ func (mb *mailboxTable) load(slot uint32, name, correlationKey, messageID string
 	return b
 }
 
+// loadFor loads the mailbox of a stored message.
 func (mb *mailboxTable) loadFor(key uint64, msg *record.Message) *mailbox {
 	if msg.Referred {
 		return mb.load(keys.Slot(key), msg.Name, "", "")
@@ -94,6 +102,7 @@ func (mb *mailboxTable) loadFor(key uint64, msg *record.Message) *mailbox {
 	return mb.load(keys.Slot(key), msg.Name, msg.CorrelationKey, msg.MessageId)
 }
 
+// save writes a mailbox's row, or deletes it if the mailbox has nothing left to remember.
 func (mb *mailboxTable) save(b *mailbox) {
 	if b.Newest == nil && b.Filed == 0 {
 		b.Consumers = slices.DeleteFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.First == nil && consumer.Started == 0 })
@@ -108,6 +117,7 @@ func (mb *mailboxTable) save(b *mailbox) {
 	}
 }
 
+// consumer returns the consumer of a process, which it adds if there is none.
 func (b *mailbox) consumer(processID string) *record.Consumer {
 	for _, consumer := range b.Consumers {
 		if consumer.ProcessId == processID {
@@ -118,6 +128,7 @@ func (b *mailbox) consumer(processID string) *record.Consumer {
 	return b.Consumers[len(b.Consumers)-1]
 }
 
+// message returns a stored message, or nil.
 func (mb *mailboxTable) message(key uint64) *record.Message {
 	return rows.Load[record.Message](mb.rows, rows.In(tableMessage).Key(key))
 }
@@ -129,6 +140,8 @@ func (mb *mailboxTable) messageOf(b *mailbox, buffered *record.BufferedMessage) 
 	return mb.message(buffered.Message)
 }
 
+// publish applies a Publish request. The request id is the message's id, so a repeat finds the first
+// message.
 func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 	id := cmd.Request.RequestId
 	boxID := id
@@ -162,11 +175,12 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 	return mb.publicationResult(cmd, b, key)
 }
 
-// renewIfExpired gives a repeated message that has expired with no taker a new time to live.
+// renewIfExpired gives a new time to live to a repeated message that expired without being taken.
 //
-// The lanes may have passed its letter, so it gets another at the end of the mailbox. It keeps its first
-// letter too, so that a wait which opened in time but is heard of late gets it in its first place. Whichever
-// letter a process comes to second is passed over, because the message says who has taken it.
+// The consumers' cursors may have passed its place in the buffer, so it gets a second place at the
+// end. It keeps the first too, so that a wait which opened in time, but whose subscription arrives
+// late, gets it in the original order. A consumer skips whichever place it comes to second, because
+// the message's row says which processes have taken it.
 func (mb *mailboxTable) renewIfExpired(cmd *record.Command, b *mailbox, known *record.BufferedMessage) {
 	if known.ExpiresAt >= mb.meta.Now {
 		return
@@ -189,7 +203,7 @@ func (mb *mailboxTable) renewIfExpired(cmd *record.Command, b *mailbox, known *r
 	}, msg)
 }
 
-// enqueue puts a stored message at the end of its mailbox, and lets each lane act on it.
+// enqueue adds a stored message to the end of its mailbox, and lets each consumer act on it.
 func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, msg *record.Message) {
 	mb.addBuffered(b, buffered)
 	b.published = msg
@@ -208,8 +222,9 @@ func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, ms
 	mb.save(b)
 }
 
-// onSubscriptionUpdate takes in how a wait stands, which may be its answer to an offer. The reply is held for a
-// chained wait that is offered a message as it opens.
+// onSubscriptionUpdate applies what an instance says about one of its waits, which may be the answer
+// to an offer. If the wait leads to a signal wait and is offered a message as it opens, the reply
+// waits for that message's barrier.
 func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.SubscriptionUpdate) (result Result) {
 	b := mb.load(slot, update.Name, update.CorrelationKey, "")
 	consumer := b.consumer(update.ProcessId)
@@ -217,7 +232,8 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 	if answersOffer {
 		mb.endOffer(b, consumer, update)
 	}
-	// An answer says nothing new about a wait that is not queued: its closing has overtaken that answer.
+	// An answer does not queue a wait that is not in the queue: the wait's closing has overtaken that
+	// answer.
 	if update.Closed {
 		mb.removeSubscription(b, consumer, update.Subscription)
 	} else if update.Took == 0 || mb.isSubscribed(b, consumer, update.Subscription) {
@@ -238,7 +254,7 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 	return Result{}
 }
 
-// endOffer notes which messages of the lane's offer were taken, if any.
+// endOffer records which messages of the consumer's offer were taken, if any.
 func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *record.SubscriptionUpdate) {
 	if answer.Took == consumer.OfferedMessage {
 		mb.markTaken(consumer, consumer.OfferedPosition, consumer.OfferedMessage, answer.Subscription.Instance)
@@ -256,8 +272,8 @@ func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *
 	consumer.OfferedPosition = 0
 }
 
-// advance offers the lane's next message to its first wait. Failing that, it
-// lets a message start an instance, if none that it started is active.
+// advance offers the consumer's next message to its first subscription. If there is nothing to offer,
+// it lets a message start an instance, unless the last one that it started is still active.
 func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 	if consumer.HoldFrom != 0 && consumer.WithDeadline == 0 && consumer.Returning == 0 {
 		mb.releasePublications(b, consumer)
@@ -271,7 +287,7 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 			return
 		}
 	}
-	consumer.HoldFrom = 0 // The process has taken all the messages that were held.
+	consumer.HoldFrom = 0 // The process has taken all the messages whose acknowledgements were delayed.
 	if !consumer.Startable || consumer.Started != 0 {
 		return
 	}
@@ -295,6 +311,7 @@ func (mb *mailboxTable) startedBy(msg *record.Message, processID string) *model 
 	return nil
 }
 
+// markTaken records a delivery, and moves the consumer's cursor if the message was the next after it.
 func (mb *mailboxTable) markTaken(consumer *record.Consumer, position, key, instance uint64) {
 	mb.recordDelivery(consumer, key, instance)
 	if position == consumer.Cursor+1 {
@@ -302,6 +319,7 @@ func (mb *mailboxTable) markTaken(consumer *record.Consumer, position, key, inst
 	}
 }
 
+// recordDelivery adds a delivery to a message's row without decoding the row.
 func (mb *mailboxTable) recordDelivery(consumer *record.Consumer, key, instance uint64) {
 	// Two encoded messages, one after the other, decode as one.
 	delivery, err := (&record.Message{Deliveries: []*api.Delivery{{ProcessId: consumer.ProcessId, InstanceKey: instance}}}).MarshalVT()
@@ -311,8 +329,9 @@ func (mb *mailboxTable) recordDelivery(consumer *record.Consumer, key, instance 
 	mb.rows.Put(row, mb.encoded)
 }
 
-// reportStartedInstanceEnded tells the mailbox that started an instance that it has ended. It goes
-// as mail, since that mailbox may be the one running the instance right now.
+// reportStartedInstanceEnded tells the mailbox that started an instance that the instance has ended.
+// It sends an envelope, because that mailbox may be loaded and half changed by the caller that is
+// running the instance.
 func (mb *mailboxTable) reportStartedInstanceEnded(i *instance) {
 	if i.StartCorrelationKey != "" {
 		mb.outbox.send(&record.Envelope{Slot: keys.Slot(i.Key), BarrierInstance: mb.barriers.keyForExit(i), StartedInstanceEnded: &record.StartedInstanceEnded{
@@ -321,6 +340,7 @@ func (mb *mailboxTable) reportStartedInstanceEnded(i *instance) {
 	}
 }
 
+// onStartedInstanceEnded lets the next buffered message start an instance.
 func (mb *mailboxTable) onStartedInstanceEnded(m *record.Envelope) Result {
 	v := m.StartedInstanceEnded
 	b := mb.load(m.Slot, v.Name, v.CorrelationKey, "")
@@ -350,7 +370,7 @@ func (mb *mailboxTable) isSubscribed(b *mailbox, consumer *record.Consumer, t *r
 	return mb.findSubscription(b, consumer, t) != nil
 }
 
-// findSubscription returns a wait as the lane knows it, or nil.
+// findSubscription returns a subscription as the consumer has it queued, or nil.
 func (mb *mailboxTable) findSubscription(b *mailbox, consumer *record.Consumer, t *record.Subscription) *record.Subscription {
 	if sameWait(consumer.First, t) {
 		return consumer.First
@@ -361,8 +381,8 @@ func (mb *mailboxTable) findSubscription(b *mailbox, consumer *record.Consumer, 
 	return rows.Load[record.Subscription](mb.rows, messageSubscriptionKey(b, consumer, t))
 }
 
-// addSubscription queues a wait by the time it opened. The first in the queue then has
-// a claim to every message that a later one has.
+// addSubscription queues a subscription by the time that it opened. The first in the queue then has a
+// claim to every message that a later one has a claim to.
 func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, received *record.Subscription) {
 	t := &record.Subscription{
 		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, LeadsToSignalWait: received.LeadsToSignalWait, BarrierPaths: received.BarrierPaths,
@@ -389,8 +409,8 @@ func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, r
 	consumer.Queued++
 }
 
-// updateSubscription adds to a queued wait what a migration has given it. It takes nothing away, since
-// older news can come after newer.
+// updateSubscription adds to a queued subscription what a migration has given it. It takes nothing
+// away, because an older update can arrive after a newer one.
 func (mb *mailboxTable) updateSubscription(b *mailbox, consumer *record.Consumer, known, received *record.Subscription) {
 	gained := &record.Subscription{HasDeadline: received.HasDeadline && !known.HasDeadline, Returns: received.Returns && !known.Returns}
 	if !gained.HasDeadline && !gained.Returns {
@@ -404,6 +424,7 @@ func (mb *mailboxTable) updateSubscription(b *mailbox, consumer *record.Consumer
 	}
 }
 
+// removeSubscription takes a subscription out of the queue, if it is there.
 func (mb *mailboxTable) removeSubscription(b *mailbox, consumer *record.Consumer, t *record.Subscription) {
 	known := mb.findSubscription(b, consumer, t)
 	if known == nil {
@@ -421,4 +442,18 @@ func (mb *mailboxTable) removeSubscription(b *mailbox, consumer *record.Consumer
 	}
 	mb.rows.Delete(key)
 	consumer.Queued--
+}
+
+// status describes a message for a client.
+func (mb *mailboxTable) status(key uint64, msg *record.Message, now int64) *api.MessageStatus {
+	status := &api.MessageStatus{
+		Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, MessageId: msg.MessageId,
+		PublishedAt: msg.PublishedAt, ExpiresAt: msg.ExpiresAt, Deliveries: msg.Deliveries,
+	}
+	if len(msg.Deliveries) > 0 {
+		status.State = api.MessageStatus_DELIVERED
+	} else if now > msg.ExpiresAt && !mb.loadFor(key, msg).offering(msg) {
+		status.State = api.MessageStatus_EXPIRED
+	}
+	return status
 }

@@ -7,7 +7,8 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// publicationResult answers a publication. Its holds come one after another, so each has it repeated.
+// publicationResult returns the reply to a publication. A publication can meet several barriers, one
+// after another, so a reply with a barrier is provisional: the command is repeated to find the next.
 func (mb *mailboxTable) publicationResult(cmd *record.Command, b *mailbox, key uint64) Result {
 	if b.StartsDue && !mb.continueMessageStarts(key) {
 		return putOff
@@ -33,7 +34,8 @@ func (mb *mailboxTable) publicationResult(cmd *record.Command, b *mailbox, key u
 	return Result{Key: key, Barrier: barrier, Provisional: barrier != 0}
 }
 
-// offerWithBarrier returns a message on offer that lies no later than a position, or zero.
+// offerWithBarrier returns a message on offer that lies no later than a position, if this mailbox
+// leads to a signal wait. Otherwise it returns zero.
 func (b *mailbox) offerWithBarrier(position uint64) uint64 {
 	for _, consumer := range b.Consumers {
 		if b.LeadsToSignalWait && consumer.OfferedTo != nil && consumer.OfferedPosition <= position {
@@ -43,6 +45,7 @@ func (b *mailbox) offerWithBarrier(position uint64) uint64 {
 	return 0
 }
 
+// barrierStands reports whether the barrier that is named by a message's key still stands.
 func (mb *mailboxTable) barrierStands(key uint64) bool {
 	msg := mb.message(key)
 	if msg == nil {
@@ -53,6 +56,7 @@ func (mb *mailboxTable) barrierStands(key uint64) bool {
 	return len(msg.Unconfirmed) > 0 || offeredWithBarrier || b.delaysAckOf(msg)
 }
 
+// awaitConfirmation makes a message's barrier stand until its offer to a subscription is confirmed.
 func (mb *mailboxTable) awaitConfirmation(key uint64, msg *record.Message, t *record.Subscription) {
 	if !slices.ContainsFunc(msg.Unconfirmed, func(u *record.Subscription) bool { return sameWait(t, u) }) {
 		msg.Unconfirmed = append(msg.Unconfirmed, t)
@@ -60,6 +64,7 @@ func (mb *mailboxTable) awaitConfirmation(key uint64, msg *record.Message, t *re
 	}
 }
 
+// onOfferConfirmed ends what awaitConfirmation began.
 func (mb *mailboxTable) onOfferConfirmed(o *record.Offer) {
 	if msg := mb.message(o.Message); msg != nil {
 		msg.Unconfirmed = slices.DeleteFunc(msg.Unconfirmed, func(t *record.Subscription) bool { return sameWait(t, o.Subscription) })

@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	// shortWalk is how many letters are cheaper to walk over than to search.
+	// shortWalk is how many buffered messages are cheaper to walk over than to search. maxSkips bounds
+	// Consumer.skips.
 	shortWalk = 32
 	maxSkips  = 8
 )
@@ -17,6 +18,7 @@ func bufferedKey(b *mailbox, position uint64) rows.Key {
 
 func messageIDKey(b *mailbox, id string) rows.Key { return b.key.Under(tableMessageID).Text(id) }
 
+// bufferedWithID returns the buffered message that has a message id, or nil.
 func (mb *mailboxTable) bufferedWithID(b *mailbox, id string) *record.BufferedMessage {
 	if b.Newest != nil && b.Newest.MessageId == id {
 		return b.Newest
@@ -27,11 +29,13 @@ func (mb *mailboxTable) bufferedWithID(b *mailbox, id string) *record.BufferedMe
 	return rows.Load[record.BufferedMessage](mb.rows, messageIDKey(b, id))
 }
 
+// addBuffered gives a message the next position. The newest message is part of the mailbox's row, so
+// the one that it displaces gets rows of its own.
 func (mb *mailboxTable) addBuffered(b *mailbox, buffered *record.BufferedMessage) {
 	if older := b.Newest; older != nil {
 		value := mb.encode(older)
 		mb.rows.Insert(bufferedKey(b, older.Position), value)
-		if !older.Renewal { // The id goes on naming the message's first letter.
+		if !older.Renewal { // The id goes on naming the message's first position.
 			mb.rows.Insert(messageIDKey(b, older.MessageId), value)
 		}
 		b.Filed++
@@ -52,7 +56,7 @@ func (mb *mailboxTable) removeBuffered(b *mailbox, position uint64) {
 	b.Filed--
 }
 
-// scanBuffer visits the letters after a position, in order.
+// scanBuffer visits the buffered messages after a position, in order.
 func (mb *mailboxTable) scanBuffer(b *mailbox, afterPosition uint64, visit func(*record.BufferedMessage) bool) {
 	more := true
 	if b.Filed > 0 && (b.Newest == nil || afterPosition+1 < b.Newest.Position) {
@@ -76,11 +80,12 @@ func (mb *mailboxTable) bufferedAfter(b *mailbox, position uint64) (first *recor
 	return first
 }
 
-// A claim says which letters a wait or a start may have.
+// A claim says which buffered messages a wait or a start may take.
 type claim struct {
-	// since is when it began. It has no claim to what had expired by then.
+	// since is when the claim began. It does not cover a message that had expired by then.
 	since int64
-	// barrierFrom is Lane.hold_from. Those letters are not acknowledged yet, and so do not expire.
+	// barrierFrom is Consumer.barrier_from. The messages from there on are not acknowledged yet, and so
+	// do not expire.
 	barrierFrom uint64
 }
 
@@ -95,8 +100,8 @@ func claimOf(consumer *record.Consumer, t *record.Subscription) claim {
 	return claim{since: t.OpenedAt - t.Leeway, barrierFrom: consumer.HoldFrom}
 }
 
-// skipExpired leaps from a position over letters that had all expired before
-// the claim began. It returns the new position, and the latest expiry among those passed.
+// skipExpired does a binary search from a position, to jump over messages that had all expired before
+// the claim began. It returns the new position, and the latest expiry among those skipped.
 func (mb *mailboxTable) skipExpired(b *mailbox, position uint64, c claim) (uint64, int64) {
 	expired := int64(0)
 	last := b.Last
@@ -118,11 +123,11 @@ func (mb *mailboxTable) skipExpired(b *mailbox, position uint64, c claim) (uint6
 	return position, expired
 }
 
-// nextForWait returns the oldest message that the lane's process has not taken
-// and that had not expired when a wait opened. It moves the cursor over the
-// letters before that, so that a deep buffer is walked only once.
+// nextForWait returns the oldest message that the consumer's process has not taken, and that had not
+// expired when a wait opened. It moves the cursor over the messages before that one, so that a deep
+// buffer is walked only once.
 func (mb *mailboxTable) nextForWait(b *mailbox, consumer *record.Consumer, c claim) (*record.BufferedMessage, *record.Message) {
-	// A wait that was slow to arrive may have a claim to letters that a later one skipped.
+	// A subscription that was slow to arrive may have a claim to messages that a later one skipped.
 	consumer.Cursor, consumer.Skips = rewound(consumer, c.since)
 	return mb.walk(b, consumer.Cursor, c,
 		func(msg *record.Message) bool { return !takenBy(msg, consumer.ProcessId) },
@@ -134,8 +139,8 @@ func (mb *mailboxTable) nextForWait(b *mailbox, consumer *record.Consumer, c cla
 		})
 }
 
-// recordSkip keeps a mark for each of the last few seconds in which skipped letters
-// expired, so that a wait which is a little late goes back only a little.
+// recordSkip keeps a mark for each of the last few seconds in which skipped messages expired, so that
+// a subscription which is a little late moves the cursor back only a little.
 func recordSkip(consumer *record.Consumer, expiredAt int64) {
 	if n := len(consumer.Skips); n > 0 && expiredAt/second <= consumer.Skips[n-1].Until/second {
 		consumer.Skips[n-1].Until = max(consumer.Skips[n-1].Until, expiredAt)
@@ -148,7 +153,8 @@ func recordSkip(consumer *record.Consumer, expiredAt int64) {
 	}
 }
 
-// rewound returns a lane's cursor and skips from before it skipped a letter that was alive at since.
+// rewound returns the cursor and the skips that a consumer had before it first skipped a message that
+// was still alive at since.
 func rewound(consumer *record.Consumer, since int64) (uint64, []*record.Skip) {
 	for n, skip := range consumer.Skips {
 		if since <= skip.Until {
@@ -158,8 +164,9 @@ func rewound(consumer *record.Consumer, since int64) (uint64, []*record.Skip) {
 	return consumer.Cursor, consumer.Skips
 }
 
-// nextForStart has a cursor of its own: a letter that was too old for a wait may
-// still start an instance, and one that cannot may still go to a wait.
+// nextForStart returns the oldest message that may start the consumer's process. It has a cursor of
+// its own, because a message that was too old for a wait may still start an instance, and one that
+// cannot start any may still go to a wait.
 func (mb *mailboxTable) nextForStart(b *mailbox, consumer *record.Consumer) (*record.BufferedMessage, *record.Message) {
 	settled, _ := rewound(consumer, consumer.VacantSince)
 	consumer.StartCursor = max(consumer.StartCursor, settled)
@@ -170,8 +177,8 @@ func (mb *mailboxTable) nextForStart(b *mailbox, consumer *record.Consumer) (*re
 		func(position uint64, _ int64) { consumer.StartCursor = position })
 }
 
-// walk finds the first letter after a position that is claimed and wanted.
-// It reports how far it has passed, and the expiry of what it passed as expired.
+// walk finds the first message after a position that the claim covers and that want accepts. It calls
+// passed for what it leaves behind, with the expiry if that was the reason, and zero otherwise.
 func (mb *mailboxTable) walk(b *mailbox, position uint64, c claim, want func(*record.Message) bool,
 	passed func(position uint64, expiredAt int64)) (found *record.BufferedMessage, msg *record.Message) {
 	if to, expiredAt := mb.skipExpired(b, position, c); to > position {
@@ -213,12 +220,12 @@ func (b *mailbox) offering(msg *record.Message) bool {
 	return false
 }
 
-// forgetMessage deletes a message and its id, unless it may yet be taken. It reports false
-// if it is to be tried again soon.
+// forgetMessage deletes a message and its id. It reports false if the message may yet be taken, and
+// the sweep is to be tried again soon.
 func (mb *mailboxTable) forgetMessage(key uint64) bool {
 	msg := mb.message(key)
 	if keptUntil := msg.ExpiresAt + mb.meta.Settings.DedupWindow; msg.FirstPosition != 0 && keptUntil > mb.meta.Passed {
-		mb.sweeps.at(keptUntil, sweepMessage, rows.NumberValue(key)) // It was renewed after this sweep was listed.
+		mb.sweeps.at(keptUntil, sweepMessage, rows.NumberValue(key)) // It was renewed after this sweep was scheduled.
 		return true
 	}
 	b := mb.loadFor(key, msg)

@@ -8,32 +8,35 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// A publication is normally acknowledged as soon as its mailbox has it, and reaches its taker later.
-// If the taker is on another shard, "later" can be any time, and two promises would then break:
+// A publication is normally acknowledged as soon as its mailbox has it, and reaches the waiting
+// instance later. If that instance is on another shard, "later" can be any time, and two promises
+// would break:
 //
-//   - The taker's deadline could pass, although the message was acknowledged before it.
+//   - The wait's deadline could pass, although the message was acknowledged before it.
 //   - An instance that loops on the key could come back to wait only after the message had expired.
 //
-// The invariant is that a lane with such a wait has no acknowledged message stranded behind an offer.
-// The mailbox keeps it for new messages, by holding their acknowledgements:
+// The invariant: a consumer with such a wait has no acknowledged message stranded behind an offer.
+// For new messages, the mailbox keeps it by delaying their acknowledgements:
 //
-//  1. A wait's news says whether it has a deadline, and whether its instance may come straight back.
-//  2. A publication is held if the lane has a wait with a deadline, or if it has to queue behind an offer
-//     while the lane has a wait that may come back. All later ones are then held too (Lane.hold_from).
-//  3. It is acknowledged once the process has taken it, or the lane has no such wait any more. Until
-//     then it does not expire for that process: for its sender, it has not been published yet.
-//  4. A lane that holds maxDelayedAcks refuses further ones.
+//  1. A subscription says whether its wait has a deadline, and whether its instance may come straight
+//     back.
+//  2. A publication's acknowledgement is delayed if the consumer has a wait with a deadline, or if
+//     the message has to queue behind an offer while the consumer has a wait that may come back.
+//     Those of all later messages are then delayed too (Consumer.barrier_from).
+//  3. It is acknowledged once the process has taken it, or the consumer has no such wait any more.
+//     Until then it does not expire for that process: for its sender, it has not been published yet.
+//  4. A mailbox refuses further publications while one consumer delays maxDelayedAcks of them.
 //
-// That leaves the messages that were acknowledged before the mailbox heard of the wait:
+// That leaves the messages that were acknowledged before the mailbox knew of the wait:
 //
-//  5. The mailbox does not confirm the news of a wait with a deadline while one of those may be owed to
-//     it. The news stays in the outbox, and is sent again.
-//  6. A deadline always fires on time. If the wait's news is still in the outbox then, the wait has had
-//     no answer, and its journal says that a message may have been missed.
+//  5. The mailbox does not confirm the subscription of a wait with a deadline while one of those may
+//     be owed to it. The update stays in the outbox, and is sent again.
+//  6. A deadline always fires on time. If the wait's update is still in the outbox then, the wait has
+//     had no answer, and its journal says that a message may have been missed.
 //
 // Other waits pay for none of this.
 
-// maxDelayedAcks is a few offers' worth, so that only a lane which is falling behind reaches it.
+// maxDelayedAcks is a few offers' worth, so that only a consumer which is falling behind reaches it.
 const maxDelayedAcks = 4 * (maxFollowing + 1)
 
 func countSubscription(consumer *record.Consumer, t *record.Subscription) {
@@ -47,7 +50,7 @@ func countSubscription(consumer *record.Consumer, t *record.Subscription) {
 
 func uncountSubscription(consumer *record.Consumer, t *record.Subscription) {
 	if t.HasDeadline && consumer.WithDeadline == 0 || t.Returns && consumer.Returning == 0 {
-		panic(fmt.Sprintf("shard: the wait %v is not counted in its lane %v", t, consumer))
+		panic(fmt.Sprintf("shard: the wait %v is not counted in its consumer %v", t, consumer))
 	}
 	if t.HasDeadline {
 		consumer.WithDeadline--
@@ -57,14 +60,15 @@ func uncountSubscription(consumer *record.Consumer, t *record.Subscription) {
 	}
 }
 
-// mustDelayAck reports whether a message that arrives now begins a lane's hold.
+// mustDelayAck reports whether a consumer must delay the acknowledgement of a message that arrives
+// now.
 func mustDelayAck(consumer *record.Consumer) bool {
 	return consumer.WithDeadline > 0 || consumer.Returning > 0 && consumer.OfferedTo != nil
 }
 
-// mayOweAcknowledged reports whether a wait of the lane may yet be offered a message that has been
-// acknowledged. An offer of a held message proves that none is left before it, unless an
-// older wait, with a claim to older messages, has been heard of since.
+// mayOweAcknowledged reports whether a wait of the consumer may yet be offered a message that has
+// been acknowledged. An offer of an unacknowledged message proves that no acknowledged one is left
+// before it, unless an older subscription, with a claim to older messages, has arrived since.
 func mayOweAcknowledged(consumer *record.Consumer) bool {
 	if consumer.OfferedTo == nil {
 		return false
@@ -73,7 +77,7 @@ func mayOweAcknowledged(consumer *record.Consumer) bool {
 	return !offersUnacknowledged || !sameWait(consumer.OfferedTo, consumer.First)
 }
 
-// delaysAcks reports whether any acknowledgement may be held.
+// delaysAcks reports whether any consumer may be delaying an acknowledgement.
 func (b *mailbox) delaysAcks() bool {
 	return slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.HoldFrom != 0 })
 }
@@ -85,7 +89,7 @@ func (b *mailbox) delaysAckOf(msg *record.Message) bool {
 	})
 }
 
-// congestedConsumer returns a lane that holds as many publications as it may, or nil.
+// congestedConsumer returns a consumer that delays as many acknowledgements as it may, or nil.
 func (b *mailbox) congestedConsumer() *record.Consumer {
 	for _, consumer := range b.Consumers {
 		if consumer.HoldFrom != 0 && b.Last+1-max(consumer.HoldFrom, consumer.OfferedPosition) >= maxDelayedAcks {
@@ -95,8 +99,9 @@ func (b *mailbox) congestedConsumer() *record.Consumer {
 	return nil
 }
 
-// releasePublications ends a lane's hold. Renewals are never refused, so there can be more than it
-// releases here. Their senders are answered when they ask again.
+// releasePublications acknowledges the messages that a consumer has delayed. Renewals are never
+// refused, so there can be more than it releases here. Their senders are answered when they ask
+// again.
 func (mb *mailboxTable) releasePublications(b *mailbox, consumer *record.Consumer) {
 	released := 0
 	mb.scanBuffer(b, max(consumer.HoldFrom-1, consumer.Cursor), func(buffered *record.BufferedMessage) bool {
@@ -107,7 +112,8 @@ func (mb *mailboxTable) releasePublications(b *mailbox, consumer *record.Consume
 	consumer.HoldFrom = 0
 }
 
-// Answered implements process.Host.
+// Answered implements process.Host. It reports whether the mailbox has said that it owes a wait no
+// acknowledged message.
 func (ph *processHost) Answered(inst *process.Instance, w *process.Wait) bool {
 	if !inst.HasDeadline(w) {
 		return false // A migration gave its call a deadline, of which its mailbox was never told.
@@ -119,12 +125,14 @@ func (ph *processHost) Answered(inst *process.Instance, w *process.Wait) bool {
 	if w.OpenedAt == ph.meta.Now && slices.ContainsFunc(ph.outbox.local, isUpdate) {
 		return false
 	}
-	// A wait that stays open has news in the outbox after each offer, so the offer says it too.
+	// A wait that stays open has an update in the outbox after each offer, so the offer gives the answer
+	// too.
 	return ph.rows.Get(OutboxKey(update)) == nil || ph.messageWaits.took(inst.Key, w.ID).GetNothingOwed()
 }
 
-// persistIfUnanswered is for news that a mailbox on this shard did not confirm. Most often the local mail
-// that followed has settled the matter. Otherwise the news goes round by the outbox like any other.
+// persistIfUnanswered is for a local update that the mailbox did not confirm. Most often the local
+// envelopes that followed it have settled the matter. Otherwise it goes to the outbox, to be sent
+// again like any other.
 func (mb *mailboxTable) persistIfUnanswered(m *record.Envelope) {
 	update := m.Wait
 	b := mb.load(m.Slot, update.Name, update.CorrelationKey, "")

@@ -7,18 +7,20 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A message without a correlation key goes to the slot of its id, so that the instances
-// which such messages start spread over all shards. One that starts nothing, or whose name
-// some deployed process also waits for, is referred from there to the slot of the empty key.
-// The waits for that key are there, and so it starts its processes there too.
+// A message without a correlation key goes to the slot of its id, so that the instances which such
+// messages start spread over all shards. But waits for the empty key are all in the slot of that key.
+// So a message that starts nothing, or whose name some deployed process also waits for, is referred:
+// the receiving node is told to publish it again in the slot of the empty key, and it starts its
+// processes there too.
 //
-// A deployment can change which of the two a repeat would be. So every attempt begins
-// at the slot of the id, which remembers what the first one did.
+// A deployment can change whether a repeat would be referred. So every attempt begins at the slot of
+// the id, which remembers what happened to the first.
 
 // referralSlack is more than can pass between a referral and the publication that follows it.
 const referralSlack = 60 * second
 
-// refer reports whether a message that its own mailbox does not have is referred.
+// refer reports whether a message that its own mailbox does not have is to be referred, and remembers
+// a referral.
 func (mb *mailboxTable) refer(cmd *record.Command, op *api.Publish, own *mailbox) bool {
 	key := messageIDKey(own, cmd.Request.RequestId)
 	row := mb.rows.Get(key)

@@ -8,14 +8,15 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// An instance that loops on one correlation key must not pay a round trip between two shards for
-// each message. It must also take the messages in order, which several offers under way at once
-// could not ensure. So one offer carries a run of messages:
+// An instance that loops on one correlation key must not pay a round trip between two shards for each
+// message. It must also take the messages in order, which several offers in flight at once could not
+// ensure. So one offer carries a run of messages:
 //
-//  1. The mailbox offers its next message to its first wait. If that wait stays open, or may be
-//     followed at once by another, the offer also carries the next messages, in order.
-//  2. The wait takes the first. For as long as the instance is then waiting at the same mailbox again,
-//     it takes the next, in a step of its own. The mailbox never hears of the waits in between.
+//  1. The mailbox offers its next message to its first subscription. If that wait stays open, or may
+//     be followed at once by another, the offer also carries the next messages, in order.
+//  2. The wait takes the first. For as long as the instance is then waiting at the same mailbox
+//     again, it takes the next, in a step of its own. The mailbox never learns of the waits in
+//     between.
 //  3. The answer lists what was taken, which is always the beginning of the run, and names the wait
 //     with which the instance has come back. The rest of the run is offered again.
 //
@@ -29,7 +30,7 @@ const (
 	maxRunWork = process.BatchWork / 6
 )
 
-// offer sends a letter, and perhaps those after it, to the lane's first wait.
+// offer sends a message, and perhaps those after it, to the consumer's first subscription.
 func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, buffered *record.BufferedMessage, msg *record.Message) {
 	t := consumer.First
 	consumer.OfferedTo = t
@@ -42,7 +43,7 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, buffered *r
 	m.Offer.NothingOwed = t.HasDeadline && !mayOweAcknowledged(consumer)
 	t.LeadsToSignalWait = t.LeadsToSignalWait || mb.barriers.pathDeployed(t.BarrierPaths)
 	if t.LeadsToSignalWait {
-		// Its publications are each acknowledged only after a confirmation of their own.
+		// Each message has a barrier that needs its own confirmation, so such a subscription gets no runs.
 		mb.awaitConfirmation(buffered.Message, msg, t)
 	} else if t.Returns || t.StaysOpen {
 		mb.addFollowing(b, consumer, m)
@@ -50,7 +51,8 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, buffered *r
 	mb.outbox.send(m)
 }
 
-// addFollowing adds to an offer the letters after its first. It leaves one for each other wait in the queue.
+// addFollowing adds to an offer the messages after its first. It leaves one for each other
+// subscription in the queue.
 func (mb *mailboxTable) addFollowing(b *mailbox, consumer *record.Consumer, m *record.Envelope) {
 	o := m.Offer
 	behind := b.Last - o.Position
@@ -87,7 +89,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	update := &record.SubscriptionUpdate{Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Subscription: o.Subscription}
 	answer := &record.Envelope{Slot: keys.SlotOf(mw.Salt, o.CorrelationKey), Wait: update}
 	if o.Subscription.LeadsToSignalWait && o.Message != 0 {
-		mw.barriers.detachEnvelope(OutboxKey(answer)) // The reply to the opening waits for the reply to this.
+		mw.barriers.detachEnvelope(OutboxKey(answer)) // The reply to the wait's opening is waiting for the reply to this offer.
 	}
 	i := mw.instances.get(o.Subscription.Instance)
 	if i != nil {
@@ -97,7 +99,8 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 		mw.answerForClosedWait(answer)
 		return
 	}
-	// An open wait is offered a mailbox's letters in order, so this finds a repeat. An offer of nothing ends here too.
+	// An open wait is offered a mailbox's messages in order, so this recognizes a repeat. An offer
+	// without a message ends here too.
 	earlier := mw.took(i.Key, o.Subscription.Wait)
 	if o.Position <= earlier.GetTookThrough() {
 		return
@@ -117,7 +120,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	}
 	copyTook(update, &a.took)
 	if w := i.Wait(o.Subscription.Wait); w != nil {
-		update.Subscription = mw.updateForOpen(i.Instance, w).Wait.Subscription // A migration may have changed it since the mailbox heard.
+		update.Subscription = mw.updateForOpen(i.Instance, w).Wait.Subscription // A migration may have changed it since the mailbox was told.
 		a.took.NothingOwed = o.NothingOwed
 		mw.rows.Put(tookKey(i.Key, w.ID), mw.encode(&a.took))
 	} else {
@@ -130,7 +133,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	mw.instances.record(i, lastStep)
 }
 
-// openingOfSuccessor returns the news that an answer's successor has opened.
+// openingOfSuccessor returns the update which says that the wait named in Successor has opened.
 func openingOfSuccessor(answer *record.SubscriptionUpdate) *record.SubscriptionUpdate {
 	return &record.SubscriptionUpdate{Name: answer.Name, CorrelationKey: answer.CorrelationKey, ProcessId: answer.ProcessId, Subscription: answer.Successor}
 }
@@ -140,14 +143,15 @@ type offerTaking struct {
 	waits    *messageWaits
 	instance *instance
 	offer    *record.Offer
-	// opened has the waits at the offer's mailbox that its steps have opened, and that are still open,
-	// oldest first. The mailbox has not been told of them.
+	// opened holds the waits at the offer's mailbox that the run's steps have opened, and that are still
+	// open, oldest first. The mailbox has not been told of them.
 	opened []*process.Wait
 	// took has the fields of the answer that say what was taken.
 	took record.SubscriptionUpdate
 }
 
-// takeRun records all its steps but the last, which it returns.
+// takeRun takes as many of the offer's messages as it can. It records all its steps but the last,
+// which it returns.
 func (a *offerTaking) takeRun(m *record.Envelope) (lastStep []byte) {
 	o := a.offer
 	since := a.waits.runner.Work()
@@ -178,14 +182,16 @@ func (a *offerTaking) waitFor(next *record.FollowingMessage) *process.Wait {
 	if w := a.instance.Wait(a.offer.Subscription.Wait); w != nil {
 		return w // The mailbox has judged its claim.
 	}
-	// A wait that has just opened did so no earlier than the time that has surely passed.
+	// A wait that has just opened did so no earlier than Meta.passed, so it has a claim to whatever
+	// expires after that.
 	if len(a.opened) == 0 || next.ExpiresAt < a.waits.meta.Passed || a.waits.barriers.leadsToSignalWait(a.instance.Instance, a.opened[0]) {
 		return nil
 	}
 	return a.opened[0]
 }
 
-// defersOpening keeps back the news of a wait that may yet take a message of the run. a may be nil.
+// defersOpening reports whether the opening of a wait is kept back, because the wait may yet take a
+// message of the run. a may be nil.
 func (a *offerTaking) defersOpening(inst *process.Instance, w *process.Wait) bool {
 	if a == nil || inst.Key != a.instance.Key || w.Name != a.offer.Name || w.CorrelationKey != a.offer.CorrelationKey {
 		return false
@@ -194,8 +200,8 @@ func (a *offerTaking) defersOpening(inst *process.Instance, w *process.Wait) boo
 	return true
 }
 
-// absorbsClosing reports whether a wait's closing needs no news of its own, because the answer will tell
-// of it or because its opening was kept back. a may be nil.
+// absorbsClosing reports whether a wait's closing needs no update of its own, because the answer will
+// tell of it or because its opening was kept back. a may be nil.
 func (a *offerTaking) absorbsClosing(inst *process.Instance, w *process.Wait) bool {
 	if a == nil || inst.Key != a.instance.Key {
 		return false

@@ -6,17 +6,19 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A mailbox keeps nothing of a closed wait, so news of its opening that comes
-// later, overtaken or repeated, puts a ghost in the queue. A message would drive
-// it out, at the cost of one offer, but none may ever come.
+// A mailbox keeps nothing of a closed wait. So if the update about its opening arrives after the one
+// about its closing, because it was overtaken or repeated, the consumer queues a stale subscription.
+// The next message would remove that, at the cost of one offer, but none may ever come.
 //
-// One number finds them all: a ghost opened no later than some wait that is known
-// to have closed. News that comes in good time has not, and costs nothing.
+// One number finds them all. A stale subscription opened no later than some wait that is known to
+// have closed, and Meta.closed_through is the latest such time. An opening that is no later than that
+// is suspect, and a sweep asks its instance about it. One that arrives in good time costs nothing.
 
 // reviewAfter lets most waits that were suspected wrongly end without being asked.
 const reviewAfter = 60 * second
 
-// suspectStale sees the news that has come by way of an outbox.
+// suspectStale looks at each update that has come through an outbox, and schedules a review if it may
+// be stale.
 func (mb *mailboxTable) suspectStale(update *record.SubscriptionUpdate) {
 	if update.Successor != nil {
 		mb.suspectStale(openingOfSuccessor(update))
@@ -25,14 +27,14 @@ func (mb *mailboxTable) suspectStale(update *record.SubscriptionUpdate) {
 	case update.Closed:
 		mb.meta.ClosedThrough = max(mb.meta.ClosedThrough, t.OpenedAt)
 	case update.Took != 0:
-	// The closing of a wait on this shard may have passed the outbox by.
+	// The closing of a wait on this shard may have been a local envelope, which is not seen here.
 	case t.OpenedAt <= mb.meta.ClosedThrough || mb.Slots.Contains(keys.Slot(t.Instance)):
 		mb.sweeps.at(mb.meta.Now+reviewAfter, sweepSubscription, mb.encode(update))
 	}
 }
 
-// reviewSubscription makes a wait that is still queued an offer of nothing, which only a
-// closed one answers.
+// reviewSubscription sends a subscription that is still queued an offer without a message. Only a
+// closed wait answers that.
 func (mb *mailboxTable) reviewSubscription(encodedNews []byte) {
 	var update record.SubscriptionUpdate
 	rows.Decode(encodedNews, &update)

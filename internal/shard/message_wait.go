@@ -8,9 +8,12 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// This file is the instance's side of message correlation; mailbox.go is the other.
-// The instance tells the mailbox how its wait stands whenever that changes, and
-// that news doubles as the answer to an offer.
+// messageWaits is the instance's side of message correlation; see mailboxTable for the protocol. It
+// owns the annex rows of kind annexTook.
+//
+// An instance sends the mailbox a SubscriptionUpdate whenever one of its message waits opens, takes a
+// message or closes. The same update serves as the answer to an offer. All updates of one wait share
+// an outbox key, so each must say everything that the one which it replaces said.
 type messageWaits struct {
 	*state
 	instances *instanceTable
@@ -25,6 +28,7 @@ type messageWaits struct {
 // maxEarlierOpenings bounds what the opening of one wait reads and carries.
 const maxEarlierOpenings = 64
 
+// updateFor returns an envelope that names a wait to its mailbox.
 func (mw *messageWaits) updateFor(inst *process.Instance, w *process.Wait) *record.Envelope {
 	return &record.Envelope{
 		Slot: keys.SlotOf(mw.Salt, w.CorrelationKey),
@@ -37,7 +41,7 @@ func (mw *messageWaits) updateFor(inst *process.Instance, w *process.Wait) *reco
 	}
 }
 
-// updateForOpen is waitNews for a wait that is open.
+// updateForOpen is like updateFor, and adds what the mailbox must know of an open wait.
 func (mw *messageWaits) updateForOpen(inst *process.Instance, w *process.Wait) *record.Envelope {
 	update := mw.updateFor(inst, w)
 	subscription := update.Wait.Subscription
@@ -48,6 +52,7 @@ func (mw *messageWaits) updateForOpen(inst *process.Instance, w *process.Wait) *
 	return update
 }
 
+// open tells the mailbox of a wait that has just opened.
 func (mw *messageWaits) open(inst *process.Instance, w *process.Wait) {
 	if !mw.answering.defersOpening(inst, w) {
 		mw.outbox.send(mw.opening(inst, w))
@@ -65,8 +70,8 @@ func (mw *messageWaits) opening(inst *process.Instance, w *process.Wait) *record
 	return update
 }
 
-// migrate tells their mailboxes of the waits that stay open through a migration, since the new
-// model may give them a deadline or bring them back.
+// migrate applies a Migrate request. It tells the mailboxes of the waits that stay open, since the
+// new model may give them a deadline or make their instance come back.
 func (mw *messageWaits) migrate(inst *process.Instance, cause process.Cause, op *api.Migrate) ([]byte, *process.Refusal) {
 	before := inst.Version
 	step, refusal := mw.runner.Migrate(inst, cause, op)
@@ -77,7 +82,7 @@ func (mw *messageWaits) migrate(inst *process.Instance, cause process.Cause, op 
 		if w.Kind != process.MessageWait || w.ID > before || !inst.HasDeadline(w) && !w.Returns() {
 			continue
 		}
-		// This replaces the wait's last news in the outbox, and so must say all that that did.
+		// This replaces the wait's last update in the outbox, and so must also say what the wait took.
 		update := mw.opening(inst, w)
 		if copyTook(update.Wait, mw.took(inst.Key, w.ID)) {
 			update.BarrierInstance = 0
@@ -87,6 +92,7 @@ func (mw *messageWaits) migrate(inst *process.Instance, cause process.Cause, op 
 	return step, nil
 }
 
+// hasOtherMessageWait reports whether an instance has a message wait that opened before w.
 func hasOtherMessageWait(inst *process.Instance, w *process.Wait) bool {
 	for other := range inst.Waits() {
 		if other.Kind == process.MessageWait {
@@ -96,9 +102,9 @@ func hasOtherMessageWait(inst *process.Instance, w *process.Wait) bool {
 	return false
 }
 
-// earlierOpenings returns the unconfirmed openings of an instance's earlier waits at the
-// mailbox of a new one. If one came after the new wait had taken a message, it could
-// claim an older message that had expired in between, and the instance would have
+// earlierOpenings returns the unconfirmed openings of an instance's earlier waits at the mailbox of a
+// new one, which are sent along with it. If one of them arrived after the new wait had taken a
+// message, it could claim an older message that had expired in between, and the instance would get
 // the two out of order.
 func (mw *messageWaits) earlierOpenings(m *record.Envelope) (earlier []*record.SubscriptionUpdate) {
 	prefix := rows.In(tableOutbox).Slot(m.Slot).Kind(outboxSubscriptionUpdate).Number(m.Wait.Subscription.Instance)
@@ -115,11 +121,12 @@ func (mw *messageWaits) earlierOpenings(m *record.Envelope) (earlier []*record.S
 	return earlier
 }
 
-// opens reports whether news is that of a wait's opening.
+// opens reports whether an update is that of a wait's opening.
 func opens(update *record.SubscriptionUpdate) bool {
 	return update != nil && !update.Closed && update.Took == 0
 }
 
+// close tells the mailbox of a wait that has just closed.
 func (mw *messageWaits) close(inst *process.Instance, w *process.Wait) {
 	if mw.answering.absorbsClosing(inst, w) {
 		return
@@ -139,7 +146,7 @@ func (mw *messageWaits) took(instance, wait uint64) *record.SubscriptionUpdate {
 	return rows.Load[record.SubscriptionUpdate](mw.rows, tookKey(instance, wait))
 }
 
-// copyTook reports whether there was anything to copy.
+// copyTook copies the fields that say what a wait took, and reports whether there were any.
 func copyTook(to, from *record.SubscriptionUpdate) bool {
 	if from == nil {
 		return false
@@ -150,9 +157,9 @@ func copyTook(to, from *record.SubscriptionUpdate) bool {
 	return true
 }
 
-// answerForClosedWait says that a wait is gone. The news of its closing says what it
-// took, which nothing else here remembers, so until that is confirmed it is the
-// answer. It is sent again, since it may have arrived before the offer was made.
+// answerForClosedWait answers an offer to a wait that is gone. The update about its closing says what
+// it took, which nothing else here remembers. So while that update is unconfirmed, it is the answer.
+// It is sent again, because it may have arrived before the offer was made.
 func (mw *messageWaits) answerForClosedWait(answer *record.Envelope) {
 	subscription := answer.Wait.Subscription
 	for _, m := range mw.outbox.local {
@@ -165,8 +172,8 @@ func (mw *messageWaits) answerForClosedWait(answer *record.Envelope) {
 	if pending := rows.Load[record.Envelope](mw.rows, key); pending.GetWait().GetClosed() {
 		answer.Wait = pending.Wait
 	} else if pending != nil {
-		// The closing went to a mailbox on this shard, past the outbox. The older news
-		// that it left there would queue the wait again each time that it is sent.
+		// The closing was a local envelope, and so did not replace this older update in the outbox. That
+		// would queue the wait again each time that it is sent.
 		mw.rows.Delete(key)
 		mw.barriers.countEnvelope(pending, false)
 	}

@@ -10,6 +10,13 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
+// modelTable holds the process definitions and DMN files that the shard has logged. It owns
+// tableModel.
+//
+// A shard never reads the catalog, because its replicas' nodes may each have a different version of
+// it. A command that needs a model is refused with Result.NeedsModel until the leader has logged that
+// model. Rows never change, so the parsed models are cached for good, and their reads are not
+// metered.
 type modelTable struct {
 	*state
 
@@ -19,11 +26,13 @@ type modelTable struct {
 	processOf func(definition uint64) *bpmn.Process
 }
 
+// A model is a parsed process with the definition that it belongs to.
 type model struct {
 	*bpmn.Process
 	definition *api.Definition
 }
 
+// install stores a model, unless the shard has it already.
 func (mt *modelTable) install(m *record.Model) {
 	if key := cmp.Or(m.Definition.GetKey(), m.Requirements.GetKey()); !mt.hasLogged(key) {
 		mt.rows.Insert(rows.In(tableModel).Number(key), mt.encode(m))

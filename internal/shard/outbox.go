@@ -8,14 +8,28 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// Envelopes is the one way in which shards affect each other. It is written to the
-// outbox in the same commit as its cause, and the leader sends it until a
-// Confirmation is logged.
+// outbox sends envelopes, which are the only way in which shards affect each other. It owns
+// tableOutbox.
 //
-// Neither side keeps anything for the other: no sequence numbers, no channel.
-// Instead each kind of mail states a fact that the receiver's own rows recognise
-// the second time. That costs nothing as shards multiply, and a split has only to
-// part the rows.
+// The problem: a step on one shard must have its effect on another exactly once, although leaders
+// fail, the network repeats and reorders, and shards split.
+//
+// The invariant: an envelope is in the outbox from the commit that caused it until the receiver has
+// committed it. Receiving it twice is the same as receiving it once.
+//
+// The steps:
+//
+//  1. The envelope is written in the same commit as its cause, and listed in Effects.Envelopes.
+//  2. The leader sends it to the owner of its slot, again and again until it has a reply.
+//  3. The receiver logs and applies it; see inbox.
+//  4. The sender logs a Confirmation, which deletes the row unless a newer envelope has replaced it.
+//
+// Neither side keeps sequence numbers or a channel for the other. Instead each kind of envelope
+// states a fact that the receiver's own rows recognize the second time. That costs nothing as shards
+// multiply, and a split only has to divide the rows.
+//
+// A local envelope, one for the shard's own slots, is normally received within the same commit and
+// never written.
 type outbox struct {
 	*state
 	instances *instanceTable
@@ -29,15 +43,15 @@ type outbox struct {
 	localQuota int
 }
 
-// localEnvelopesPerCommit ends a chain of mail that a shard sends itself, such as an
-// instance looping through a deep buffer. The rest goes round by the outbox.
+// localEnvelopesPerCommit ends a chain of envelopes that a shard sends to itself, as when an instance
+// loops through a deep buffer. The rest go through the outbox.
 const localEnvelopesPerCommit = 4096
 
 // The kinds of outbox row that are looked for by prefix.
 const outboxSubscriptionUpdate, outboxBroadcastRequest = 'w', 'a'
 
-// OutboxKey returns where a mail waits. News of one wait or one interest shares a
-// key, so that the latest replaces what has not been confirmed.
+// OutboxKey returns the key of an envelope's row. The updates of one wait, or of one interest, share
+// a key, so that the latest replaces any that is unconfirmed.
 func OutboxKey(m *record.Envelope) []byte { return outboxKey(rows.In(tableOutbox), m) }
 
 func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
@@ -68,7 +82,7 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 	}
 }
 
-// send takes mail for this shard past the outbox, unless a node has to look up its binding.
+// send queues an envelope. A local one bypasses the outbox, unless a node has to look up its binding.
 func (ob *outbox) send(m *record.Envelope) {
 	if ob.Slots.Contains(m.Slot) && m.Binding == nil {
 		ob.local = append(ob.local, m)
@@ -77,6 +91,8 @@ func (ob *outbox) send(m *record.Envelope) {
 	}
 }
 
+// persist writes an envelope to the outbox. The row leaves out the variables, which the message's or
+// the broadcast's row has.
 func (ob *outbox) persist(m *record.Envelope) {
 	variables := m.Variables
 	following := m.FollowingVariables
@@ -97,7 +113,8 @@ func (ob *outbox) persist(m *record.Envelope) {
 	ob.effects.Envelopes = append(ob.effects.Envelopes, m)
 }
 
-// deliverLocal runs between commands, when no instance or mailbox is half changed.
+// deliverLocal receives the local envelopes, and those that they cause in turn. It must be called
+// only while no instance or mailbox is half changed.
 func (ob *outbox) deliverLocal() {
 	since := ob.runner.Work()
 	var unanswered []*record.Envelope
@@ -109,7 +126,8 @@ func (ob *outbox) deliverLocal() {
 			continue
 		}
 		ob.localQuota = max(0, ob.localQuota-1-len(m.FollowingVariables))
-		// What a wait's news is held for is local too, and done within this commit.
+		// The barrier of a local subscription update depends only on local envelopes, and so ends within this
+		// commit.
 		if result := ob.inbox.receive(m, nil); result.PutOff || result.Barrier != 0 && m.Wait == nil {
 			ob.persist(m)
 		} else if result.Receipt.GetAskAgain() {
@@ -126,12 +144,14 @@ func (ob *outbox) deliverLocal() {
 	ob.local = ob.local[:0]
 }
 
-// Confirmation returns what the sender of a mail is to log once the receiver has.
+// Confirmation returns what the sender of an envelope is to log once the receiver has committed it.
 func Confirmation(m *record.Envelope, receipt *record.Receipt) *record.Confirmation {
 	plain := receipt == nil && m.BarrierInstance == 0 && (m.Wait != nil || m.Offer != nil && !m.Offer.Subscription.LeadsToSignalWait)
 	return &record.Confirmation{OutboxKey: OutboxKey(m), Serial: m.Serial, Receipt: receipt, Plain: plain}
 }
 
+// confirm removes an envelope from the outbox. It ignores a confirmation that is repeated, or whose
+// envelope has been replaced.
 func (ob *outbox) confirm(c *record.Confirmation) {
 	switch row := ob.rows.Get(c.OutboxKey); {
 	case row == nil || serialOf(row) != c.Serial:
@@ -146,7 +166,8 @@ func (ob *outbox) confirm(c *record.Confirmation) {
 	}
 }
 
-// serialOf reads Mail.serial from a row of the outbox, where at most the slot comes before it.
+// serialOf reads Envelope.serial from a row of the outbox without decoding the row. At most the slot
+// comes before it.
 func serialOf(row []byte) uint64 {
 	const serialField = 2
 	if field, _, size := protowire.ConsumeField(row); field < serialField {
@@ -156,8 +177,8 @@ func serialOf(row []byte) uint64 {
 	return serial
 }
 
-// Outbox visits the unconfirmed mail for some slots, beginning after the outbox
-// key given, if any.
+// Outbox visits the unconfirmed envelopes for some slots, beginning after the outbox key given, if
+// any.
 func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Envelope) bool) {
 	from := rows.In(tableOutbox).Slot(slots.First)
 	if afterKey != nil {
@@ -166,7 +187,7 @@ func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Env
 	s.rows.Scan(from, rows.In(tableOutbox).Slot(slots.Last+1), func(_, value []byte) bool {
 		m := new(record.Envelope)
 		rows.Decode(value, m)
-		// A message or signal is only swept once this mail has had its effect.
+		// A message or a signal is swept only once this envelope has had its effect.
 		if m.Offer != nil {
 			m.Variables = s.mailboxes.message(m.Offer.Message).GetVariables()
 			for _, next := range m.Offer.Following {

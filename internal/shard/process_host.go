@@ -6,6 +6,9 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
+// processHost implements process.Host: it is the shard as a running instance sees it. When a wait
+// opens or closes, it tells the part for that kind of wait, which keeps the row by which the thing
+// waited for finds the instance.
 type processHost struct {
 	*state
 	instances    *instanceTable
@@ -19,6 +22,8 @@ type processHost struct {
 	outbox       *outbox
 }
 
+// NextKey implements process.Host. An instance that has used up its block of keys gets another, and
+// an alias row leads from that block back to the instance.
 func (ph *processHost) NextKey(instance, last uint64) uint64 {
 	if next, ok := keys.Next(last); ok {
 		return next
@@ -29,10 +34,12 @@ func (ph *processHost) NextKey(instance, last uint64) uint64 {
 	return block
 }
 
+// Listening implements process.Host.
 func (ph *processHost) Listening(signal string) bool {
 	return ph.signalWaits.interest(signal).GetListening()
 }
 
+// WaitOpened implements process.Host.
 func (ph *processHost) WaitOpened(inst *process.Instance, w *process.Wait) {
 	switch w.Kind {
 	case process.JobWait:
@@ -50,12 +57,13 @@ func (ph *processHost) WaitOpened(inst *process.Instance, w *process.Wait) {
 	}
 }
 
+// WaitClosed implements process.Host.
 func (ph *processHost) WaitClosed(inst *process.Instance, w *process.Wait) {
 	switch w.Kind {
 	case process.JobWait:
 		ph.jobs.dequeue(w)
 	case process.TimerWait:
-		ph.rows.Delete(timerKey(inst, w))
+		ph.timers.cancel(inst, w)
 	case process.MessageWait:
 		ph.messageWaits.close(inst, w)
 	case process.SignalWait:

@@ -59,6 +59,7 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 	return &res
 }
 
+// describe answers a GetInstance request.
 func (it *instanceTable) describe(i *instance, req *api.GetInstance) *api.Response {
 	inst := i.Instance
 	if req.Version != 0 && req.Version != i.Version {
@@ -84,6 +85,7 @@ func (s *Shard) Active(key uint64) bool {
 // Definition returns a definition that the shard has logged.
 func (s *Shard) Definition(key uint64) *api.Definition { return s.models.process(key).definition }
 
+// events returns a page of an instance's journal, from a version on.
 func (it *instanceTable) events(i *instance, from uint64, limit int) []*api.Event {
 	var page []*api.Event
 	size := 0

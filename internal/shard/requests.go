@@ -6,6 +6,11 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
+// instanceRequests applies the requests that address an instance, or one of its jobs, tasks or
+// incidents.
+//
+// These are idempotent. The step that a request causes carries its request id and fingerprint in the
+// journal, so a repeat is recognized for as long as the journal, or the dedup window, lasts.
 type instanceRequests struct {
 	*state
 	instances    *instanceTable
@@ -15,7 +20,7 @@ type instanceRequests struct {
 	barriers     *ackBarriers
 }
 
-// apply runs a request that addresses an instance or a part of one.
+// apply answers a repeat from its receipt. Otherwise it runs the request and records its step.
 func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	req := cmd.Request
 	target, noun := req.Target()
@@ -50,6 +55,7 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	return Result{Barrier: ir.barriers.keyFor(i)}
 }
 
+// run passes a request to the runner, and returns the step or the refusal.
 func (ir *instanceRequests) run(inst *process.Instance, req *api.Request, cause process.Cause) ([]byte, *process.Refusal) {
 	switch op := req.Op.(type) {
 	case *api.Request_CompleteJob:

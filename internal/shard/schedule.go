@@ -10,12 +10,16 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A process's timer start events belong to the shard that owns the slot of its id, as
-// one row: its schedule. That shard starts the instances itself, in the commit that
-// moves the schedule on, so each time fires once and nothing has to be mailed.
+// scheduleTable fires timer start events. It owns tableSchedule.
 //
-// The earliest of a schedule's times has a row among the shard's timers. In place of
-// an instance it names the slot's block zero, which is never handed out.
+// The problem: each due time of a timer start event must start exactly one instance in the whole
+// cluster. So a process's timer start events belong to the one shard that owns the slot of its id, as
+// one row: its schedule. That shard starts the instance itself, in the same commit that moves the
+// schedule on.
+//
+// The earliest of a schedule's due times has a row in tableTimer. In place of an instance that row
+// names block zero of the slot, which is never handed out, and in place of a wait it names the
+// definition.
 type scheduleTable struct {
 	*state
 	models    *modelTable
@@ -39,8 +43,8 @@ func nextStart(schedule *record.Schedule) int64 { return max(schedule.Timers[0].
 
 func isScheduleTimer(key uint64) bool { return key == keys.New(keys.Slot(key), 0) }
 
-// Outdates reports whether the catalog's word on a process is news to this shard.
-// Nodes hear it at different times, so a new leader may know less than the last.
+// Outdates reports whether a schedule from the catalog should replace the one that this shard has.
+// Nodes learn of deployments at different times, so a new leader may know less than the last.
 func (s *Shard) Outdates(order *record.Schedule) bool { return s.schedules.outdates(order) }
 
 func (sc *scheduleTable) outdates(order *record.Schedule) bool {
@@ -48,6 +52,8 @@ func (sc *scheduleTable) outdates(order *record.Schedule) bool {
 	return order.CatalogVersion > known.GetCatalogVersion() && order.Definition != known.GetDefinition()
 }
 
+// reschedule replaces a process's schedule with that of its latest definition, unless the order is
+// out of date.
 func (sc *scheduleTable) reschedule(order *record.Schedule) {
 	if !sc.Slots.Contains(keys.SlotOf(sc.Salt, order.ProcessId)) || !sc.outdates(order) {
 		return
@@ -71,13 +77,15 @@ func (sc *scheduleTable) reschedule(order *record.Schedule) {
 	sc.save(order, sc.meta.Passed)
 }
 
-// firstTurnFrom returns the time from which a new schedule owes the turns of a calendar. The shard
-// may hear of a deployment long after it was acknowledged, and must not leave out the turns between.
-// But the version before may have gone on firing meanwhile, and those turns must not fire twice.
+// firstTurnFrom returns the time from which a new schedule owes the due times of a calendar. The
+// shard may learn of a deployment long after it was acknowledged, and must not leave out the times in
+// between. But the version before may have gone on firing meanwhile, and those times must not fire
+// twice.
 func (sc *scheduleTable) firstTurnFrom(order *record.Schedule) int64 {
 	return max(min(order.LatestSince, sc.meta.Now), order.LastFired+1)
 }
 
+// save writes a schedule and the timer row of its next start, which is no earlier than notBefore.
 func (sc *scheduleTable) save(schedule *record.Schedule, notBefore int64) {
 	slices.SortStableFunc(schedule.Timers, func(a, b *record.StartTimer) int { return cmp.Compare(a.DueAt, b.DueAt) })
 	schedule.SetAt = notBefore
@@ -88,6 +96,7 @@ func (sc *scheduleTable) save(schedule *record.Schedule, notBefore int64) {
 	sc.rows.Put(sc.scheduleKey(schedule.ProcessId), sc.encode(schedule))
 }
 
+// fire starts an instance for a schedule's earliest due time, and moves the schedule on.
 func (sc *scheduleTable) fire(timer rows.Key, definition uint64) {
 	m := sc.models.process(definition)
 	schedule := rows.Load[record.Schedule](sc.rows, sc.scheduleKey(m.ID))
@@ -106,7 +115,8 @@ func (sc *scheduleTable) fire(timer rows.Key, definition uint64) {
 	sc.save(schedule, sc.meta.Passed)
 }
 
-// postpone moves a schedule's row out of the way of the other timers. Its turn stays due.
+// postpone moves a schedule's timer row a second ahead, out of the way of the other timers. The start
+// stays due.
 func (sc *scheduleTable) postpone(timer rows.Key, definition uint64) {
 	sc.rows.Delete(timer)
 	sc.save(rows.Load[record.Schedule](sc.rows, sc.scheduleKey(sc.models.process(definition).ID)), sc.meta.Passed+second)

@@ -12,30 +12,31 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// An operator sets aside a command or an instance that makes the shard panic. The order reaches
+// An operator can set aside a command or an instance that makes the shard panic. The order reaches
 // the replicas as an override; see package replica.
 //
 // A command is known by its identity and not by its place in the log, because its sender repeats it.
 //
 // An instance is set aside without being loaded, since loading it may be what panics. Its row moves
 // to its annex, where it stays for whoever investigates, and the shard treats it as no longer kept.
-// The rows of its waits cannot be found without loading it, so whoever meets one drops it.
+// The rows of its waits cannot be found without loading it, so each part deletes such a row when it
+// meets one.
 
 // maxSetAsideCommands bounds the list in the shard's meta row. The oldest identity is forgotten.
 const maxSetAsideCommands = 64
 
 // A Suspect is what the shard was working on. Either part may be zero.
 type Suspect struct {
-	// Command is the identity of the request or the mail that was running.
+	// Command is the identity of the request or the envelope that was being applied.
 	Command uint64
 	// Instance is the stored instance that was used last.
 	Instance uint64
 }
 
-// Suspect is for after a panic.
+// Suspect is called after a panic, to tell the operator what could be set aside.
 func (s *Shard) Suspect() Suspect { return Suspect{identity(s.running), s.instances.lastUsed} }
 
-// identity returns a number below 2^63 that a request or a mail has in common only with its
+// identity returns a number below 2^63 that a request or an envelope has in common only with its
 // repeats. It is zero for the shard's own commands, which are all alike.
 func identity(cmd *record.Command) uint64 {
 	var key rows.Key
@@ -45,7 +46,7 @@ func identity(cmd *record.Command) uint64 {
 	case cmd.GetEnvelope() != nil:
 		key = outboxKey(key, cmd.Envelope).Number(cmd.Envelope.Serial)
 		if signal := cmd.Envelope.Signal; signal != nil {
-			key = key.Text(signal.Name).Text(signal.RequestId) // One that comes by a detour has neither a key nor a serial.
+			key = key.Text(signal.Name).Text(signal.RequestId) // A fallback broadcast has neither a key nor a serial.
 		}
 	default:
 		return 0
@@ -53,7 +54,8 @@ func identity(cmd *record.Command) uint64 {
 	return xxhash.Sum64(key)>>1 | 1
 }
 
-// answerSetAside refuses a request that has been set aside, and confirms such a mail so that its sender drops it.
+// answerSetAside refuses a request that has been set aside. It confirms such an envelope, so that its
+// sender drops it.
 func (s *Shard) answerSetAside(cmd *record.Command) (_ Result, isSetAside bool) {
 	switch {
 	case len(s.meta.SetAside) == 0 || !slices.Contains(s.meta.SetAside, identity(cmd)):

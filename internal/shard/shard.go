@@ -1,9 +1,22 @@
-// Package shard is the state machine of one range of slots: its instances and
-// their journals, timers, jobs, messages, signals and mail to other shards.
+// Package shard is the state machine of one range of slots: its instances and their journals, timers,
+// jobs, messages and signals, and its envelopes to other shards.
 //
-// It is deterministic. Committed commands and their time go in; rows and
-// effects come out, the same on every replica. Whatever must outlive a crash is
-// a row, and an effect is only a prompt to the leader.
+// It is deterministic. Committed commands and their time go in. Rows and effects come out, the same
+// on every replica. Whatever must survive a crash is a row, and an effect only tells the leader that
+// there is something to do. Each log entry is one commit: a call of Begin, a call of Apply for each
+// command, and a call of Commit.
+//
+// Shard itself only routes commands and answers reads. The work is done by the types listed in
+// parts.go, and the comment on each explains its protocol. To follow a command, begin here:
+//
+//   - A start: startTable.start, then instanceTable.record, which stores the step. While the step
+//     runs, processHost is told of each wait that opens.
+//   - A job's completion, or any other request to an instance: instanceRequests.apply.
+//   - A timer: timerQueue.set, and later timerQueue.fireDue.
+//   - A message: mailboxTable.publish, then messageWaits.onOffer on the shard of the instance.
+//   - A signal: signalDirectory.broadcast, then signalFanouts.onSignal on each shard with
+//     subscribers.
+//   - Anything between two shards: outbox.send, then inbox.receive.
 package shard
 
 import (
@@ -21,8 +34,8 @@ import (
 // format is the version of the rows that this build reads and writes.
 const format = 2
 
-// restoreGap is the blocks of keys that a restored shard skips. Those after the backup's last
-// were handed out too, and a worker that still has one must not reach another job with it.
+// restoreGap is how many blocks of keys a restored shard skips. Keys were handed out after the backup
+// too, and a worker that still has one of those must not reach another job with it.
 const restoreGap = 1 << 34
 
 // Config is what all replicas of a shard are created with.
@@ -44,18 +57,21 @@ type Result struct {
 	// Barrier, if set, is a key that must appear in Effects.Released before the
 	// result may be passed on.
 	Barrier uint64
-	// Provisional says that the command is to be repeated: another hold may follow this one, or it is PutOff.
+	// Provisional says that the command is to be repeated, because another barrier may follow this one or
+	// because it was put off.
 	Provisional bool
-	// PutOff says that the entry's budget did not suffice for all of the command's work; see meter.go.
+	// PutOff says that the entry's budget did not suffice for all of the command's work; see package
+	// rows.
 	PutOff bool
 	// Cost is what the command took.
 	Cost Cost
-	// SkipBarrierWait says that the sender would rather hear of a hold than wait for its end.
+	// SkipBarrierWait says that the sender wants a reply at once, and will ask again, instead of waiting
+	// for the barrier to end.
 	SkipBarrierWait bool
-	// NeedsModel, if set, is a definition of the command's that the shard has not
-	// logged. Nothing was done.
+	// NeedsModel, if set, is a definition that the command needs and the shard has not logged. Nothing
+	// was done.
 	NeedsModel uint64
-	// Receipt goes back to the sender of a mail.
+	// Receipt goes back to the sender of the command.
 	Receipt *record.Receipt
 }
 
@@ -64,11 +80,11 @@ var putOff = Result{Provisional: true, PutOff: true}
 
 // Effects are what the commands of one commit ask of the leader.
 type Effects struct {
-	// Envelopes was added to the outbox.
+	// Envelopes were added to the outbox.
 	Envelopes []*record.Envelope
 	// Jobs joined or left their queues, in this order.
 	Jobs []JobChange
-	// Released ends the holds on these keys.
+	// Released holds the keys of the barriers that have ended.
 	Released []uint64
 	Tally    Tally
 	// Cost is what the whole entry took.
@@ -139,9 +155,8 @@ func (s *Shard) Reload() {
 	s.fanouts.load()
 }
 
-// Begin starts a commit at a moment known only to lie between earliest and
-// latest. Timers fire by the first and are set by the second, so that doubt about
-// the time can only make them late.
+// Begin starts a commit at a moment that is known only to lie between earliest and latest. Timers
+// fire by the first and are set by the second, so that clock uncertainty can only make them late.
 func (s *Shard) Begin(earliest, latest int64) {
 	s.meter.BeginEntry()
 	s.instances.cache.pinned = true
@@ -159,7 +174,8 @@ func (s *Shard) Begin(earliest, latest int64) {
 // Every command passes through here, and is metered.
 func (s *Shard) Apply(cmd *record.Command) Result {
 	s.meter.Bill(classOf(cmd))
-	// Work always has an answer, and stops by itself. A model or the settings cost only their own size.
+	// A Work command stops by itself when the meter is exhausted. A model or the settings cost only their
+	// own size.
 	if s.meter.Exhausted() && cmd.Work == nil && cmd.Model == nil && cmd.Settings == nil {
 		return putOff
 	}
@@ -172,6 +188,7 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 	return result
 }
 
+// execute passes a command to its part, and then receives the local envelopes that it caused.
 func (s *Shard) execute(cmd *record.Command) Result {
 	cmd.Definitions = s.startEvents.resolve(cmd)
 	if result, isSetAside := s.answerSetAside(cmd); isSetAside {
@@ -225,6 +242,7 @@ func (s *Shard) execute(cmd *record.Command) Result {
 	return result
 }
 
+// work does one batch of the shard's own work: due timers, fan-outs and sweeps.
 func (s *Shard) work(batch *record.Work) {
 	earlier := len(s.effects.Jobs)
 	s.timers.fireDue(int(batch.Timers), batch.PostponeStarts)
@@ -235,8 +253,9 @@ func (s *Shard) work(batch *record.Work) {
 	}
 }
 
-// batchSpent reports whether the steps since an earlier reading of the runner's work
-// have used up a batch, or the entry its budget. Counting steps would not do: one can cost as much as thousands.
+// batchSpent reports whether the steps since an earlier reading of the runner's work have used up a
+// batch, or the entry has used up its budget. Counting steps would not do, because one can cost as
+// much as thousands.
 func (s *state) batchSpent(since int) bool {
 	return s.runner.Work()-since >= process.BatchWork || s.meter.Exhausted()
 }
@@ -286,11 +305,13 @@ func (s *Shard) Backlog() Backlog {
 	return Backlog{s.meta.TimerFloor, s.meta.SweepFloor, len(s.fanouts.open.queue) > 0 || s.splitRepair.needed()}
 }
 
+// newKey returns the first key of a new block of keys in a slot.
 func (s *state) newKey(slot uint32) uint64 {
 	s.meta.Block++
 	return keys.New(slot, s.meta.Block)
 }
 
+// nextSerial returns a number greater than any that it has returned before.
 func (s *state) nextSerial() uint64 {
 	s.meta.Serial++
 	return s.meta.Serial
@@ -300,6 +321,7 @@ func refuse(code api.Code, format string, args ...any) Result {
 	return Result{Code: code, Detail: fmt.Sprintf(format, args...)}
 }
 
+// reused refuses a request whose id was used before with other content.
 func reused(requestID string) Result {
 	return refuse(api.Code_REQUEST_ID_REUSED,
 		"request id %q was used before with other content: repeat that request unchanged, or give this one a new id", requestID)

@@ -6,10 +6,28 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// The shard that owns a signal name's slot keeps its directory: which shards
-// have subscribers, never which instances. A broadcast mails those shards, and is
-// acknowledged when all of them have logged it. subscribers.go is their side, and
-// detour.go what happens while this shard is away.
+// signalDirectory broadcasts the signals whose names hash to this shard's slots. It owns
+// tableDirectory, tableBroadcast and tableSignalID.
+//
+// The problem: a signal must reach every wait for its name, on any shard, but a broadcast must not
+// cost anything on the shards that have none. So the shard of a name keeps its directory: which
+// shards have subscriptions to it, never which instances.
+//
+// The invariant: a wait that was open before a broadcast began gets the signal exactly once. A wait
+// that opens after the broadcast was acknowledged does not get it.
+//
+// The steps:
+//
+//  1. Before a shard opens its first wait for a name, it registers in the directory (signalWaits).
+//  2. broadcast gives the signal a key, and sends one envelope to each shard in the directory.
+//  3. Each of those logs the signal and begins a fan-out to its own subscriptions (signalFanouts).
+//     From then on the signal cannot be lost or overtaken there, so the shard confirms the envelope.
+//  4. The broadcast is acknowledged when all have confirmed.
+//  5. Each shard sends a FanoutResult when it has finished. After the last of these, and the dedup
+//     window, a sweep deletes the broadcast.
+//
+// signal_span.go deals with shards that have split since they registered, and fallbackBroadcasts with
+// the time when this shard has no quorum.
 type signalDirectory struct {
 	*state
 	models    *modelTable
@@ -20,8 +38,9 @@ type signalDirectory struct {
 	sweeps    *sweepQueue
 }
 
-// onInterestUpdate keeps the latest news of each slot. It can be that of an earlier shard
-// with more slots, so a row may lose a part to later news, or leave news only a part.
+// onInterestUpdate keeps the latest update for each slot. An update or a row may be that of a shard
+// which has split since, so their ranges can overlap in any way. Where they do, the higher epoch
+// wins.
 func (sd *signalDirectory) onInterestUpdate(update *record.InterestUpdate) *record.Receipt {
 	next := update.FirstSlot
 	for _, known := range sd.overlapping(update) {
@@ -45,7 +64,7 @@ func directoryKey(name string, lastSlot uint32) rows.Key {
 	return rows.In(tableDirectory).Text(name).Slot(lastSlot)
 }
 
-// overlapping returns the rows of a directory that share a slot with some news.
+// overlapping returns the rows of a directory that share a slot with an update.
 func (sd *signalDirectory) overlapping(update *record.InterestUpdate) (found []*record.InterestUpdate) {
 	sd.rows.Scan(directoryKey(update.Name, update.FirstSlot), rows.In(tableDirectory).Text(update.Name).End(), func(_, value []byte) bool {
 		known := new(record.InterestUpdate)
@@ -58,13 +77,14 @@ func (sd *signalDirectory) overlapping(update *record.InterestUpdate) (found []*
 	return found
 }
 
-// register writes what some news says of the slots from first and before end.
+// register writes what an update says about the slots in [first, end).
 func (sd *signalDirectory) register(update *record.InterestUpdate, first, end uint32) {
 	if first < end && !update.Withdrawn {
 		sd.rows.Put(directoryKey(update.Name, end-1), sd.encode(&record.InterestUpdate{Name: update.Name, FirstSlot: first, LastSlot: end - 1, Epoch: update.Epoch}))
 	}
 }
 
+// broadcastRow returns the broadcast of a signal, or nil.
 func (sd *signalDirectory) broadcastRow(key uint64) *record.Broadcast {
 	return rows.Load[record.Broadcast](sd.rows, rows.In(tableBroadcast).Key(key))
 }
@@ -73,7 +93,8 @@ func signalIDKey(name, requestID string) rows.Key {
 	return rows.In(tableSignalID).Text(name).Text(requestID)
 }
 
-// broadcast also starts an instance of each of the command's definitions.
+// broadcast sends a signal to the shards in its name's directory, and starts an instance of each of
+// the command's definitions. A repeat sends nothing, and goes on with any starts that are left.
 func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, cmd *record.Command) Result {
 	id := op.RequestId
 	definitions := cmd.GetDefinitions()
@@ -109,6 +130,7 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 	return sd.broadcastResult(key, b)
 }
 
+// broadcastResult returns the reply to a broadcast as it stands now.
 func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Result {
 	if b.Contested {
 		return contestedResult(key, b)
@@ -125,6 +147,7 @@ func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Resu
 	return Result{Key: key}
 }
 
+// saveBroadcast writes a broadcast's row, and schedules its deletion once nothing is left to do.
 func (sd *signalDirectory) saveBroadcast(key uint64, b *record.Broadcast) {
 	if b.Unlogged == 0 {
 		b.Variables = nil

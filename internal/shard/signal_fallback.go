@@ -11,17 +11,29 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// While the shard of a signal's name does not answer, the node that has the request
-// takes it to every shard itself, without a key. One with subscribers delivers it, and
-// announces it to the name's shard, which sends it round as usual when it is back.
+// fallbackBroadcasts delivers a signal while the shard of its name has no quorum. It reads
+// tablePastSignals and marks rows of tableSeenSignal.
 //
-// The request may be the repeat of one that was acknowledged long ago, which must not
-// reach waits that have opened since. So a shard in a name's directory knows all of
-// that name's request ids: the later ones from having been sent them, and the earlier
-// ones from the receipt for its registration.
+// The problem: the directory is on one shard, and losing that shard must not stop the signals for
+// instances on all others. But the directory is also what recognizes a repeated request, and the
+// repeat of a broadcast that was acknowledged long ago must not reach the waits that have opened
+// since.
 //
-// A shard takes one content for an id, the first that it gets. If the name's shard has
-// given the id to another, the shard declines that, and it is never acknowledged.
+// The invariant: a shard in a name's directory knows all of that name's request ids, and delivers
+// each at most once. It knows the later ones from having been sent them, and the earlier ones from
+// the receipt for its registration.
+//
+// The steps:
+//
+//  1. The node that has the request takes the signal to every shard itself. The signal has no key
+//     yet.
+//  2. A shard that has subscribers, and does not know the id, begins a fan-out. It also puts a
+//     BroadcastRequest for the name's shard in its outbox.
+//  3. When the name's shard is back, it gives the signal a key and broadcasts it as usual. A shard
+//     that has delivered it already adopts the key and reports its count.
+//
+// A shard accepts one content for an id, the first that it gets. If the name's shard has given the id
+// to another content, the shard declines that one, and it is never acknowledged.
 type fallbackBroadcasts struct {
 	*state
 	signalWaits *signalWaits
@@ -29,9 +41,12 @@ type fallbackBroadcasts struct {
 	outbox      *outbox
 }
 
-// maxPast bounds that receipt. A shard that cannot be told all waits for the name's shard.
+// maxPast bounds the request ids in the receipt for a registration. A shard that cannot be told them
+// all takes no fallback broadcasts for that name until they have left the dedup window.
 const maxPast = 16 << 10
 
+// listPast returns the receipt for a registration, with the hashes of the name's request ids. It
+// returns nil if there are none.
 func (sd *signalDirectory) listPast(name string) *record.Receipt {
 	past := new(record.PastSignals)
 	ids := rows.In(tableSignalID).Text(name)
@@ -48,7 +63,8 @@ func (sd *signalDirectory) listPast(name string) *record.Receipt {
 	return &record.Receipt{Past: past}
 }
 
-// onSignal reports whether this shard delivers the signal, or has.
+// onSignal receives a signal without a key. It reports whether this shard delivers it, or has done
+// so.
 func (fb *fallbackBroadcasts) onSignal(m *record.Envelope) bool {
 	signal := m.Signal
 	if seen := rows.Load[record.SeenSignal](fb.rows, seenSignalKey(signal.Name, signal.RequestId)); seen != nil {
@@ -65,6 +81,7 @@ func (fb *fallbackBroadcasts) onSignal(m *record.Envelope) bool {
 	return true
 }
 
+// broadcastRequest returns the envelope that asks the shard of a signal's name to broadcast it.
 func (fb *fallbackBroadcasts) broadcastRequest(signal *record.Signal, variables []byte) *record.Envelope {
 	return &record.Envelope{
 		Slot: keys.SlotOf(fb.Salt, signal.Name), Binding: &record.Binding{Kind: record.Binding_SIGNAL_STARTS, Id: signal.Name},
@@ -72,7 +89,7 @@ func (fb *fallbackBroadcasts) broadcastRequest(signal *record.Signal, variables 
 	}
 }
 
-// onFanoutEnded keeps the count of a pass until there is a key to report it under.
+// onFanoutEnded keeps the count of a fan-out until there is a key to report it under.
 func (fb *fallbackBroadcasts) onFanoutEnded(f *fanout) {
 	row := seenSignalKey(f.Name, f.Signal.RequestId)
 	if seen := rows.Load[record.SeenSignal](fb.rows, row); seen != nil && seen.Key == 0 {
@@ -82,8 +99,8 @@ func (fb *fallbackBroadcasts) onFanoutEnded(f *fanout) {
 	}
 }
 
-// onRequestConfirmed takes the key that the name's shard has for a signal. There is none if
-// the id has gone to another signal.
+// onRequestConfirmed receives the key that the name's shard has given a signal. The key is zero if
+// the request id has gone to another signal.
 func (fb *fallbackBroadcasts) onRequestConfirmed(a *record.BroadcastRequest, key uint64) {
 	switch seen := rows.Load[record.SeenSignal](fb.rows, seenSignalKey(a.Name, a.RequestId)); {
 	case seen == nil || seen.Key != 0:
@@ -94,7 +111,7 @@ func (fb *fallbackBroadcasts) onRequestConfirmed(a *record.BroadcastRequest, key
 	}
 }
 
-// adopt makes a detour count as this shard's delivery of a signal.
+// adopt makes a fallback broadcast count as this shard's delivery of a signal that now has a key.
 func (fb *fallbackBroadcasts) adopt(signal *record.Signal, seen *record.SeenSignal) {
 	seen.Key = signal.Key
 	fb.rows.Put(seenSignalKey(signal.Name, signal.RequestId), fb.encode(seen))
@@ -118,8 +135,9 @@ func (fb *fallbackBroadcasts) decline(signal *record.Signal, seen *record.SeenSi
 	fb.outbox.send(m)
 }
 
-// contested answers a signal that a shard has declined. A refusal would say that nobody got
-// it, and an acknowledgement that everybody did. The hold never ends, so the request is repeated.
+// contestedResult answers a broadcast that a shard has declined. A refusal would say that nobody got
+// the signal, and an acknowledgement that everybody did, so it is refused only once it is known to
+// have reached nobody. Until then it gets a barrier that never ends, and the request is repeated.
 func contestedResult(key uint64, b *record.Broadcast) (result Result) {
 	switch {
 	case b.Delivered > 0:
@@ -134,8 +152,9 @@ func contestedResult(key uint64, b *record.Broadcast) (result Result) {
 	return result
 }
 
-// rivalled answers a signal whose id belongs to another. A detour may have delivered it all the
-// same, which shows once every shard has logged or declined the other.
+// idTakenResult answers a broadcast whose request id belongs to another signal. A fallback broadcast
+// may have delivered this one all the same. That shows once every shard has logged or declined the
+// other.
 func idTakenResult(key uint64, other *record.Broadcast) Result {
 	switch {
 	case other.Contested:
@@ -148,7 +167,8 @@ func idTakenResult(key uint64, other *record.Broadcast) Result {
 	}
 }
 
-// reachedCount returns the instances of a finished detour, if it is this part's to report them.
+// reachedCount returns how many instances a finished fallback broadcast reached. After a split only
+// one successor reports them, and the other gets zero.
 func (fb *fallbackBroadcasts) reachedCount(seen *record.SeenSignal) uint64 {
 	if fb.Slots.Contains(seen.Slot) {
 		return seen.Reached

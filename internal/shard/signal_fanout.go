@@ -11,6 +11,29 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
+// signalFanouts delivers signals to this shard's subscriptions. It owns tableFanout, tableSeenSignal
+// and tableFanoutBarrier.
+//
+// The problem: one signal can have a million subscribers on a shard, which is far too much for one
+// commit. Yet each instance must behave as if it had got the signal at the moment that the shard
+// logged it.
+//
+// The invariant: a subscription is owed a signal exactly if the serial in its row is set and less
+// than the fan-out's. Nothing moves an instance while it is owed a signal.
+//
+// The steps:
+//
+//  1. onSignal records the signal's id, so that a repeat is ignored, and begins a fan-out with the
+//     next serial.
+//  2. Each Work command delivers a batch. It writes the fan-out's serial into each subscription that
+//     it serves, and saves the cursor in the same commit, so a new leader resumes without a gap or a
+//     repeat.
+//  3. Any other command that is about to move an instance first calls catchUp, which delivers what
+//     that instance is owed ahead of the cursor.
+//  4. At the end, the shard sends its count to the shard of the signal's name.
+//
+// A fan-out without a signal walks the same rows, to open the waits that were pending until the
+// directory confirmed this shard's interest.
 type signalFanouts struct {
 	*state
 	instances   *instanceTable
@@ -24,22 +47,24 @@ type signalFanouts struct {
 }
 
 const (
-	// firstBatch is delivered as a signal arrives, which finishes a narrow one
+	// firstBatch is how many subscriptions are served as a signal arrives. That finishes a narrow fan-out
 	// without another commit.
 	firstBatch = 8
-	// minSeenFor is the least time that a shard remembers having had a signal,
-	// however short the dedup window. No repeated mail is under way for so long.
+	// minSeenFor is the least time that a shard remembers a signal or a call, however short the dedup
+	// window. No copy of an envelope is in flight for so long.
 	minSeenFor = int64(time.Hour / time.Millisecond)
 )
 
-// fanoutList holds the unfinished passes, oldest first.
+// fanoutList holds the unfinished fan-outs, oldest first. It mirrors tableFanout.
 type fanoutList struct {
 	queue  []*fanout
 	byName map[string][]*fanout
-	// walked has the chained passes that only wait for instances to be released.
+	// walked holds those that have served all their subscriptions, and only wait for barriers to end.
 	walked []*fanout
 }
 
+// A fanout is a row of tableFanout. changed says that it must be written at the end of the commit,
+// and stored that it has been written before.
 type fanout struct {
 	*record.Fanout
 	changed, stored bool
@@ -47,7 +72,7 @@ type fanout struct {
 
 func (l *fanoutList) add(f *fanout) {
 	if f.Walked {
-		// In the order that a restart would find them in.
+		// Keep the order in which a restart would load them.
 		at, _ := slices.BinarySearchFunc(l.walked, f, func(a, b *fanout) int { return cmp.Compare(a.Serial, b.Serial) })
 		l.walked = slices.Insert(l.walked, at, f)
 		return
@@ -73,11 +98,12 @@ func (l *fanoutList) all() []*fanout {
 	return slices.Concat(l.queue, l.walked)
 }
 
-// chaining reports whether a signal has a chained pass that has not ended.
+// hasBarrier reports whether a signal that leads to a signal wait has a fan-out that has not ended.
 func (l *fanoutList) hasBarrier(signal uint64) bool {
 	return slices.ContainsFunc(l.all(), func(f *fanout) bool { return f.LeadsToSignalWait && f.Signal.Key == signal })
 }
 
+// load reads the unfinished fan-outs into memory.
 func (sf *signalFanouts) load() {
 	sf.open.byName = map[string][]*fanout{}
 	sf.rows.Scan(rows.In(tableFanout), rows.In(tableFanout).End(), func(_, value []byte) bool {
@@ -88,6 +114,7 @@ func (sf *signalFanouts) load() {
 	})
 }
 
+// save writes the fan-outs that the commit has changed.
 func (sf *signalFanouts) save() {
 	for _, f := range sf.open.all() {
 		if f.changed {
@@ -102,7 +129,8 @@ func seenSignalKey(name, requestID string) rows.Key {
 	return rows.In(tableSeenSignal).Text(name).Text(requestID)
 }
 
-// onSignal reports false if the shard declines the signal, because a detour has brought it another with that id.
+// onSignal receives a signal from the shard of its name. It reports false if this shard declines it,
+// because a fallback broadcast has brought other content under the same request id.
 func (sf *signalFanouts) onSignal(m *record.Envelope) bool {
 	signal := m.Signal
 	seen := rows.Load[record.SeenSignal](sf.rows, seenSignalKey(signal.Name, signal.RequestId))
@@ -127,6 +155,7 @@ func (sf *signalFanouts) onSignal(m *record.Envelope) bool {
 	return true
 }
 
+// beginSignal records that the shard has seen a signal, and begins its fan-out.
 func (sf *signalFanouts) beginSignal(m *record.Envelope) {
 	signal := m.Signal
 	sf.rows.Put(seenSignalKey(signal.Name, signal.RequestId), sf.encode(&record.SeenSignal{Key: signal.Key, Fingerprint: signal.Fingerprint}))
@@ -135,8 +164,8 @@ func (sf *signalFanouts) beginSignal(m *record.Envelope) {
 	sf.begin(&record.Fanout{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: sf.Slots.First, LeadsToSignalWait: hasBarrier})
 }
 
-// onResultConfirmed schedules the end of a signal's receipt. Its origin knows by now
-// that this shard has it.
+// onResultConfirmed schedules the deletion of a seen signal's row. The name's shard knows by now that
+// this shard has the signal, and will not send it again.
 func (sf *signalFanouts) onResultConfirmed(r *record.FanoutResult) {
 	sf.sweeps.at(sf.meta.Now+max(sf.meta.Settings.DedupWindow, minSeenFor), sweepSeenSignal, append(rows.NumberValue(r.Signal), seenSignalKey(r.Name, r.RequestId)...))
 }
@@ -147,6 +176,7 @@ func (sf *signalFanouts) forgetSeen(signal uint64, row rows.Key) {
 	}
 }
 
+// begin adds a fan-out and runs its first batch.
 func (sf *signalFanouts) begin(row *record.Fanout) {
 	row.Serial = sf.nextSerial()
 	row.Cursor = rows.In(tableSignalSubscription).Text(row.Name)
@@ -155,8 +185,8 @@ func (sf *signalFanouts) begin(row *record.Fanout) {
 	sf.run(f, firstBatch, sf.runner.Work())
 }
 
-// runBatch shares a batch among the oldest passes, so that a wide signal does
-// not hold up the narrower ones behind it.
+// runBatch shares a batch among the oldest fan-outs, so that a wide signal does not delay the
+// narrower ones behind it.
 func (sf *signalFanouts) runBatch(limit int) {
 	oldest := slices.Clone(sf.open.queue[:min(len(sf.open.queue), limit/firstBatch)])
 	since := sf.runner.Work()
@@ -168,6 +198,8 @@ func (sf *signalFanouts) runBatch(limit int) {
 	}
 }
 
+// run serves up to limit subscriptions from a fan-out's cursor on, and ends the fan-out if they were
+// the last. since is the runner's work when the batch began.
 func (sf *signalFanouts) run(f *fanout, limit, since int) {
 	sf.meter.ChargeLoad(len(f.Variables))
 	var owed []uint64
@@ -210,7 +242,7 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) {
 	sf.open.add(f)
 }
 
-// serveSubscriber reports whether a pass is done with an instance.
+// serveSubscriber reports whether the fan-out is done with an instance.
 func (sf *signalFanouts) serveSubscriber(name string, key uint64) bool {
 	if i := sf.instances.get(key); i != nil {
 		return sf.catchUp(i)
@@ -218,8 +250,10 @@ func (sf *signalFanouts) serveSubscriber(name string, key uint64) bool {
 	return sf.signalWaits.dropSubscriptions(name, key)
 }
 
+// owes reports whether a subscription whose row holds this serial is owed the fan-out's signal.
 func (f *fanout) owes(seen uint64) bool { return seen != 0 && seen < f.Serial }
 
+// end removes a finished fan-out, and reports its count.
 func (sf *signalFanouts) end(f *fanout) {
 	sf.open.remove(f)
 	if f.stored {
@@ -243,12 +277,13 @@ func (sf *signalFanouts) resultEnvelope(signal *record.Signal, instances uint64)
 	}}
 }
 
-// catchUp gives an instance the signals that it is owed, in the order they were logged, and
+// catchUp gives an instance the signals that it is owed, in the order in which they were logged, and
 // reports whether it has had them all. Everything that moves an instance calls it first and waits
-// until it has, so nothing overtakes a signal however far off its pass still is.
+// until it reports true. So nothing overtakes a signal, however far off the fan-out's cursor still
+// is.
 //
 // A multi-instance can have thousands of waits for one signal. catchUp stops when the meter is
-// exhausted, but not before its first delivery. Each wait's row says what that wait has had.
+// exhausted, but not before its first delivery. Each subscription's row says what that wait has had.
 func (sf *signalFanouts) catchUp(i *instance) bool {
 	if len(sf.open.queue) == 0 || !i.Awaits(process.SignalWait) {
 		return true
@@ -278,8 +313,8 @@ func (sf *signalFanouts) catchUp(i *instance) bool {
 	return true
 }
 
-// deliverOwed is catchUp for a command that cannot be put off any more. Those have called catchUp
-// before they changed anything, so it has little or nothing left to do.
+// deliverOwed is catchUp for a command that can no longer be put off. Such commands have called
+// catchUp before they changed anything, so little or nothing is left to do.
 func (sf *signalFanouts) deliverOwed(i *instance) {
 	for !sf.catchUp(i) {
 	}
@@ -294,10 +329,12 @@ func (sf *signalFanouts) deliverSignal(f *fanout, i *instance, w *process.Wait, 
 	}
 }
 
+// seenBy returns the serial in the subscription of a wait.
 func (sf *signalFanouts) seenBy(i *instance, w *process.Wait) uint64 {
 	return rows.Number(sf.rows.Get(signalSubscriptionKey(i.Key, w)))
 }
 
+// firstOwed returns the oldest fan-out that owes an instance its signal, or nil.
 func (sf *signalFanouts) firstOwed(i *instance) (first *fanout) {
 	sf.meter.ChargeWork(i.Breadth())
 	for w := range i.Waits() {
@@ -318,7 +355,8 @@ func (sf *signalFanouts) firstOwed(i *instance) (first *fanout) {
 	return first
 }
 
-// openPendingWaits reports false if the meter stopped it, which it does not before the first wait.
+// openPendingWaits opens an instance's waits for the names that the directory has now confirmed. It
+// reports false if the meter stopped it, which it does not before the first wait.
 func (sf *signalFanouts) openPendingWaits(i *instance, since int) bool {
 	opened := false
 	for w := range i.Waits() {

@@ -8,15 +8,17 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A signal is for the slots that were in its name's directory, which by then may belong
-// to several shards. So a broadcast keeps count of spans of slots. Each has one mail,
-// which goes to its first slot, and is divided when it turns out to cross a border.
+// A signal is for the slots that were in its name's directory. The shards that registered those slots
+// may have split since. So a broadcast keeps track of spans of slots, and not of shards. Each span
+// has one envelope, which goes to its first slot. If the receiver does not own the whole span, its
+// receipt says where it ends, and the span is divided there.
 
-// A ProbableBorder is a confirmation of nothing, by which a leader that knows where a
-// shard ends has a mail divided before it is sent. A dead shard then holds up only itself.
+// ProbableBorder returns a receipt that confirms nothing, and only has a signal's envelope divided at
+// a slot. A leader that knows where a shard ends logs it before sending, so that a shard which is
+// down delays only its own slots.
 func ProbableBorder(rest uint32) *record.Receipt { return &record.Receipt{Rest: rest, Unsent: true} }
 
-// restOfSpan tells the sender of a signal where this shard ends, if the mail was for more.
+// restOfSpan tells the sender of a signal where this shard ends, if the envelope was for more slots.
 func (sd *signalDirectory) restOfSpan(m *record.Envelope) *record.Receipt {
 	if m.LastSlot <= sd.Slots.Last {
 		return nil
@@ -48,7 +50,8 @@ func divide(b *record.Broadcast, slot uint32) {
 	}
 }
 
-// onSignalConfirmed ends a signal's mail, and sends others for the slots that it did not reach.
+// onSignalConfirmed counts a signal's envelope as logged, and sends new ones to the slots that it did
+// not reach.
 func (sd *signalDirectory) onSignalConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	b := sd.broadcastRow(m.Signal.Key)
 	b.Contested = b.Contested || receipt.GetDeclined()
@@ -64,6 +67,8 @@ func (sd *signalDirectory) onSignalConfirmed(m *record.Envelope, receipt *record
 	sd.saveBroadcast(m.Signal.Key, b)
 }
 
+// countLogged counts one envelope of a broadcast as logged. The last one ends the broadcast's
+// barrier.
 func (sd *signalDirectory) countLogged(key uint64, b *record.Broadcast) {
 	b.Unlogged--
 	if b.Unlogged == 0 {
@@ -71,8 +76,8 @@ func (sd *signalDirectory) countLogged(key uint64, b *record.Broadcast) {
 	}
 }
 
-// onFanoutResult strikes a shard's slots off a broadcast. That shard will forget the signal
-// in time, so no mail must be sent to them again.
+// onFanoutResult removes a shard's slots from a broadcast. That shard will forget the signal in time,
+// so any envelope to those slots is withdrawn from the outbox.
 func (sd *signalDirectory) onFanoutResult(r *record.FanoutResult) {
 	b := sd.broadcastRow(r.Signal)
 	reached := keys.Range{First: r.FirstSlot, Last: r.LastSlot}

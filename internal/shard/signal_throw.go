@@ -10,8 +10,8 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// Broadcast implements process.Host. The event's place in its journal is the signal's
-// request id, by which the name's shard knows a repeat.
+// Broadcast implements process.Host, for a signal throw event. The event's place in its journal
+// serves as the signal's request id, by which the name's shard recognizes a repeat.
 func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte) {
 	signal := &record.Signal{Name: name, RequestId: fmt.Sprintf("~%d.%d", inst.Key, inst.Version), Fingerprint: variables.Fingerprint(doc) | 1}
 	m := ph.fallback.broadcastRequest(signal, bytes.Clone(doc))
@@ -19,7 +19,8 @@ func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte
 	ph.outbox.send(m)
 }
 
-// onBroadcastRequest returns the signal's key, or zero if its id had other content.
+// onBroadcastRequest broadcasts a signal for another shard. It returns the signal's key, or zero if
+// its request id was used with other content.
 func (sd *signalDirectory) onBroadcastRequest(slot uint32, a *record.BroadcastRequest, cmd *record.Command) uint64 {
 	if !a.Confirmed {
 		return sd.broadcast(slot, a, cmd).Key
@@ -32,8 +33,9 @@ func (sd *signalDirectory) onBroadcastRequest(slot uint32, a *record.BroadcastRe
 	return key
 }
 
-// confirmThrow lets the name's shard forget a thrown signal, which it may not while this
-// shard could be away with the announcement unconfirmed.
+// confirmThrow tells the name's shard that a thrown signal's request will not be sent again. Until
+// then that shard must remember the id, because this one could be down for longer than the dedup
+// window with the request unconfirmed.
 func (sd *signalDirectory) confirmThrow(m *record.Envelope) {
 	if a := m.BroadcastRequest; a.Thrower != 0 && !a.Confirmed {
 		sd.outbox.send(&record.Envelope{Slot: m.Slot, BroadcastRequest: &record.BroadcastRequest{Name: a.Name, RequestId: a.RequestId, Thrower: a.Thrower, Confirmed: true}})

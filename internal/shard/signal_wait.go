@@ -7,10 +7,25 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A subscription is a row beside its instance. Its value is the shard's serial
-// when the wait opened or last took a signal, and it is owed exactly the signals
-// logged after that. Zero marks a wait that is held until the name's directory
-// has confirmed this shard's interest.
+// signalWaits keeps the subscriptions of this shard's instances to signals, and the shard's own
+// entries in the names' directories. It owns tableSignalSubscription, tableInterest and
+// tablePastSignals.
+//
+// The problem: a broadcast goes only to the shards in the directory, and the directory is on another
+// shard.
+//
+// The invariant: a wait counts as open only while the directory lists this shard.
+//
+// The steps:
+//
+//  1. A wait's subscription is a row on its instance's shard. Its value is the shard's serial when
+//     the wait opened or last took a signal. It is owed exactly the signals that were logged after
+//     that.
+//  2. The first wait for a name makes the shard record an interest and send an InterestUpdate. Until
+//     that is confirmed, waits for the name are pending, and their value is zero.
+//  3. The confirmation begins a fan-out that opens the pending waits. Later waits open at once.
+//  4. Some time after a wait has closed, a sweep reviews the interest, and withdraws it if no
+//     subscription is left.
 type signalWaits struct {
 	*state
 	fanouts  *signalFanouts
@@ -23,9 +38,9 @@ type signalWaits struct {
 }
 
 const (
-	// A shard stays in a directory for a while after a subscriber has left, so that a
-	// name in steady use is registered only once. The while doubles each time that
-	// others turn out to be left, which makes the reviews of a popular name rare.
+	// A shard stays in a directory for interestLinger after a subscription has closed, so that a name in
+	// steady use is registered only once. The time doubles whenever a review finds other subscriptions,
+	// which makes the reviews of a popular name rare.
 	interestLinger, maxDoublings = 15 * second, 5
 	// cachedInterests bounds the cache of interest rows.
 	cachedInterests = 4096
@@ -53,6 +68,7 @@ func (sw *signalWaits) saveInterest(name string, interest *record.Interest) {
 	sw.rows.Put(rows.In(tableInterest).Text(name), sw.encode(interest))
 }
 
+// open writes the subscription of a new wait, and registers the shard's interest if it is the first.
 func (sw *signalWaits) open(inst *process.Instance, w *process.Wait) {
 	seen := sw.meta.Serial
 	if w.Pending {
@@ -83,6 +99,8 @@ func (sw *signalWaits) scheduleReview(name string, interest *record.Interest) {
 	}
 }
 
+// onInterestConfirmed begins to open the pending waits for a name, unless a later registration has
+// replaced this one.
 func (sw *signalWaits) onInterestConfirmed(update *record.InterestUpdate, past *record.PastSignals) {
 	if interest := sw.interest(update.Name); interest.GetEpoch() == update.Epoch {
 		interest.Listening = true
@@ -94,8 +112,8 @@ func (sw *signalWaits) onInterestConfirmed(update *record.InterestUpdate, past *
 	}
 }
 
-// reviewInterest leaves a name's directory if no subscriber is left. A detour that is
-// still to be announced keeps it there, so that its deliveries are counted.
+// reviewInterest withdraws from a name's directory if no subscription is left. A fallback broadcast
+// whose request is unconfirmed keeps the shard there, so that its deliveries are counted.
 func (sw *signalWaits) reviewInterest(name string) {
 	if sw.rows.Any(rows.In(tableOutbox).Slot(keys.SlotOf(sw.Salt, name)).Kind(outboxBroadcastRequest).Text(name)) {
 		sw.sweeps.at(sw.meta.Now+interestLinger, sweepInterest, []byte(name))
@@ -116,6 +134,8 @@ func (sw *signalWaits) reviewInterest(name string) {
 	sw.outbox.send(sw.interestEnvelope(name, sw.nextSerial(), true))
 }
 
+// interestEnvelope returns the update that registers this shard's slots in a name's directory, or
+// withdraws them.
 func (sw *signalWaits) interestEnvelope(name string, epoch uint64, withdrawn bool) *record.Envelope {
 	return &record.Envelope{Slot: keys.SlotOf(sw.Salt, name), Interest: &record.InterestUpdate{
 		Name: name, FirstSlot: sw.Slots.First, LastSlot: sw.Slots.Last, Epoch: epoch, Withdrawn: withdrawn,

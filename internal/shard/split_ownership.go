@@ -8,19 +8,19 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A split gives each part of a shard all of its rows, and hides from each those that
-// are another's. This file is the one place that says whose a row is. A test fails for
-// a table or a kind of sweep that is missing here.
+// A split gives each successor all the rows of the shard, and hides from each those that belong to
+// the other. This file is the one place that says which slot a row belongs to. A test fails for a
+// table or a kind of sweep that is missing here.
 
 // An owner returns the slot that a row goes with, or everywhere. A key must have the
 // same owner whatever value it is given later.
 type owner func(c *Config, key, value []byte) uint32
 
-// everywhere is the slot of a row that all the parts keep.
+// everywhere is the slot of a row that all successors keep.
 const everywhere = keys.Slots
 
 var tableOwners = map[byte]owner{
-	tableMeta:   copied, // Its counters only rise, so each part carries them on.
+	tableMeta:   copied, // Its counters only rise, so each successor carries them on.
 	tableModel:  copied,
 	tableChange: copied, // Its readers skip the instances of other slots.
 	tableSweep:  copied, // Item by item; see sweepOwners.
@@ -79,7 +79,7 @@ var sweepOwners = map[byte]owner{
 	sweepSignalStarts:  argumentKey,
 }
 
-// sender returns the slot that a mail in the outbox speaks for.
+// sender returns the slot on whose behalf an envelope in the outbox is sent.
 func sender(c *Config, _, value []byte) uint32 {
 	var m record.Envelope
 	rows.Decode(value, &m)
@@ -128,7 +128,8 @@ func argumentKey(_ *Config, _, argument []byte) uint32 { return keys.Slot(rows.N
 
 func argumentRow(c *Config, _, row []byte) uint32 { return leadingSlot(c, row, nil) }
 
-// Keeps reports whether a row is this shard's. One of a table that is not a shard's is.
+// Keeps reports whether a row belongs to this shard. It is true for the rows of tables that this
+// package does not own.
 func (c *Config) Keeps(key, value []byte) bool {
 	of := tableOwners[key[0]]
 	return of == nil || c.owns(of(c, key, value))

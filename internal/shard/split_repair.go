@@ -7,8 +7,13 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// Most rows need nothing but to be hidden from the other parts of a split; see parting.go.
-// What all the parts keep, each puts right here, in its first commit and in sweeps after it.
+// splitRepair adjusts a shard's state after a split.
+//
+// Most rows only need to be hidden from the other successor; see split_ownership.go. But both
+// successors keep the fan-outs and the interests of the old shard, and those speak of slots that they
+// no longer have. Each successor notices by Meta.width that it has fewer slots than before. It
+// repairs the fan-outs in its first commit, so that only one of them reports the count so far, and
+// the interests in sweeps after that.
 type splitRepair struct {
 	*state
 	signalWaits *signalWaits
@@ -17,14 +22,16 @@ type splitRepair struct {
 	sweeps      *sweepQueue
 }
 
+// width returns how many slots the shard has.
 func (s *state) width() uint32 { return s.Slots.Last - s.Slots.First + 1 }
 
 // needed reports whether the shard has fewer slots than at its last commit.
 func (sr *splitRepair) needed() bool { return sr.meta.Width != sr.width() }
 
+// begin repairs the fan-outs, and schedules the review of the interests.
 func (sr *splitRepair) begin() {
 	sr.meta.Width = sr.width()
-	// A wait's closing may have come by local mail from what is now another shard.
+	// A wait's closing may have been a local envelope from what is now another shard.
 	sr.meta.ClosedThrough = max(sr.meta.ClosedThrough, sr.meta.Now)
 	for _, f := range slices.Clone(sr.fanouts.open.all()) {
 		if !sr.Slots.Contains(f.Slot) {
@@ -40,8 +47,9 @@ func (sr *splitRepair) begin() {
 	sr.outbox.deliverLocal()
 }
 
-// reviewInherited goes through the interests from a key on. It lists the shard under its
-// own slots for those that it has subscribers of, and has the others withdrawn.
+// reviewInherited goes through some interests from a key on, and returns how many. Where the shard
+// has subscriptions, it registers again under its own slots. The other interests are scheduled for
+// withdrawal.
 func (sr *splitRepair) reviewInherited(from rows.Key) int {
 	found := sr.rows.FirstKeys(bytes.Clone(from), rows.In(tableInterest).End(), rowsPerItem)
 	for _, key := range found {
@@ -51,7 +59,7 @@ func (sr *splitRepair) reviewInherited(from rows.Key) int {
 			sr.signalWaits.scheduleReview(name, interest)
 			continue
 		}
-		// The new mail may replace the registration that the waits are held for.
+		// The new envelope may replace the registration that the pending waits are waiting for.
 		epoch := sr.nextSerial()
 		if !interest.Listening {
 			interest.Epoch = epoch

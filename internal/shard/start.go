@@ -11,6 +11,22 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
+// startTable starts instances. It owns tableStart.
+//
+// The problem: a client that gets no reply repeats its start, and a business id may have only one
+// active instance of a process. The node sends a start to the slot of its business id, or of its
+// request id if it has none, so both questions are settled on one shard.
+//
+// The invariant: every instance has exactly one row in this table, written in the commit that creates
+// it. The row is deleted only after both the journal's retention and the dedup window have passed.
+//
+// The steps of a start:
+//
+//  1. Look up the row. If the request id is known, give the first answer again.
+//  2. Refuse the start if the business id's latest instance is still active.
+//  3. Run the instance until it waits, and store its journal and its row.
+//
+// The table also lists a shard's instances by slot.
 type startTable struct {
 	*state
 	models    *modelTable
@@ -18,43 +34,9 @@ type startTable struct {
 	barriers  *ackBarriers
 }
 
-// processesIn returns the processes that have business ids in a slot, at the cost of one seek for each.
-func (st *startTable) processesIn(slot uint32) (ids []string) {
-	all := rows.In(tableStart).Slot(slot).Kind(startByBusinessID)
-	for from := rows.Key(bytes.Clone(all)); ; {
-		found := st.rows.FirstKeys(from, all.End(), 1)
-		if len(found) == 0 {
-			return ids
-		}
-		ids = append(ids, rows.TextAt(found[0], len(all)))
-		from = found[0][:rows.SkipText(found[0], len(all))].End()
-	}
-}
-
-// list returns a page of the keys above afterKey. The start table is ordered by
-// slot and not within one, so a page is made of whole slots.
-func (st *startTable) list(afterKey uint64) []uint64 {
-	var page []uint64
-	slot := max(keys.Slot(afterKey), st.Slots.First)
-	st.rows.Scan(rows.In(tableStart).Slot(slot), rows.In(tableStart).End(), func(_, value []byte) bool {
-		var answer record.Answer
-		rows.Decode(value, &answer)
-		if keys.Slot(answer.Key) != slot && len(page) >= keysPerPage {
-			return false
-		}
-		slot = keys.Slot(answer.Key)
-		if answer.Key > afterKey && st.instances.kept(answer.Key) {
-			page = append(page, answer.Key)
-		}
-		return true
-	})
-	slices.Sort(page)
-	return page[:min(len(page), keysPerPage)]
-}
-
-// Every instance has one row in the start table, which also lists a shard's
-// instances by slot. A business id's row stands for its latest start, and so
-// answers both "is this a repeat" and "is this id in use" with one look-up.
+// The kinds of row in the start table, with the rest of each key. A business id's row stands for its
+// latest start, so one look-up says both whether a start is a repeat and whether the id is in use.
+// Its earlier starts move to rows of their own.
 const (
 	startByBusinessID = 'b' // process, business id
 	startEarlier      = 'e' // process, business id, request id
@@ -66,6 +48,7 @@ func startKey(slot uint32, kind byte, processID, id string) rows.Key {
 	return rows.In(tableStart).Slot(slot).Kind(kind).Text(processID).Text(id)
 }
 
+// start applies a Start request.
 func (st *startTable) start(cmd *record.Command, op *api.Start) Result {
 	m := st.models.process(cmd.Definitions[0])
 	requestID := cmd.Request.RequestId
@@ -133,6 +116,7 @@ func deleted(cmd *record.Command) Result {
 	return refuse(api.Code_NOT_FOUND, "process definition %d has been deleted: deploy it again, or name another version", cmd.Definitions[0])
 }
 
+// repeatStart answers a start whose request id is known.
 func (st *startTable) repeatStart(cmd *record.Command, first *record.Answer) Result {
 	if first.Fingerprint != cmd.Fingerprint {
 		return reused(cmd.Request.RequestId)
@@ -140,8 +124,8 @@ func (st *startTable) repeatStart(cmd *record.Command, first *record.Answer) Res
 	return Result{Key: first.Key, Definition: st.models.process(first.Definition).definition, Barrier: st.barriers.keyFor(st.instances.get(first.Key))}
 }
 
-// startByMessage starts an instance in the message's own slot, so that its
-// mailbox hears of its end within the same commit.
+// startByMessage starts an instance in the message's own slot, so that its mailbox learns of its end
+// within the same commit.
 func (st *startTable) startByMessage(m *model, key uint64, msg *record.Message) *instance {
 	slot := keys.Slot(key)
 	inst := st.instances.blank(slot, m)
@@ -151,7 +135,8 @@ func (st *startTable) startByMessage(m *model, key uint64, msg *record.Message) 
 	return st.createUnasked(inst, step)
 }
 
-// createUnasked stores an instance that no start request stands for.
+// createUnasked stores an instance that a message, a signal, a timer or a call has started, and that
+// therefore has no request id.
 func (st *startTable) createUnasked(i *instance, step []byte) *instance {
 	st.rows.Insert(rows.In(tableStart).Slot(keys.Slot(i.Key)).Kind(startUnasked).Key(i.Key), st.encode(&record.Answer{Key: i.Key}))
 	return st.instances.create(i, step)
@@ -187,4 +172,38 @@ func (st *startTable) forgetStart(instance uint64, row rows.Key) {
 	if answer := rows.Load[record.Answer](st.rows, row); answer.GetKey() == instance {
 		st.rows.Delete(row)
 	}
+}
+
+// processesIn returns the processes that have business ids in a slot, at the cost of one seek for each.
+func (st *startTable) processesIn(slot uint32) (ids []string) {
+	all := rows.In(tableStart).Slot(slot).Kind(startByBusinessID)
+	for from := rows.Key(bytes.Clone(all)); ; {
+		found := st.rows.FirstKeys(from, all.End(), 1)
+		if len(found) == 0 {
+			return ids
+		}
+		ids = append(ids, rows.TextAt(found[0], len(all)))
+		from = found[0][:rows.SkipText(found[0], len(all))].End()
+	}
+}
+
+// list returns a page of the keys above afterKey. The start table is ordered by
+// slot and not within one, so a page is made of whole slots.
+func (st *startTable) list(afterKey uint64) []uint64 {
+	var page []uint64
+	slot := max(keys.Slot(afterKey), st.Slots.First)
+	st.rows.Scan(rows.In(tableStart).Slot(slot), rows.In(tableStart).End(), func(_, value []byte) bool {
+		var answer record.Answer
+		rows.Decode(value, &answer)
+		if keys.Slot(answer.Key) != slot && len(page) >= keysPerPage {
+			return false
+		}
+		slot = keys.Slot(answer.Key)
+		if answer.Key > afterKey && st.instances.kept(answer.Key) {
+			page = append(page, answer.Key)
+		}
+		return true
+	})
+	slices.Sort(page)
+	return page[:min(len(page), keysPerPage)]
 }

@@ -7,32 +7,34 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// startEventTable says which process definitions each message name and signal name starts.
+// startEventTable says which process definitions each message name and signal name starts. It owns
+// tableMessageStart and tableSignalStart.
 //
 // The problem: a message or signal that is acknowledged after a deployment must start what that
-// deployment says. The node that receives it cannot know that, because it may have been paused or
-// cut off during the deployment. It cannot ask the catalog either, because publications must go on
-// while the catalog is down.
+// deployment says. The node that receives it cannot know that, because it may have been paused or cut
+// off during the deployment. It cannot ask the catalog either, because publications must go on while
+// the catalog is down.
 //
 // So the receiving node does not decide. Each shard keeps this table in its own rows, and looks a
-// name up when it applies the message or signal. The steps of a deployment are:
+// name up when it applies the message or signal. The steps of a rollout are:
 //
-//  1. The catalog commits it, and the change spreads to every node's copy.
-//  2. Each shard's leader sees that its node's copy is ahead of the table. It logs the models that
-//     the shard lacks, and then the rows that differ (steward/start_events.go).
+//  1. The catalog commits the deployment, and gossip takes it to every node's local cache.
+//  2. Each shard's leader sees that its node's cache is ahead of the table. It logs the models that
+//     the shard lacks, and then the rows that differ (package shardhost).
 //  3. The node that took the deployment acknowledges it only once every shard concerned has applied
-//     those rows (engine/fence.go).
+//     those rows (package engine).
 //
 // The invariant: whatever a shard logs after a deployment was acknowledged comes later in its log
-// than that deployment's rows. The table never returns to an earlier version of the catalog,
-// even under a leader whose node has an older copy.
+// than that deployment's rows. The table never returns to an earlier version of the catalog, even
+// under a leader whose node has an older cache.
 type startEventTable struct {
 	*state
 	models *modelTable
 }
 
-// Every shard has all message names, since a correlation key can lie in any slot. A signal starts
-// its processes on the shard of its name, so only that shard has it.
+// startEventKey returns the key of a name's row. Every shard has all message names, since a
+// correlation key can lie in any slot. A signal starts its processes on the shard of its name, so
+// only that shard has it.
 func startEventKey(signal bool, name string) rows.Key {
 	if signal {
 		return rows.In(tableSignalStart).Text(name)
@@ -121,7 +123,8 @@ func (se *startEventTable) difference(wanted []*record.StartEvent) (updates []*r
 	return updates
 }
 
-// apply applies an update whose models the shard has logged, and reports how far the table is.
+// apply stores an update if the shard has logged its models, and reports which version the table has
+// reached.
 func (se *startEventTable) apply(update *record.StartEvents) Result {
 	update.Events = slices.DeleteFunc(update.Events, func(event *record.StartEvent) bool {
 		return !se.Keeps(startEventKey(event.Signal, event.Name), nil)

@@ -6,14 +6,13 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// One message or signal can start any number of processes, each with its own copy of the
-// variables. The starts that do not fit an entry's budget are noted in the mailbox's or the
-// broadcast's row, and a sweep that is due at once goes on with them. So they happen even if
-// the client gives up. The request is answered only when all have happened, and each repeat of
-// it goes on with them too.
+// One message or signal can start any number of processes, each with its own copy of the variables.
+// The starts that do not fit an entry's budget are recorded in the mailbox's or the broadcast's row,
+// and a sweep that is due at once goes on with them. So they happen even if the client gives up. The
+// request is answered only when all have happened, and each repeat of it goes on with them too.
 
-// advanceConsumers advances all lanes of a mailbox, as far as the meter allows. The message is any
-// that the mailbox has.
+// advanceConsumers advances all consumers of a mailbox, as far as the meter allows. message is any
+// message of the mailbox, by which a sweep can find it again.
 func (mb *mailboxTable) advanceConsumers(b *mailbox, message uint64) {
 	wasDue := b.StartsDue
 	b.StartsDue = false
@@ -45,8 +44,8 @@ func (mb *mailboxTable) continueMessageStarts(message uint64) bool {
 
 // startBySignal starts instances on the shard of the signal's name, and returns the broadcast's row.
 func (sd *signalDirectory) startBySignal(key uint64, op *record.BroadcastRequest, definitions []uint64) *record.Broadcast {
-	// This shard's own subscribers are settled first, so that an instance which goes
-	// on to wait for the name is not owed the signal that started it.
+	// This shard's own fan-out begins first, so that a new instance which goes on to wait for the name is
+	// not owed the signal that started it.
 	sd.outbox.localQuota += len(sd.outbox.local)
 	sd.outbox.deliverLocal()
 	b := sd.broadcastRow(key)

@@ -7,9 +7,14 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// Whatever is kept for a while is listed, when it is stored, under the second in
-// which it may go. So nothing is ever searched for old rows. The items of one
-// commit and one second share a row.
+// sweepQueue schedules work for later, mostly the deletion of rows whose time is over. It writes
+// tableSweep, and the sweeper works that table off.
+//
+// The problem: journals, messages and request ids are each kept for some time, and searching for the
+// old ones would cost more as the store grows. So whoever stores such a thing also schedules an item
+// here, under the second in which it may go. The items of one commit and one second share a row.
+//
+// The invariant: no row of the table is due before Meta.sweep_floor.
 type sweepQueue struct {
 	*state
 
@@ -27,28 +32,31 @@ const (
 	sweepSeenSignal   = 'h' // signal, its row
 	sweepInterest     = 'n' // name
 	sweepInherited    = 'N' // the key of the next interest
-	sweepSubscription = 't' // the news of a wait's opening
+	sweepSubscription = 't' // the update about a wait's opening
 	sweepChanges      = 'c' // the last change to go
 	sweepCall         = 'k' // its row
 	sweepReferral     = 'r' // its row
 
-	sweepMessageStarts = 'M' // a message of the mailbox; see many_starts.go
+	sweepMessageStarts = 'M' // a message of the mailbox; see start_many.go
 	sweepSignalStarts  = 'B' // signal
 )
 
 const (
 	second = int64(time.Second / time.Millisecond)
-	// rowsPerItem bounds what one item deletes before it lists itself again.
+	// rowsPerItem bounds what one item deletes before it schedules itself again.
 	rowsPerItem = 512
 	// sweepRowBytes keeps the work of one row small.
 	sweepRowBytes = 1024
 )
 
+// A sweepRow is the items of one due time. Each is a kind, the length of its argument, and the
+// argument.
 type sweepRow struct {
 	due   int64
 	items []byte
 }
 
+// at schedules an item for the first whole second after a time.
 func (sq *sweepQueue) at(at int64, kind byte, argument []byte) {
 	due := (at/second + 1) * second
 	row := sq.rowFor(due)
@@ -56,7 +64,7 @@ func (sq *sweepQueue) at(at int64, kind byte, argument []byte) {
 	row.items = append(row.items, argument...)
 }
 
-// soon lists an item that is due at once.
+// soon schedules an item that is due at once.
 func (sq *sweepQueue) soon(kind byte, argument []byte) {
 	sq.at(sq.meta.Passed-second, kind, argument)
 }
@@ -73,6 +81,7 @@ func (sq *sweepQueue) rowFor(due int64) *sweepRow {
 	return &sq.pending[len(sq.pending)-1]
 }
 
+// save writes the rows of the current commit.
 func (sq *sweepQueue) save() {
 	for _, row := range sq.pending {
 		sq.rows.Insert(rows.In(tableSweep).Time(row.due).Number(sq.nextSerial()), row.items)

@@ -8,6 +8,8 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
+// sweeper runs the items of the sweepQueue that are due, by passing each to the part that it
+// concerns. After a split both successors have every item, and each skips those of the other's slots.
 type sweeper struct {
 	*state
 	instances   *instanceTable

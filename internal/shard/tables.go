@@ -6,10 +6,10 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
-// The tables, and what their keys are made of. parting.go says how a split parts each.
+// The tables, with the fields of their keys. split_ownership.go says how a split divides each.
 //
-// The large rows (instances, messages) are keyed by age and the small ones that
-// find them by hash, because only the latter then pay for being written at random.
+// The large rows (instances, messages) are keyed by age, and the small rows that find them are keyed
+// by hash. Then only the small ones pay for being written in random order.
 const (
 	tableMeta        = 1  //
 	tableModel       = 2  // definition
@@ -38,12 +38,12 @@ const (
 	tableJob                 = store.Ordered | 10 // type, time, job
 	tableOutbox              = store.Ordered | 11 // slot, kind, ...
 	tableSignalID            = store.Ordered | 12 // name, request id
-	tableFanoutBarrier       = store.Ordered | 13 // pass, instance
+	tableFanoutBarrier       = store.Ordered | 13 // fan-out, instance
 	tableMessageStart        = store.Ordered | 20 // name
 	tableSignalStart         = store.Ordered | 21 // name
 )
 
-// instanceAndWait reads the last two parts of a timer's or a subscription's key.
+// instanceAndWait reads the last two fields of the key of a timer or a signal subscription.
 func instanceAndWait(key []byte) (instance, wait uint64) {
 	return keys.FromAge(key[len(key)-16:]), rows.Number(key[len(key)-8:])
 }

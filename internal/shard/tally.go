@@ -12,7 +12,8 @@ var LatenessBounds = [...]int64{50, 100, 250, 500, 1000, 2500, 5000, 15_000, 60_
 // A Tally counts what some commits did. It is for metrics, and no part of the shard's state.
 type Tally struct {
 	Events process.Tally
-	// Timers counts those that fired by how late they were, the last beyond all bounds.
+	// Timers counts the timers that fired, by how late they were. The last bucket is for those beyond all
+	// bounds.
 	Timers [len(LatenessBounds) + 1]uint64
 	// Lateness is their sum, in milliseconds.
 	Lateness  uint64

@@ -9,6 +9,20 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
+// timerQueue fires the timers of instances. It owns tableTimer, in which scheduleTable also has a row
+// for each schedule.
+//
+// The problem: a timer must fire once and never early, on every replica at the same place in the log,
+// although their clocks differ. So no replica looks at a clock.
+//
+// The invariant: each open timer wait has one row, and no row is due before Meta.timer_floor.
+//
+// The steps:
+//
+//  1. When a timer wait opens, set writes a row that is keyed by its due time.
+//  2. The leader sees the floor in Backlog, and logs a Work command when that time has come.
+//  3. fireDue fires the rows whose time has surely passed, by the time in the log entry.
+//  4. The step closes the wait, which deletes the row in the same commit.
 type timerQueue struct {
 	*state
 	instances *instanceTable
@@ -17,13 +31,13 @@ type timerQueue struct {
 	fanouts   *signalFanouts
 }
 
-// Never is the due time of nothing.
+// Never is the due time when nothing is due.
 const Never = math.MaxInt64
 
-// timerKey sorts timers by due time, then by the age of their instances, which
-// is the order that those have on disk. A date in the past counts as due when it
-// was set, so that no timer appears far behind the ones already fired. A cycle
-// that catches up after an outage therefore joins the end of the queue for each of its turns.
+// timerKey sorts timers by due time, and then by the age of their instances, which is the order that
+// those have on disk. A date in the past counts as due when it was set, so that no timer appears far
+// behind the ones already fired. A cycle that catches up after an outage therefore joins the end of
+// the queue for each of its repetitions.
 func timerKey(inst *process.Instance, w *process.Wait) rows.Key {
 	return rows.In(tableTimer).Time(max(w.DueAt, w.OpenedAt)).Key(inst.Key).Number(w.ID)
 }
@@ -33,12 +47,16 @@ func (tq *timerQueue) set(inst *process.Instance, w *process.Wait) {
 	tq.meta.TimerFloor = min(tq.meta.TimerFloor, max(w.DueAt, w.OpenedAt))
 }
 
+func (tq *timerQueue) cancel(inst *process.Instance, w *process.Wait) {
+	tq.rows.Delete(timerKey(inst, w))
+}
+
 // manySignalWaits is the number beyond which a timer does not bring its instance the signals that
 // it is owed. That could take many entries, and all later timers would wait behind it.
 const manySignalWaits = 64
 
-// fireDue fires up to limit due timers. It passes over those of an instance that is in the
-// middle of a long delivery of signals: they stay due until the signals' passes are through with it.
+// fireDue fires up to limit due timers. It skips those of an instance that is in the middle of a long
+// delivery of signals: they stay due until the fan-outs are done with that instance.
 func (tq *timerQueue) fireDue(limit int, postponeStarts bool) {
 	since := tq.runner.Work()
 	var passedOver []uint64
@@ -67,7 +85,8 @@ func (tq *timerQueue) fireDue(limit int, postponeStarts bool) {
 	tq.meta.TimerFloor = min(tq.meta.TimerFloor, firstLeft)
 }
 
-// fire reports false if the timer has to wait for the signals that its instance is owed.
+// fire fires the timer of one row. It reports false if the timer has to wait for the signals that its
+// instance is owed.
 func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 	key, waitID := instanceAndWait(row)
 	late := tq.meta.Now - int64(rows.Number(row[1:]))
@@ -95,7 +114,8 @@ func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 		tq.instances.record(i, tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now}, waitID))
 		tq.calls.timingOut = false
 	case w.Resumes() && late >= second:
-		// The instance only pauses again. A timer that stayed due would make the shard look late, and refuse starts.
+		// This timer only resumes a step that was paused, and the instance pauses again at once. Left due, it
+		// would make the shard look late and refuse starts.
 		tq.instances.record(i, tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now, Brief: true}, waitID))
 		return false
 	default:
@@ -104,8 +124,9 @@ func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 	return true
 }
 
-// takeDue returns the keys of up to limit due rows of a table that is ordered by
-// time, and raises floor to the time of the next. The caller deletes them. It leaves out the timers of some instances.
+// takeDue returns the keys of up to limit due rows of a table that is ordered by time, and raises
+// floor to the time of the next. The caller must delete them or lower the floor again. The timers of
+// the instances in leftOut are skipped.
 func (s *state) takeDue(table byte, floor *int64, limit int, leftOut []uint64) []rows.Key {
 	if *floor > s.meta.Passed {
 		return nil

@@ -9,9 +9,10 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// These let a view read the shard. None changes a row.
+// These reads are for the shard's view. None of them changes a row.
 
-// Kept is an instance during a visit. Its variables must be copied to outlast that.
+// Kept is a stored instance during a call of Visit. Its variables must be copied to outlast that
+// call.
 type Kept struct {
 	*process.Instance
 	shard  *Shard
@@ -32,7 +33,7 @@ func (s *Shard) Visit(key uint64, f func(Kept)) bool {
 // Definition returns the definition that the instance runs now.
 func (k Kept) Definition() *api.Definition { return k.shard.Definition(k.DefinitionKey) }
 
-// View sums the instance up.
+// View returns the instance's summary.
 func (k Kept) View() *api.View {
 	view := k.Summary().View(k.Key)
 	view.Definition = k.Definition()

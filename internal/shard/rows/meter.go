@@ -6,28 +6,28 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 )
 
-// The meter bounds what one log entry may take.
+// The meter bounds what one log entry may cost.
 //
-// The problem: an entry is applied in one piece, on every replica, and again after each
-// restart. An entry that needs more time or memory than a node has would stop all replicas
-// for good. The size of an entry says little about its cost, because a few bytes can start a
-// long computation, or copy a large variable thousands of times.
+// The problem: an entry is applied in one piece, on every replica, and again after each restart. An
+// entry that needs more time or memory than a node has would stop all replicas for good. The size of
+// an entry says little about its cost, because a few bytes can start a long computation, or copy a
+// large variable thousands of times.
 //
-// The invariant: an entry costs at most three budgets, one for each class of command, and for
-// each class one more unit of work. A unit is something that cannot be left half done, such as
-// one step of one instance. The limits of package process bound a unit.
+// The invariant: an entry costs at most three budgets, one for each class of command, and for each
+// class one more unit of work. A unit is something that cannot be left half done, such as one step of
+// one instance. The limits of package process bound a unit.
 //
 // The steps:
 //
-//  1. All work is charged to the meter. The runner counts steps, FEEL and DMN, and Store
-//     counts each row that is read or written, so new code is metered without knowing it.
-//  2. Shard.Apply runs no command whose class has used up its budget. It answers Result.PutOff,
-//     and the sender repeats the command in a later entry.
-//  3. Each loop over units of work stops when the meter is exhausted, and leaves a row from which
-//     a later entry goes on: a timer, a signal's cursor, a mail in the outbox, or a sweep.
+//  1. All work is charged to the meter. The runner counts steps, FEEL and DMN, and Store counts each
+//     row that is read or written, so new code is metered without knowing it.
+//  2. Shard.Apply runs no command whose class has used up its budget. It answers Result.PutOff, and
+//     the sender repeats the command in a later entry.
+//  3. Each loop over units of work stops when the meter is exhausted, and leaves a row from which a
+//     later entry goes on: a timer, a fan-out's cursor, an envelope in the outbox, or a sweep.
 //
-// Every replica must stop at the same place, so costs are counted and never timed, and nothing
-// may be charged that depends on what a replica happens to have cached.
+// Every replica must stop at the same place, so costs are counted and never timed, and nothing may be
+// charged that depends on what a replica happens to have cached.
 
 // A Cost is what some work took. It is the same on every replica.
 type Cost struct {
@@ -63,13 +63,13 @@ const (
 	maxWritten = 512 << 20
 )
 
-// A Class is the commands that share a budget. With only one budget, a flood of costly requests
-// could leave nothing for the timers and the mail that come after them in each entry.
+// A Class is the commands that share a budget. With only one budget, a flood of costly requests could
+// leave nothing for the timers and the envelopes that come after them in each entry.
 type Class int
 
 const (
 	ClientRequests Class = iota
-	// Envelopes also pays for the beginning and the end of a commit.
+	// Envelopes also pays for confirmations, and for the beginning and the end of a commit.
 	Envelopes
 	OwnWork
 	classCount
@@ -89,16 +89,20 @@ type Meter struct {
 	paying     Class
 	payingFrom Cost
 	used       [classCount]Cost
-	// loaded has the long instances that this entry has been charged for.
+	// loaded holds the instances that FirstUse has been asked about in this entry.
 	loaded map[uint64]struct{}
 }
 
+// NewMeter returns a meter that includes the runner's work, and allows each class one budget in each
+// entry.
 func NewMeter(runner *process.Runner, budget Cost) *Meter {
 	return &Meter{runner: runner, budget: budget, loaded: map[uint64]struct{}{}}
 }
 
+// Reading returns all that has been charged so far.
 func (m *Meter) Reading() Cost { return m.charged.Plus(Cost{Work: m.runner.Work()}) }
 
+// BeginEntry gives every class its whole budget again.
 func (m *Meter) BeginEntry() {
 	m.atBegin = m.Reading()
 	m.paying = Envelopes
@@ -122,8 +126,10 @@ func (m *Meter) usedByPayer() Cost { return m.used[m.paying].Plus(m.Reading().Mi
 // Exhausted reports whether the class that is paying has used up its budget.
 func (m *Meter) Exhausted() bool { return m.usedByPayer().Reaches(m.budget) }
 
+// ChargeWork charges for processor time that neither the runner nor the Store counts.
 func (m *Meter) ChargeWork(units int) { m.charged.Work += units }
 
+// ChargeLoad charges for bringing one row, or one instance, into memory.
 func (m *Meter) ChargeLoad(bytes int) {
 	m.charged.Work += rowWork + bytes/rowBytesPerWork
 	m.charged.Loaded += bytes

@@ -8,19 +8,21 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
-// Store is the store, with a charge for each use.
+// A Store is a shard's store, with a charge to the meter for each use.
 type Store struct {
 	// Unmetered is for the reads that fill a cache, which only some replicas make.
 	Unmetered *store.Store
 	Meter     *Meter
 }
 
+// Get returns the value at a key, or nil.
 func (r *Store) Get(key []byte) []byte {
 	value := r.Unmetered.Get(key)
 	r.Meter.ChargeLoad(len(value))
 	return value
 }
 
+// Scan visits the rows in [from, to) in order, until visit returns false.
 func (r *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	r.Meter.ChargeWork(rowWork)
 	r.Unmetered.Scan(from, to, func(key, value []byte) bool {
@@ -29,21 +31,25 @@ func (r *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	})
 }
 
+// Put writes a row.
 func (r *Store) Put(key, value []byte) {
 	r.Meter.chargeWrite(len(key) + len(value))
 	r.Unmetered.Put(key, value)
 }
 
+// Insert writes a row that must not exist yet.
 func (r *Store) Insert(key, value []byte) {
 	r.Meter.chargeWrite(len(key) + len(value))
 	r.Unmetered.Insert(key, value)
 }
 
+// Delete deletes a row.
 func (r *Store) Delete(key []byte) {
 	r.Meter.chargeWrite(len(key))
 	r.Unmetered.Delete(key)
 }
 
+// A Message is a Protocol Buffers message with generated coding methods.
 type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
@@ -71,6 +77,7 @@ func Parse[T any, P interface {
 	return m
 }
 
+// Decode decodes a row into m.
 func Decode(value []byte, m Message) {
 	Check(m.UnmarshalVT(value))
 }
