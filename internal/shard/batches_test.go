@@ -74,7 +74,7 @@ func TestASignalForEveryItemOfAMultiInstanceStartsEndlessLoopsInABoundedCommit(t
 	require.False(t, c.home(key).instances.get(key).Awaits(process.SignalWait))
 }
 
-// Both chains are of mail that a shard sends itself, and go on by way of its outbox.
+// Both chains are of envelopes that a shard sends itself, and go on by way of its outbox.
 func TestAnInstanceDrainsADeepBufferInBoundedCommits(t *testing.T) {
 	for name, test := range map[string]struct {
 		model    string

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -38,6 +39,9 @@ func (s *Shard) Listen(f func(key uint64, inst *process.Instance)) { s.changes.l
 
 // addStep records the events that an instance has gained since it was last reported.
 func (cl *changeLog) addStep(i *instance) {
+	if i.Version < i.reportedVersion {
+		panic(fmt.Sprintf("shard: the journal of instance %d went back from version %d to %d", i.Key, i.reportedVersion, i.Version))
+	}
 	cl.add(Change{i.Key, i.Version, i.Version - i.reportedVersion}, i.Instance)
 	i.reportedVersion = i.Version
 }
@@ -71,6 +75,9 @@ func (cl *changeLog) scheduleTrim() {
 
 // trim deletes the oldest rows up to a number, but no more than rowsPerItem at once.
 func (cl *changeLog) trim(through uint64) (deleted int) {
+	if through > cl.meta.LastChange {
+		panic(fmt.Sprintf("shard: the change log is to be trimmed through row %d, but ends at %d", through, cl.meta.LastChange))
+	}
 	for ; cl.meta.TrimmedChange < through && deleted < rowsPerItem; deleted++ {
 		cl.meta.TrimmedChange++
 		cl.rows.Delete(rows.In(tableChange).Number(cl.meta.TrimmedChange))

@@ -56,9 +56,9 @@ type replica struct {
 	fs    vfs.FS
 	store *store.Store
 	index uint64
-	// dir grows by a letter with each split, and heirs counts those that have taken one.
-	dir   string
-	heirs int
+	// dir grows by a letter with each split, and successors counts those that have taken one.
+	dir        string
+	successors int
 }
 
 func newReplica(t testing.TB, slots keys.Range, cacheBytes int) *replica {
@@ -101,25 +101,25 @@ func (r *replica) apply(e entry) (results []Result, effects *Effects) {
 	return results, r.Commit()
 }
 
-func (r *replica) outbox() (mail []*record.Envelope) {
+func (r *replica) outbox() (envelopes []*record.Envelope) {
 	r.Outbox(keys.Range{Last: keys.Slots - 1}, nil, func(m *record.Envelope) bool {
-		mail = append(mail, m)
+		envelopes = append(envelopes, m)
 		return true
 	})
-	slices.SortFunc(mail, func(a, b *record.Envelope) int { return cmp.Compare(a.Serial, b.Serial) })
-	return mail
+	slices.SortFunc(envelopes, func(a, b *record.Envelope) int { return cmp.Compare(a.Serial, b.Serial) })
+	return envelopes
 }
 
 var tableNames = map[byte]string{
 	tableStart: "start", tableMailbox: "mailbox", tableMessageID: "message-id", tableSignalID: "signal-id",
-	tableInterest: "interest", tableSeenSignal: "heard", tableAlias: "alias", tableBroadcast: "broadcast",
+	tableInterest: "interest", tableSeenSignal: "seen-signal", tableAlias: "alias", tableBroadcast: "broadcast",
 	tableMessage: "message", tableInstance: "instance", tableChange: "change", tableSweep: "sweep", tableAnnex: "annex",
-	tableBuffered: "letter", tableMessageSubscription: "taker", tableDirectory: "directory", tableFanout: "pass",
+	tableBuffered: "buffered", tableMessageSubscription: "message-subscription", tableDirectory: "directory", tableFanout: "fan-out",
 	tableSignalSubscription: "subscription", tableTimer: "timer", tableJob: "job", tableOutbox: "outbox",
-	tablePastSignals: "past", tableFanoutBarrier: "opening", tableCall: "call",
+	tablePastSignals: "past", tableFanoutBarrier: "fan-out-barrier", tableCall: "call",
 }
 
-// A cluster is some shards, a clock, and no postman: mail moves when a test moves it.
+// A cluster is some shards, a clock, and no outbox sender: envelopes move when a test moves them.
 type cluster struct {
 	t      testing.TB
 	shards []*replica
@@ -130,10 +130,10 @@ type cluster struct {
 	deployments uint64
 	// caught has the names of the messages that some process waits for.
 	caught map[string]bool
-	// relays takes any process for one that is called.
-	relays    uint32
-	dmnFiles  []*record.Model
-	schedules []*record.Schedule
+	// barrierPaths takes any process for one that is called.
+	barrierPaths uint32
+	dmnFiles     []*record.Model
+	schedules    []*record.Schedule
 	// committing and committed, if set, are called before and after every commit.
 	committing func(*replica)
 	committed  func(*replica, entry, []Result, *Effects)
@@ -185,7 +185,7 @@ func (c *cluster) deploy(processID, sketch string) {
 	processes, err := bpmn.Parse("sketch.bpmn", xml)
 	require.NoError(c.t, err)
 	c.definitions[processID] = key
-	c.noteRelays(processes[0])
+	c.addBarrierPaths(processes[0])
 	model := &record.Model{Xml: xml, Definition: &api.Definition{Key: key, ProcessId: processID}}
 	c.everywhere(&record.Command{Model: model})
 	if len(processes[0].TimerStarts) > 0 {
@@ -214,12 +214,12 @@ func (c *cluster) addStartEvent(signal bool, name string, definitions ...uint64)
 	}
 }
 
-func (c *cluster) noteRelays(p *bpmn.Process) {
+func (c *cluster) addBarrierPaths(p *bpmn.Process) {
 	if p.ListensAtStart() || p.ListensAfterCall() {
-		c.relays |= record.ByCall
+		c.barrierPaths |= record.ByCall
 	}
 	if p.ListensAtMessageStart() {
-		c.relays |= record.BySuccession
+		c.barrierPaths |= record.BySuccession
 	}
 }
 
@@ -234,7 +234,7 @@ func (c *cluster) unschedule(processID string) {
 	c.schedule(&record.Schedule{ProcessId: processID, CatalogVersion: c.deployments})
 }
 
-// bound is a mail as a node sends it, with what its binding names.
+// bound is an envelope as a node sends it, with what its binding names.
 func (c *cluster) bound(m *record.Envelope) *record.Command {
 	cmd := &record.Command{Envelope: m}
 	if key := c.definitions[m.Binding.GetId()]; key != 0 && m.BroadcastRequest == nil {
@@ -245,7 +245,7 @@ func (c *cluster) bound(m *record.Envelope) *record.Command {
 
 // command wraps a request as a node does. A start goes to the slot of the name place.
 func (c *cluster) command(id, place string, req *api.Request) *record.Command {
-	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(marshal(req)) | 1, BarrierPaths: c.relays}
+	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(marshal(req)) | 1, BarrierPaths: c.barrierPaths}
 	req.RequestId = id
 	switch op := req.Op.(type) {
 	case *api.Request_Start:
@@ -276,7 +276,7 @@ func (c *cluster) must(id, place string, req *api.Request) uint64 {
 	return result.Key
 }
 
-// deliver has a mail logged, and returns its confirmation unless the reply is held.
+// deliver has an envelope logged, and returns its confirmation unless the reply is held.
 func (c *cluster) deliver(m *record.Envelope) *record.Command {
 	r := c.owner(m.Slot)
 	return r.confirmation(m, c.commitBound(r, m))
@@ -289,8 +289,8 @@ func (r *replica) confirmation(m *record.Envelope, result Result) *record.Comman
 	return &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, result.Receipt)}}
 }
 
-// detour is a broadcast as a node sends it to a shard, past the shard of its name.
-func detour(cmd *record.Command, to *replica) *record.Command {
+// fallback is a broadcast as a node sends it to a shard, past the shard of its name.
+func fallback(cmd *record.Command, to *replica) *record.Command {
 	op := cmd.Request.GetBroadcast()
 	return &record.Command{Envelope: &record.Envelope{Slot: to.Slots.First, LastSlot: to.Slots.Last, Variables: op.Variables, Signal: &record.Signal{
 		Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint,
@@ -312,12 +312,12 @@ func (c *cluster) workOff() (worked bool) {
 	return worked
 }
 
-// settle is a healthy network: it goes on until all mail is confirmed and nothing is due.
+// settle is a healthy network: it goes on until all envelopes are confirmed and nothing is due.
 func (c *cluster) settle() {
 	for busy, rounds := true, 0; busy; rounds++ {
 		busy = false
 		if rounds == 10_000 {
-			c.t.Fatalf("mail is never confirmed: %v, %v, %v", c.shards[0].outbox(), c.shards[1].outbox(), c.shards[2].outbox())
+			c.t.Fatalf("envelopes are never confirmed: %v, %v, %v", c.shards[0].outbox(), c.shards[1].outbox(), c.shards[2].outbox())
 		}
 		for _, r := range c.shards {
 			for _, m := range r.outbox() {

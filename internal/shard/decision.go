@@ -10,7 +10,7 @@ import (
 // decisionTasks evaluates the DMN decisions of business rule tasks.
 //
 // The problem: which version of a decision applies is known to the catalog, and the replicas' nodes
-// may each have heard a different amount of it. Yet all replicas must evaluate the same file.
+// may each know a different version of it. Yet all replicas must evaluate the same file.
 //
 // So the task sends an envelope to its own slot. On the way, the leader's node looks the version up,
 // and makes the shard log the DMN file if it has not done so yet. The first copy of the envelope to

@@ -27,7 +27,7 @@ func (c *cluster) deployDecisions(sketch string) {
 	c.dmnFiles = append(c.dmnFiles, file)
 }
 
-// commitBound has a shard log a mail as a node does: again after a DMN file that it lacks.
+// commitBound has a shard log an envelope as a node does: again after a DMN file that it lacks.
 func (c *cluster) commitBound(r *replica, m *record.Envelope) Result {
 	result := c.commit(r, c.bound(m))[0]
 	if result.NeedsModel == 0 {
@@ -49,18 +49,18 @@ func TestCostlyDecisionsAreSpreadOverCommits(t *testing.T) {
 	c.commit(r, c.deliver(r.outbox()[0]))
 
 	commits := 0
-	for mail := r.outbox(); len(mail) > 0; mail = r.outbox() {
+	for envelopes := r.outbox(); len(envelopes) > 0; envelopes = r.outbox() {
 		var commands []*record.Command
-		for _, m := range mail {
+		for _, m := range envelopes {
 			commands = append(commands, c.bound(m))
 		}
 		commits++
 		for i, result := range c.commit(r, commands...) {
-			if confirmation := r.confirmation(mail[i], result); confirmation != nil {
+			if confirmation := r.confirmation(envelopes[i], result); confirmation != nil {
 				c.commit(r, confirmation)
 			}
 		}
-		require.Less(t, len(r.outbox()), len(mail), "a commit made no progress")
+		require.Less(t, len(r.outbox()), len(envelopes), "a commit made no progress")
 	}
 	require.GreaterOrEqual(t, commits, items/5)
 	c.settle()

@@ -59,8 +59,8 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 		}
 	case m.BroadcastRequest != nil:
 		result.Receipt = &record.Receipt{Signal: ib.directory.onBroadcastRequest(m.Slot, m.BroadcastRequest, cmd)}
-	case m.Reached != nil:
-		ib.directory.onFanoutResult(m.Reached)
+	case m.FanoutResult != nil:
+		ib.directory.onFanoutResult(m.FanoutResult)
 	case m.Decide != nil:
 		result.Provisional = ib.decisions.decide(m.Decide, definitions)
 	case m.Call != nil:
@@ -121,8 +121,8 @@ func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 		ib.signalWaits.onInterestConfirmed(m.Interest, receipt.GetPast())
 	case m.Signal != nil:
 		ib.directory.onSignalConfirmed(m, receipt)
-	case m.Reached != nil:
-		ib.fanouts.onResultConfirmed(m.Reached)
+	case m.FanoutResult != nil:
+		ib.fanouts.onResultConfirmed(m.FanoutResult)
 	case m.Child != nil:
 		ib.calls.onChildUpdateConfirmed(m.Child)
 	case receipt.GetEarly():

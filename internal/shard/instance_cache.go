@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -50,6 +51,9 @@ func (c *instanceCache) get(key uint64) *instance {
 func (c *instanceCache) take(key uint64) *instance {
 	if i := c.young[key]; i != nil {
 		c.bytes -= i.weight
+		if c.bytes < 0 {
+			panic(fmt.Sprintf("shard: the instance cache counts %d bytes after removing instance %d of %d bytes", c.bytes, key, i.weight))
+		}
 		delete(c.young, key)
 		return i
 	}

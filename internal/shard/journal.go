@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -152,6 +153,9 @@ func (it *instanceTable) load(key uint64) *instance {
 		i.tailAt = i.tailAt + n
 	}
 	it.replay(i, key)
+	if i.head.snapshot > i.head.chunked || i.head.chunked > i.Version {
+		panic(fmt.Sprintf("shard: instance %d is at version %d, with chunks up to %d and a snapshot at %d", key, i.Version, i.head.chunked, i.head.snapshot))
+	}
 	i.reportedVersion = i.Version
 	i.nears = i.Nears()
 	it.cache.add(i)
@@ -182,6 +186,9 @@ func (it *instanceTable) loadSpan(i *instance) {
 	i.span = slices.Grow(i.span, int(i.head.span))[:i.head.span]
 	for last, rest := i.head.chunked, i.span; last > i.head.snapshot; {
 		chunk := it.rows.Unmetered.Get(annex(i.Key, annexChunk).Number(last))
+		if len(chunk) < 8 || rows.Number(chunk) > last {
+			panic(fmt.Sprintf("shard: instance %d has no valid chunk that ends at version %d (%d bytes)", i.Key, last, len(chunk)))
+		}
 		at := len(rest) - len(chunk[8:])
 		copy(rest[at:], chunk[8:])
 		last = rows.Number(chunk) - 1

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -104,10 +105,10 @@ func (mb *mailboxTable) loadFor(key uint64, msg *record.Message) *mailbox {
 
 // save writes a mailbox's row, or deletes it if the mailbox has nothing left to remember.
 func (mb *mailboxTable) save(b *mailbox) {
-	if b.Newest == nil && b.Filed == 0 {
+	if b.Newest == nil && b.OlderCount == 0 {
 		b.Consumers = slices.DeleteFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.First == nil && consumer.Started == 0 })
 	}
-	switch empty := b.Newest == nil && b.Filed == 0 && len(b.Consumers) == 0; {
+	switch empty := b.Newest == nil && b.OlderCount == 0 && len(b.Consumers) == 0; {
 	case !empty && b.stored:
 		mb.rows.Put(b.key, mb.encode(b))
 	case !empty:
@@ -214,8 +215,8 @@ func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, ms
 		}
 	}
 	for _, consumer := range b.Consumers {
-		if consumer.HoldFrom == 0 && mustDelayAck(consumer) {
-			consumer.HoldFrom = buffered.Position
+		if consumer.BarrierFrom == 0 && mustDelayAck(consumer) {
+			consumer.BarrierFrom = buffered.Position
 		}
 	}
 	mb.advanceConsumers(b, buffered.Message)
@@ -264,7 +265,7 @@ func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *
 		mb.effects.Released = append(mb.effects.Released, answer.TookFollowing...)
 		consumer.LastFollowing = uint32(len(answer.TookFollowing))
 	}
-	if b.LeadsToSignalWait || consumer.HoldFrom != 0 {
+	if b.LeadsToSignalWait || consumer.BarrierFrom != 0 {
 		mb.effects.Released = append(mb.effects.Released, consumer.OfferedMessage)
 	}
 	consumer.OfferedTo = nil
@@ -275,7 +276,10 @@ func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *
 // advance offers the consumer's next message to its first subscription. If there is nothing to offer,
 // it lets a message start an instance, unless the last one that it started is still active.
 func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
-	if consumer.HoldFrom != 0 && consumer.WithDeadline == 0 && consumer.Returning == 0 {
+	if consumer.Cursor > b.Last {
+		panic(fmt.Sprintf("shard: the cursor of %q is at %d, but mailbox %q/%q ends at %d", consumer.ProcessId, consumer.Cursor, b.name, b.correlationKey, b.Last))
+	}
+	if consumer.BarrierFrom != 0 && consumer.WithDeadline == 0 && consumer.Returning == 0 {
 		mb.releasePublications(b, consumer)
 	}
 	if consumer.OfferedTo != nil {
@@ -287,7 +291,7 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 			return
 		}
 	}
-	consumer.HoldFrom = 0 // The process has taken all the messages whose acknowledgements were delayed.
+	consumer.BarrierFrom = 0 // The process has taken all the messages whose acknowledgements were delayed.
 	if !consumer.Startable || consumer.Started != 0 {
 		return
 	}
@@ -347,7 +351,7 @@ func (mb *mailboxTable) onStartedInstanceEnded(m *record.Envelope) Result {
 	consumer := b.consumer(v.ProcessId)
 	if consumer.Started == v.Instance {
 		consumer.Started = 0
-		consumer.VacantSince = v.Since
+		consumer.StartedEndedAt = v.Since
 		mb.advance(b, consumer)
 		b.LeadsToSignalWait = b.LeadsToSignalWait || m.BarrierInstance != 0 && consumer.OfferedTo != nil
 		mb.save(b)

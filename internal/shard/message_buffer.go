@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -23,7 +25,7 @@ func (mb *mailboxTable) bufferedWithID(b *mailbox, id string) *record.BufferedMe
 	if b.Newest != nil && b.Newest.MessageId == id {
 		return b.Newest
 	}
-	if b.Filed == 0 {
+	if b.OlderCount == 0 {
 		return nil
 	}
 	return rows.Load[record.BufferedMessage](mb.rows, messageIDKey(b, id))
@@ -38,12 +40,12 @@ func (mb *mailboxTable) addBuffered(b *mailbox, buffered *record.BufferedMessage
 		if !older.Renewal { // The id goes on naming the message's first position.
 			mb.rows.Insert(messageIDKey(b, older.MessageId), value)
 		}
-		b.Filed++
+		b.OlderCount++
 	}
 	b.Last++
-	b.Reach = max(b.Reach, buffered.ExpiresAt)
+	b.LatestExpiry = max(b.LatestExpiry, buffered.ExpiresAt)
 	buffered.Position = b.Last
-	buffered.Reach = b.Reach
+	buffered.LatestExpiry = b.LatestExpiry
 	b.Newest = buffered
 }
 
@@ -52,14 +54,17 @@ func (mb *mailboxTable) removeBuffered(b *mailbox, position uint64) {
 		b.Newest = nil
 		return
 	}
+	if b.OlderCount == 0 {
+		panic(fmt.Sprintf("shard: mailbox %q/%q has no row to remove for position %d of %d", b.name, b.correlationKey, position, b.Last))
+	}
 	mb.rows.Delete(bufferedKey(b, position))
-	b.Filed--
+	b.OlderCount--
 }
 
 // scanBuffer visits the buffered messages after a position, in order.
 func (mb *mailboxTable) scanBuffer(b *mailbox, afterPosition uint64, visit func(*record.BufferedMessage) bool) {
 	more := true
-	if b.Filed > 0 && (b.Newest == nil || afterPosition+1 < b.Newest.Position) {
+	if b.OlderCount > 0 && (b.Newest == nil || afterPosition+1 < b.Newest.Position) {
 		mb.rows.Scan(bufferedKey(b, afterPosition+1), b.key.Under(tableBuffered).End(), func(_, value []byte) bool {
 			buffered := new(record.BufferedMessage)
 			rows.Decode(value, buffered)
@@ -97,7 +102,7 @@ func (c claim) expiry(buffered *record.BufferedMessage) int64 {
 }
 
 func claimOf(consumer *record.Consumer, t *record.Subscription) claim {
-	return claim{since: t.OpenedAt - t.Leeway, barrierFrom: consumer.HoldFrom}
+	return claim{since: t.OpenedAt - t.Leeway, barrierFrom: consumer.BarrierFrom}
 }
 
 // skipExpired does a binary search from a position, to jump over messages that had all expired before
@@ -108,14 +113,14 @@ func (mb *mailboxTable) skipExpired(b *mailbox, position uint64, c claim) (uint6
 	if c.barrierFrom != 0 {
 		last = c.barrierFrom - 1
 	}
-	if last <= position+shortWalk || mb.bufferedAfter(b, position).GetReach() >= c.since {
+	if last <= position+shortWalk || mb.bufferedAfter(b, position).GetLatestExpiry() >= c.since {
 		return position, expired
 	}
 	for high := last; high > position+shortWalk; {
 		middle := position + (high-position)/2
-		if probe := mb.bufferedAfter(b, middle); probe != nil && probe.Position <= last && probe.Reach < c.since {
+		if probe := mb.bufferedAfter(b, middle); probe != nil && probe.Position <= last && probe.LatestExpiry < c.since {
 			position = probe.Position
-			expired = probe.Reach
+			expired = probe.LatestExpiry
 		} else {
 			high = middle
 		}
@@ -168,9 +173,9 @@ func rewound(consumer *record.Consumer, since int64) (uint64, []*record.Skip) {
 // its own, because a message that was too old for a wait may still start an instance, and one that
 // cannot start any may still go to a wait.
 func (mb *mailboxTable) nextForStart(b *mailbox, consumer *record.Consumer) (*record.BufferedMessage, *record.Message) {
-	settled, _ := rewound(consumer, consumer.VacantSince)
+	settled, _ := rewound(consumer, consumer.StartedEndedAt)
 	consumer.StartCursor = max(consumer.StartCursor, settled)
-	return mb.walk(b, consumer.StartCursor, claim{since: consumer.VacantSince},
+	return mb.walk(b, consumer.StartCursor, claim{since: consumer.StartedEndedAt},
 		func(msg *record.Message) bool {
 			return !takenBy(msg, consumer.ProcessId) && mb.startedBy(msg, consumer.ProcessId) != nil
 		},

@@ -73,26 +73,26 @@ func mayOweAcknowledged(consumer *record.Consumer) bool {
 	if consumer.OfferedTo == nil {
 		return false
 	}
-	offersUnacknowledged := consumer.HoldFrom != 0 && consumer.OfferedPosition >= consumer.HoldFrom
+	offersUnacknowledged := consumer.BarrierFrom != 0 && consumer.OfferedPosition >= consumer.BarrierFrom
 	return !offersUnacknowledged || !sameWait(consumer.OfferedTo, consumer.First)
 }
 
 // delaysAcks reports whether any consumer may be delaying an acknowledgement.
 func (b *mailbox) delaysAcks() bool {
-	return slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.HoldFrom != 0 })
+	return slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.BarrierFrom != 0 })
 }
 
 // delaysAckOf reports whether the acknowledgement of a message waits for some process to take it.
 func (b *mailbox) delaysAckOf(msg *record.Message) bool {
 	return slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool {
-		return consumer.HoldFrom != 0 && msg.Position >= consumer.HoldFrom && !takenBy(msg, consumer.ProcessId)
+		return consumer.BarrierFrom != 0 && msg.Position >= consumer.BarrierFrom && !takenBy(msg, consumer.ProcessId)
 	})
 }
 
 // congestedConsumer returns a consumer that delays as many acknowledgements as it may, or nil.
 func (b *mailbox) congestedConsumer() *record.Consumer {
 	for _, consumer := range b.Consumers {
-		if consumer.HoldFrom != 0 && b.Last+1-max(consumer.HoldFrom, consumer.OfferedPosition) >= maxDelayedAcks {
+		if consumer.BarrierFrom != 0 && b.Last+1-max(consumer.BarrierFrom, consumer.OfferedPosition) >= maxDelayedAcks {
 			return consumer
 		}
 	}
@@ -104,12 +104,12 @@ func (b *mailbox) congestedConsumer() *record.Consumer {
 // again.
 func (mb *mailboxTable) releasePublications(b *mailbox, consumer *record.Consumer) {
 	released := 0
-	mb.scanBuffer(b, max(consumer.HoldFrom-1, consumer.Cursor), func(buffered *record.BufferedMessage) bool {
+	mb.scanBuffer(b, max(consumer.BarrierFrom-1, consumer.Cursor), func(buffered *record.BufferedMessage) bool {
 		mb.effects.Released = append(mb.effects.Released, buffered.Message)
 		released++
 		return released < maxDelayedAcks+maxFollowing
 	})
-	consumer.HoldFrom = 0
+	consumer.BarrierFrom = 0
 }
 
 // Answered implements process.Host. It reports whether the mailbox has said that it owes a wait no

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -32,6 +33,9 @@ const (
 
 // offer sends a message, and perhaps those after it, to the consumer's first subscription.
 func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, buffered *record.BufferedMessage, msg *record.Message) {
+	if consumer.OfferedTo != nil {
+		panic(fmt.Sprintf("shard: message %d is offered to %q while message %d still is", buffered.Message, consumer.ProcessId, consumer.OfferedMessage))
+	}
 	t := consumer.First
 	consumer.OfferedTo = t
 	consumer.OfferedMessage = buffered.Message
@@ -106,6 +110,9 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 		return
 	}
 
+	if mw.answering != nil {
+		panic(fmt.Sprintf("shard: instance %d is offered a message while instance %d is taking one", i.Key, mw.answering.instance.Key))
+	}
 	a := &offerTaking{waits: mw, instance: i, offer: o}
 	mw.answering = a
 	lastStep := a.takeRun(m)

@@ -311,7 +311,7 @@ func FuzzEntryIsBounded(f *testing.F) {
 	})
 }
 
-// deliverSome has each shard log some mail of each other shard, without confirming it.
+// deliverSome has each shard log some envelopes of each other shard, without confirming them.
 func (c *cluster) deliverSome(limit int) {
 	for _, from := range c.shards {
 		for _, to := range c.shards {

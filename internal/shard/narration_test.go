@@ -52,8 +52,8 @@ func (s *script) narrate(r *replica, e entry, results []Result, effects *Effects
 	}
 	for _, m := range effects.Envelopes {
 		if !s.quiet {
-			s.mail = append(s.mail, sentMail{Envelope: m, from: r})
-			s.printf("mail %d, shard %d to %d: %s", len(s.mail), s.number(r), s.number(s.owner(m.Slot)), s.gist(m))
+			s.envelopes = append(s.envelopes, sentEnvelope{Envelope: m, from: r})
+			s.printf("envelope %d, shard %d to %d: %s", len(s.envelopes), s.number(r), s.number(s.owner(m.Slot)), s.gist(m))
 		}
 	}
 }
@@ -154,18 +154,18 @@ func (s *script) gist(m *record.Envelope) string {
 		return "echo of the throw of " + s.names[m.Throw.Thrower]
 	case m.StartedInstanceEnded != nil:
 		return s.names[m.StartedInstanceEnded.Instance] + " has made room"
-	case m.Reached.GetDeclined():
-		return s.names[m.Reached.Signal] + " is declined"
+	case m.FanoutResult.GetDeclined():
+		return s.names[m.FanoutResult.Signal] + " is declined"
 	case m.Throw != nil:
 		return m.Throw.Code + " of " + s.names[m.Throw.Thrower] + " goes up to " + s.names[m.Throw.To.Instance]
 	case m.BroadcastRequest.GetConfirmed():
-		return m.BroadcastRequest.Name + " will not be announced again"
+		return m.BroadcastRequest.Name + " will not be requested again"
 	case m.BroadcastRequest != nil && m.BroadcastRequest.RequestId[0] == '~':
-		return "announcement of " + m.BroadcastRequest.Name
+		return "broadcast request of " + m.BroadcastRequest.Name
 	case m.BroadcastRequest != nil:
-		return "announcement of " + m.BroadcastRequest.RequestId
-	case m.Reached != nil:
-		return fmt.Sprint(s.names[m.Reached.Signal], " reached ", m.Reached.Instances)
+		return "broadcast request of " + m.BroadcastRequest.RequestId
+	case m.FanoutResult != nil:
+		return fmt.Sprint(s.names[m.FanoutResult.Signal], " reached ", m.FanoutResult.Instances)
 	}
 	return m.String()
 }
@@ -173,11 +173,11 @@ func (s *script) gist(m *record.Envelope) string {
 func (s *script) status(name string) {
 	key := s.keys[name]
 	if m := s.messageStatus(key); m != nil {
-		var takers []uint64
+		var receivers []uint64
 		for _, d := range m.Deliveries {
-			takers = append(takers, d.InstanceKey)
+			receivers = append(receivers, d.InstanceKey)
 		}
-		s.printf("%s is %s %s", name, m.State, s.namesOf(takers))
+		s.printf("%s is %s %s", name, m.State, s.namesOf(receivers))
 	} else if g := s.signalStatus(key); g != nil {
 		s.printf("%s: %d of %d shards done, %d reached, complete=%t", name, g.ShardsDone, g.Shards, g.Delivered, g.Complete)
 	} else if u := s.home(key).instances.userTask(key); u != nil {

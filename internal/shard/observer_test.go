@@ -17,8 +17,8 @@ import (
 // An observer records what a cluster does. It counts time in commits, called ticks.
 type observer struct {
 	*cluster
-	logs     map[*replica][]logged
-	lastMail []*record.Envelope
+	logs          map[*replica][]logged
+	lastEnvelopes []*record.Envelope
 	// judging ends when time is about to outrun the dedup window.
 	judging bool
 	tick    int
@@ -29,8 +29,8 @@ type observer struct {
 	sentAt    map[string]int
 	// accepted has the first answer to each request that was not refused.
 	accepted map[string]acceptance
-	// holds has the keys whose replies wait, and queuedJobs what a leader would believe.
-	holds      map[holdOn]bool
+	// barriers has the keys whose replies wait, and queuedJobs what a leader would believe.
+	barriers   map[barrierOn]bool
 	queuedJobs map[JobChange]bool
 	signals    map[string]*seenSignal
 	messages   map[uint64]*seenMessage
@@ -60,7 +60,7 @@ type seenSignal struct {
 }
 
 // A signal's key can hold replies on several shards.
-type holdOn struct {
+type barrierOn struct {
 	shard *replica
 	key   uint64
 }
@@ -71,7 +71,7 @@ func newObserver(t testing.TB) *observer {
 	o := &observer{
 		cluster: newCluster(t), judging: true, logs: map[*replica][]logged{},
 		processOf: map[uint64]string{}, journals: map[uint64][]seenEvent{}, sentAt: map[string]int{}, accepted: map[string]acceptance{},
-		holds: map[holdOn]bool{}, queuedJobs: map[JobChange]bool{}, signals: map[string]*seenSignal{}, messages: map[uint64]*seenMessage{},
+		barriers: map[barrierOn]bool{}, queuedJobs: map[JobChange]bool{}, signals: map[string]*seenSignal{}, messages: map[uint64]*seenMessage{},
 	}
 	o.committed = o.observe
 	return o
@@ -127,7 +127,7 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 		return
 	}
 	o.tick++
-	o.lastMail = effects.Envelopes
+	o.lastEnvelopes = effects.Envelopes
 	for _, change := range r.AppendChanges(nil, r.LastChange()) {
 		o.readOn(r, change.Instance, e.earliest)
 	}
@@ -144,16 +144,16 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 	o.sawCommit(r, r.meta.Now)
 	for _, result := range results {
 		if result.Barrier != 0 && r.HasBarrier(result.Barrier) {
-			o.holds[holdOn{r, result.Barrier}] = true
+			o.barriers[barrierOn{r, result.Barrier}] = true
 		}
 	}
 	for _, key := range effects.Released {
 		if !r.HasBarrier(key) {
-			delete(o.holds, holdOn{r, key})
+			delete(o.barriers, barrierOn{r, key})
 		}
 	}
 	for _, g := range o.signals {
-		if g.key != 0 && g.ackedAt == 0 && !o.holds[holdOn{o.home(g.key), g.key}] {
+		if g.key != 0 && g.ackedAt == 0 && !o.barriers[barrierOn{o.home(g.key), g.key}] {
 			g.ackedAt = o.tick
 			g.owed = slices.DeleteFunc(g.owed, func(w waitOf) bool { return !o.isOpen(w) })
 		}

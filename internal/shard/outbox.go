@@ -78,7 +78,7 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 	case m.BroadcastRequest != nil:
 		return key.Kind(outboxBroadcastRequest).Text(m.BroadcastRequest.Name).Text(m.BroadcastRequest.RequestId)
 	default:
-		return key.Kind('r').Number(m.Reached.Signal).Slot(m.Reached.FirstSlot)
+		return key.Kind('r').Number(m.FanoutResult.Signal).Slot(m.FanoutResult.FirstSlot)
 	}
 }
 

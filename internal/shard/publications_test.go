@@ -36,7 +36,7 @@ func (o *observer) sawPublication(r *replica, result Result) {
 	m.pending = true
 }
 
-// sawCommit acknowledges the publications of a shard that no longer wait for a taker. That is no later
+// sawCommit acknowledges the publications of a shard that no longer wait for a receiver. That is no later
 // than their senders hear of it, so it binds the shard at least as much.
 func (o *observer) sawCommit(r *replica, now int64) {
 	for _, m := range o.messages {
@@ -89,7 +89,7 @@ func (o *observer) checkDeadline(key uint64) {
 
 const loopingModel = "tick: receiveTask; message tick k2\nstart -> tick -> tick"
 
-// carryOnce delivers the mail that each shard has now, and none that this causes.
+// carryOnce delivers the envelopes that each shard has now, and none that these cause.
 func (c *cluster) carryOnce() {
 	for _, r := range c.shards {
 		for _, m := range r.outbox() {
@@ -129,7 +129,7 @@ func TestABusyKeyDeliversManyMessagesInEachRoundTrip(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
-func TestAKeyWhoseTakerIsCutOffRefusesPublicationsAndLosesNone(t *testing.T) {
+func TestAKeyWhoseReceiverIsCutOffRefusesPublicationsAndLosesNone(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", loopingModel)
 	key := c.must("r", "k1", start("p", "", nil))

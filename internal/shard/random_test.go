@@ -69,18 +69,18 @@ more -> next by default`},
 
 const maxDoubt = 40
 
-// A storm is random requests on shards whose mail is repeated, reordered and delayed.
+// A storm is random requests on shards whose envelopes are repeated, reordered and delayed.
 type storm struct {
 	*observer
 	*rand.Rand
 	// queues hold what each shard will log in its next commit.
 	queues map[*replica][]*record.Command
-	// under holds the mail and the confirmations that are under way, and past all that ever were.
-	under, past []parcel
+	// under holds the envelopes and the confirmations that are under way, and past all that ever were.
+	under, past []packet
 	requests    []*record.Command
 }
 
-type parcel struct {
+type packet struct {
 	from, to *replica
 	cmd      *record.Command
 }
@@ -142,27 +142,27 @@ func (s *storm) flush(r *replica) {
 	for n, result := range s.commit(r, commands...) {
 		cmd := commands[n]
 		if result.Receipt.GetReferred() {
-			s.dispatch(parcel{nil, s.owner(keys.SlotOf(testSalt, "")), Referred(cmd, testSalt)})
+			s.dispatch(packet{nil, s.owner(keys.SlotOf(testSalt, "")), Referred(cmd, testSalt)})
 		}
 		if cmd.Envelope == nil {
 			continue
 		}
-		from := s.past[slices.IndexFunc(s.past, func(p parcel) bool { return p.cmd == cmd })].from
+		from := s.past[slices.IndexFunc(s.past, func(p packet) bool { return p.cmd == cmd })].from
 		if confirmation := r.confirmation(cmd.Envelope, result); confirmation != nil && from != nil {
-			s.dispatch(parcel{r, from, confirmation})
+			s.dispatch(packet{r, from, confirmation})
 		}
 	}
-	for _, m := range s.lastMail {
-		s.dispatch(parcel{r, s.owner(m.Slot), &record.Command{Envelope: m}})
+	for _, m := range s.lastEnvelopes {
+		s.dispatch(packet{r, s.owner(m.Slot), &record.Command{Envelope: m}})
 	}
 }
 
-func (s *storm) dispatch(p parcel) {
+func (s *storm) dispatch(p packet) {
 	s.under = append(s.under, p)
 	s.past = append(s.past, p)
 }
 
-// carry takes the oldest parcel or any other, and loses some.
+// carry takes the oldest packet or any other, and loses some.
 func (s *storm) carry() {
 	n := pick(s, 0, 0, s.IntN(len(s.under)), len(s.under)-1)
 	p := s.under[n]
@@ -196,7 +196,7 @@ func (s *storm) act() {
 	case n < 795:
 		// A new leader sends all that is unconfirmed.
 		for _, m := range r.outbox() {
-			s.dispatch(parcel{r, s.owner(m.Slot), &record.Command{Envelope: m}})
+			s.dispatch(packet{r, s.owner(m.Slot), &record.Command{Envelope: m}})
 		}
 	case n < 880:
 		s.enqueue(r, work(s.Uint32N(6), s.Uint32N(10), s.Uint32N(40)))
@@ -213,9 +213,9 @@ func (s *storm) repeat(requests []*record.Command) {
 		s.enqueue(s.owner(cmd.Slot), cmd)
 		return
 	}
-	s.dispatch(parcel{nil, s.owner(cmd.Slot), cmd})
+	s.dispatch(packet{nil, s.owner(cmd.Slot), cmd})
 	for _, r := range s.shards {
-		s.dispatch(parcel{nil, r, detour(cmd, r)})
+		s.dispatch(packet{nil, r, fallback(cmd, r)})
 	}
 }
 
@@ -227,7 +227,7 @@ func (s *storm) calm() {
 	s.now = s.now + maxDoubt
 	s.doubt = 0
 	s.settle()
-	// Those that went by a detour may not have been answered yet.
+	// Those that went by a fallback broadcast may not have been answered yet.
 	for _, cmd := range s.requests {
 		if cmd.Request.GetBroadcast() != nil {
 			s.submit(cmd)
@@ -283,7 +283,7 @@ func FuzzStorm(f *testing.F) {
 	})
 }
 
-// Without any windows, mail and requests keep finding that their rows are gone.
+// Without any windows, envelopes and requests keep finding that their rows are gone.
 // Little is promised then, but no command may stop a shard or leave a row behind.
 func FuzzStormWithoutWindows(f *testing.F) {
 	for seed := range uint64(4) {

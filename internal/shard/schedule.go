@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -101,6 +102,9 @@ func (sc *scheduleTable) fire(timer rows.Key, definition uint64) {
 	m := sc.models.process(definition)
 	schedule := rows.Load[record.Schedule](sc.rows, sc.scheduleKey(m.ID))
 	due := schedule.Timers[0]
+	if due.DueAt > sc.meta.Passed {
+		panic(fmt.Sprintf("shard: the timer start event of %q is due at %d, and would fire at %d", m.ID, due.DueAt, sc.meta.Passed))
+	}
 	sc.rows.Delete(timer)
 
 	i := sc.instances.blank(sc.starts.anySlot(), m)

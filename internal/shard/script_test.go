@@ -35,17 +35,17 @@ type script struct {
 	keys   map[string]uint64
 	counts map[string]int
 	// shown is how much of each journal has been printed.
-	shown    map[uint64]uint64
-	held     map[uint64]bool
-	mail     []sentMail
-	requests int
-	// quiet keeps mail out of the output while the network is healthy.
+	shown     map[uint64]uint64
+	held      map[uint64]bool
+	envelopes []sentEnvelope
+	requests  int
+	// quiet keeps envelopes out of the output while the network is healthy.
 	quiet bool
 	// muted hides all but the first and the last of a repeated command.
 	muted bool
 }
 
-type sentMail struct {
+type sentEnvelope struct {
 	*record.Envelope
 	from         *replica
 	confirmation *record.Command
@@ -132,11 +132,11 @@ func (s *script) do(verb string, args []datadriven.CmdArg) {
 		s.commit(s.shards[l.number(l.words[0])-1], work(batch, batch, batch))
 	case "deliver", "confirm", "carry":
 		s.move(verb, l)
-	case "detour":
+	case "fallback":
 		cmd := s.command(l.take("id", ""), "", broadcast(l.words[0], l.variables()))
 		for _, number := range l.words[1:] {
 			r := s.shards[l.number(number)-1]
-			s.commit(r, detour(cmd, r))
+			s.commit(r, fallback(cmd, r))
 		}
 	case "unschedule":
 		s.unschedule(l.words[0])
@@ -174,11 +174,11 @@ func (s *script) move(verb string, l line) {
 	for _, number := range l.words {
 		n := l.number(number) - 1
 		if verb != "confirm" {
-			confirmation := s.deliver(s.mail[n].Envelope)
-			s.mail[n].confirmation = confirmation
+			confirmation := s.deliver(s.envelopes[n].Envelope)
+			s.envelopes[n].confirmation = confirmation
 		}
-		if m := s.mail[n]; m.confirmation == nil {
-			s.printf("the reply to mail %s is held", number)
+		if m := s.envelopes[n]; m.confirmation == nil {
+			s.printf("the reply to envelope %s is held", number)
 		} else if verb != "deliver" {
 			s.commit(m.from, m.confirmation)
 		}

@@ -46,12 +46,12 @@ start -> take`)
 	c.outliveEverything()
 }
 
-func TestAMailThatIsSetAsideIsConfirmedWithoutEffect(t *testing.T) {
+func TestAnEnvelopeThatIsSetAsideIsConfirmedWithoutEffect(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "take: receiveTask; message item k2\nstart -> take")
 	key := c.must("a", "k1", start("p", "", nil))
-	news := c.shards[0].outbox()[0]
-	c.commit(c.shards[1], &record.Command{SetAside: &record.SetAside{Command: identity(c.bound(news))}})
+	update := c.shards[0].outbox()[0]
+	c.commit(c.shards[1], &record.Command{SetAside: &record.SetAside{Command: identity(c.bound(update))}})
 	c.settle()
 	c.must("m", "", publish("item", "k2", hour, nil))
 	c.settle()

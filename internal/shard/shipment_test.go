@@ -14,19 +14,19 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
-// A depot carries the main job's shipments through three shards, a beat at a time.
+// A depot carries the main job's shipments through three shards, a batch at a time.
 type depot struct {
 	*cluster
-	// queued has each shard's next entry, and booked the references of each beat's bookings.
+	// queued has each shard's next entry, and booked the references of each batch's bookings.
 	queued map[*replica][][]byte
 	booked [][]string
 	ids    int
 
-	applying                      time.Duration
-	commands, bytes, mail, timers uint64
+	applying                           time.Duration
+	commands, bytes, envelopes, timers uint64
 }
 
-const shipmentsPerBeat, beat = 60, 10
+const shipmentsPerBatch, batch = 60, 10
 
 func newDepot(b *testing.B) *depot {
 	d := &depot{cluster: newCluster(b), queued: map[*replica][][]byte{}}
@@ -57,16 +57,16 @@ func (d *depot) send(place string, req *api.Request) {
 	d.queue(d.owner(cmd.Slot), cmd)
 }
 
-func (d *depot) beat() {
-	d.now += beat
-	for n := range shipmentsPerBeat {
+func (d *depot) batch() {
+	d.now += batch
+	for n := range shipmentsPerBatch {
 		number := d.id()[12:]
 		d.send(number, start("shipment", number, fmt.Appendf(nil,
 			`{"consignee":"%s","hold":"PT2S","manifest":"%s","port":"0123456789-%d","returnWindow":"PT2S","sender":"%[1]s"}`,
 			strings.Repeat("c", 60), strings.Repeat("m", 200), n)))
 	}
 	d.booked = append(d.booked, nil)
-	if len(d.booked) > int(second/beat) {
+	if len(d.booked) > int(second/batch) {
 		for _, reference := range d.booked[0] {
 			d.send("", publish("customs-cleared", reference, hour, fmt.Appendf(nil, `{"declaration":"%084d"}`, 0)))
 		}
@@ -103,7 +103,7 @@ func (d *depot) react(r *replica, effects *Effects) {
 		confirming.Confirmations = append(confirming.Confirmations, Confirmation(m, nil))
 	}
 	d.queue(r, confirming)
-	d.mail += uint64(len(effects.Envelopes))
+	d.envelopes += uint64(len(effects.Envelopes))
 	for _, fired := range effects.Tally.Timers {
 		d.timers += fired
 	}
@@ -112,22 +112,22 @@ func (d *depot) react(r *replica, effects *Effects) {
 // BenchmarkShipment reports what one replica does for a shipment, with 30,000 under way.
 func BenchmarkShipment(b *testing.B) {
 	d := newDepot(b)
-	for range 6 * second / beat {
-		d.beat()
+	for range 6 * second / batch {
+		d.batch()
 	}
 	d.applying = 0
 	d.commands = 0
 	d.bytes = 0
-	d.mail = 0
+	d.envelopes = 0
 	d.timers = 0
 	for b.Loop() {
-		d.beat()
+		d.batch()
 	}
-	shipments := float64(b.N * shipmentsPerBeat)
+	shipments := float64(b.N * shipmentsPerBatch)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(d.applying)/shipments, "ns/shipment")
 	b.ReportMetric(float64(d.commands)/shipments, "commands/shipment")
 	b.ReportMetric(float64(d.bytes)/shipments, "log-bytes/shipment")
-	b.ReportMetric(float64(d.mail)/shipments, "mails/shipment")
+	b.ReportMetric(float64(d.envelopes)/shipments, "envelopes/shipment")
 	b.ReportMetric(float64(d.timers)/shipments, "timers/shipment")
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -149,6 +151,9 @@ func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Resu
 
 // saveBroadcast writes a broadcast's row, and schedules its deletion once nothing is left to do.
 func (sd *signalDirectory) saveBroadcast(key uint64, b *record.Broadcast) {
+	if len(b.Delivering) > int(b.Shards) {
+		panic(fmt.Sprintf("shard: signal %d is being delivered by %d spans out of %d", key, len(b.Delivering), b.Shards))
+	}
 	if b.Unlogged == 0 {
 		b.Variables = nil
 		if len(b.Delivering) == 0 && !b.Repeatable {

@@ -131,7 +131,7 @@ func (fb *fallbackBroadcasts) decline(signal *record.Signal, seen *record.SeenSi
 	seen.Key = signal.Key
 	fb.rows.Put(seenSignalKey(signal.Name, signal.RequestId), fb.encode(seen))
 	m := fb.fanouts.resultEnvelope(signal, 0)
-	m.Reached.Declined = true
+	m.FanoutResult.Declined = true
 	fb.outbox.send(m)
 }
 

@@ -32,7 +32,7 @@ func TestASignalOfAVeryBusyNameWaitsForItsShardAndComesOnce(t *testing.T) {
 
 	signals := []*record.Command{earlier[0], c.command("new", "", broadcast("s1", nil))}
 	for _, signal := range signals {
-		result := c.commit(c.home(key), detour(signal, c.home(key)))[0]
+		result := c.commit(c.home(key), fallback(signal, c.home(key)))[0]
 		require.Equal(t, api.Code_NOT_FOUND, result.Code)
 	}
 	require.Empty(t, received())

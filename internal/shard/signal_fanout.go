@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -76,6 +77,9 @@ func (l *fanoutList) add(f *fanout) {
 		at, _ := slices.BinarySearchFunc(l.walked, f, func(a, b *fanout) int { return cmp.Compare(a.Serial, b.Serial) })
 		l.walked = slices.Insert(l.walked, at, f)
 		return
+	}
+	if n := len(l.queue); n > 0 && l.queue[n-1].Serial >= f.Serial {
+		panic(fmt.Sprintf("shard: fan-out %d of signal %q is queued behind fan-out %d", f.Serial, f.Name, l.queue[n-1].Serial))
 	}
 	l.queue = append(l.queue, f)
 	l.byName[f.Name] = append(l.byName[f.Name], f)
@@ -272,7 +276,7 @@ func (sf *signalFanouts) end(f *fanout) {
 }
 
 func (sf *signalFanouts) resultEnvelope(signal *record.Signal, instances uint64) *record.Envelope {
-	return &record.Envelope{Slot: keys.Slot(signal.Key), Reached: &record.FanoutResult{
+	return &record.Envelope{Slot: keys.Slot(signal.Key), FanoutResult: &record.FanoutResult{
 		Signal: signal.Key, Name: signal.Name, RequestId: signal.RequestId, FirstSlot: sf.Slots.First, LastSlot: sf.Slots.Last, Instances: instances,
 	}}
 }

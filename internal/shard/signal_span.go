@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -70,6 +71,9 @@ func (sd *signalDirectory) onSignalConfirmed(m *record.Envelope, receipt *record
 // countLogged counts one envelope of a broadcast as logged. The last one ends the broadcast's
 // barrier.
 func (sd *signalDirectory) countLogged(key uint64, b *record.Broadcast) {
+	if b.Unlogged == 0 {
+		panic(fmt.Sprintf("shard: signal %d was logged by more shards than the %d that it was sent to", key, b.Shards))
+	}
 	b.Unlogged--
 	if b.Unlogged == 0 {
 		sd.effects.Released = append(sd.effects.Released, key)

@@ -102,7 +102,7 @@ func sender(c *Config, _, value []byte) uint32 {
 		return keys.Slot(m.Throw.From)
 	case m.BroadcastRequest.GetThrower() != 0:
 		return keys.Slot(m.BroadcastRequest.Thrower)
-	case m.Interest != nil, m.Reached != nil, m.BroadcastRequest != nil:
+	case m.Interest != nil, m.FanoutResult != nil, m.BroadcastRequest != nil:
 		return everywhere
 	default:
 		panic(fmt.Sprintf("shard: no rule says which part of a split sends %v", &m))

@@ -12,19 +12,19 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
-// heir returns a replica that goes on from r's rows with some of its slots.
-func (r *replica) heir(slots keys.Range) *replica {
-	heir := &replica{t: r.t, fs: r.fs, dir: r.dir + string(rune('a'+r.heirs)), index: r.index}
-	r.heirs++
-	fork, err := r.store.Fork(store.Position{Index: r.index, Term: 1}, ".fork", heir.dir, store.Options{FS: r.fs})
+// successor returns a replica that goes on from r's rows with some of its slots.
+func (r *replica) successor(slots keys.Range) *replica {
+	successor := &replica{t: r.t, fs: r.fs, dir: r.dir + string(rune('a'+r.successors)), index: r.index}
+	r.successors++
+	fork, err := r.store.Fork(store.Position{Index: r.index, Term: 1}, ".fork", successor.dir, store.Options{FS: r.fs})
 	require.NoError(r.t, err)
 	require.NoError(r.t, fork.Install())
-	heir.open(Config{Slots: slots, Salt: r.Salt, CacheBytes: r.CacheBytes})
-	r.t.Cleanup(func() { require.NoError(r.t, heir.store.Close()) })
-	return heir
+	successor.open(Config{Slots: slots, Salt: r.Salt, CacheBytes: r.CacheBytes})
+	r.t.Cleanup(func() { require.NoError(r.t, successor.store.Close()) })
+	return successor
 }
 
-// split parts a shard at any moment: its mail, its passes and its holds are all under way.
+// split parts a shard at any moment: its envelopes, its fan-outs and its barriers are all under way.
 func (s *storm) split() {
 	at := s.IntN(len(s.shards))
 	parent := s.shards[at]
@@ -32,22 +32,22 @@ func (s *storm) split() {
 		return
 	}
 	s.flush(parent)
-	cut := parent.Slots.First + s.Uint32N(parent.width()-1)
-	heirs := []*replica{parent.heir(keys.Range{First: parent.Slots.First, Last: cut}), parent.heir(keys.Range{First: cut + 1, Last: parent.Slots.Last})}
-	s.shards = slices.Replace(s.shards, at, at+1, heirs...)
-	for hold := range s.holds {
-		if hold.shard == parent {
-			delete(s.holds, hold)
-			for _, heir := range heirs {
-				if heir.HasBarrier(hold.key) {
-					s.holds[holdOn{heir, hold.key}] = true
+	border := parent.Slots.First + s.Uint32N(parent.width()-1)
+	successors := []*replica{parent.successor(keys.Range{First: parent.Slots.First, Last: border}), parent.successor(keys.Range{First: border + 1, Last: parent.Slots.Last})}
+	s.shards = slices.Replace(s.shards, at, at+1, successors...)
+	for barrier := range s.barriers {
+		if barrier.shard == parent {
+			delete(s.barriers, barrier)
+			for _, successor := range successors {
+				if successor.HasBarrier(barrier.key) {
+					s.barriers[barrierOn{successor, barrier.key}] = true
 				}
 			}
 		}
 	}
-	for _, heir := range heirs {
-		for _, m := range heir.outbox() {
-			s.dispatch(parcel{heir, s.owner(m.Slot), &record.Command{Envelope: m}})
+	for _, successor := range successors {
+		for _, m := range successor.outbox() {
+			s.dispatch(packet{successor, s.owner(m.Slot), &record.Command{Envelope: m}})
 		}
 	}
 }
@@ -66,7 +66,7 @@ func (s *storm) reroute(r *replica, cmd *record.Command) *replica {
 	}
 }
 
-// divide has a leader take a signal's mail to cross a border, rightly or not.
+// divide has a leader take a signal's envelope to cross a border, rightly or not.
 func (s *storm) divide() {
 	r := pick(s, s.shards...)
 	for _, m := range r.outbox() {
@@ -111,7 +111,7 @@ func TestAfterASplitASignalGoesOnlyToThePartWithSubscribers(t *testing.T) {
 	slot := keys.Slot(c.must("listen", "k1", start("listener", "", nil)))
 	c.settle()
 	parent := c.shards[0]
-	c.shards = slices.Replace(c.shards, 0, 1, parent.heir(keys.Range{Last: slot - 1}), parent.heir(keys.Range{First: slot, Last: parent.Slots.Last}))
+	c.shards = slices.Replace(c.shards, 0, 1, parent.successor(keys.Range{Last: slot - 1}), parent.successor(keys.Range{First: slot, Last: parent.Slots.Last}))
 	c.settle()
 	c.now += minute
 	c.settle()

@@ -64,11 +64,11 @@ func (se *startEventTable) resolve(cmd *record.Command) []uint64 {
 	if broadcast := cmd.Request.GetBroadcast(); broadcast != nil {
 		return se.lookUp(true, broadcast.Name)
 	}
-	if announcement := cmd.Envelope.GetBroadcastRequest(); announcement != nil {
+	if request := cmd.Envelope.GetBroadcastRequest(); request != nil {
 		if cmd.PostponeStarts {
 			return nil
 		}
-		return se.lookUp(true, announcement.Name)
+		return se.lookUp(true, request.Name)
 	}
 	return cmd.Definitions
 }

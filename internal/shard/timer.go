@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 
@@ -59,7 +60,7 @@ const manySignalWaits = 64
 // delivery of signals: they stay due until the fan-outs are done with that instance.
 func (tq *timerQueue) fireDue(limit int, postponeStarts bool) {
 	since := tq.runner.Work()
-	var passedOver []uint64
+	var skipped []uint64
 	firstLeft := int64(Never)
 	due := tq.takeDue(tableTimer, &tq.meta.TimerFloor, limit, nil)
 	for len(due) > 0 {
@@ -76,10 +77,10 @@ func (tq *timerQueue) fireDue(limit int, postponeStarts bool) {
 		limit--
 		if !fired {
 			// The instance may have enough timers to fill the batch, so the batch is drawn again without them.
-			passedOver = append(passedOver, key)
+			skipped = append(skipped, key)
 			firstLeft = min(firstLeft, dueAt)
 			tq.meta.TimerFloor = min(tq.meta.TimerFloor, dueAt)
-			due = tq.takeDue(tableTimer, &tq.meta.TimerFloor, limit, passedOver)
+			due = tq.takeDue(tableTimer, &tq.meta.TimerFloor, limit, skipped)
 		}
 	}
 	tq.meta.TimerFloor = min(tq.meta.TimerFloor, firstLeft)
@@ -109,6 +110,9 @@ func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 	switch w := i.Wait(waitID); {
 	case w == nil: // An earlier timer or a signal has cancelled it.
 	case caughtUp:
+		if w.DueAt > tq.meta.Passed {
+			panic(fmt.Sprintf("shard: timer %d of instance %d is due at %d, and would fire at %d", waitID, key, w.DueAt, tq.meta.Passed))
+		}
 		tq.effects.Tally.fired(late)
 		tq.calls.timingOut = w.IsDeadline()
 		tq.instances.record(i, tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now}, waitID))

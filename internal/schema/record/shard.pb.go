@@ -84,7 +84,7 @@ const (
 	Binding_DECISION     Binding_Kind = 1
 	Binding_FORM         Binding_Kind = 2
 	Binding_REQUIREMENTS Binding_Kind = 3
-	// The id is a signal's name. If it starts processes, the mail is admitted like a start.
+	// The id is a signal's name. If it starts processes, the envelope is admitted like a start.
 	Binding_SIGNAL_STARTS Binding_Kind = 30
 )
 
@@ -141,18 +141,18 @@ type Command struct {
 	Slot    uint32       `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	// A hash of the request's content, to tell a repeat from a reused id.
 	Fingerprint uint64 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// The definition that a start uses, or the resource that a mail's binding names. For a message
+	// The definition that a start uses, or the resource that an envelope's binding names. For a message
 	// or a signal the shard fills in those that it starts.
 	Definitions []uint64 `protobuf:"varint,4,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
 	// The definition is deleted, so only a repeat of an earlier request can succeed.
 	Deleted bool `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The node's catalog says what Meta.barrier_paths does.
 	BarrierPaths uint32 `protobuf:"varint,32,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
-	// An announcement is to be delivered, but to start nothing until it comes again.
+	// A BroadcastRequest is to be delivered, but to start nothing until it comes again.
 	PostponeStarts bool `protobuf:"varint,33,opt,name=postpone_starts,json=postponeStarts,proto3" json:"postpone_starts,omitempty"`
 	// A message without a correlation key comes from the slot of its id; see Receipt.referred.
 	Referred bool `protobuf:"varint,34,opt,name=referred,proto3" json:"referred,omitempty"`
-	// The mail's sender has no room to wait for a reply that is held; see Receipt.ask_again.
+	// The envelope's sender has no room to wait for a barrier to end; see Receipt.ask_again.
 	SkipBarrierWait bool            `protobuf:"varint,35,opt,name=skip_barrier_wait,json=skipBarrierWait,proto3" json:"skip_barrier_wait,omitempty"`
 	Envelope        *Envelope       `protobuf:"bytes,5,opt,name=envelope,proto3" json:"envelope,omitempty"`
 	Confirmations   []*Confirmation `protobuf:"bytes,6,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
@@ -629,7 +629,7 @@ func (x *SetAside) GetInstance() uint64 {
 type ControlEntry struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// Without `ended`, the entry is this backup's cut.
+	// Without `ended`, the entry is this backup's barrier.
 	Backup uint64 `protobuf:"varint,2,opt,name=backup,proto3" json:"backup,omitempty"`
 	// The group's part is written, unless there is a failure.
 	Ended         bool   `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
@@ -696,7 +696,7 @@ func (x *ControlEntry) GetFailure() string {
 	return ""
 }
 
-// Work moves a shard's own business on. The bounds are logged so that all
+// Work has a shard fire timers, run fan-outs and sweep. The bounds are logged so that all
 // replicas stop at the same place.
 type Work struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -895,7 +895,7 @@ type Envelope struct {
 	Slot  uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	// A signal is for all the slots up to this one.
 	LastSlot uint32 `protobuf:"varint,70,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
-	// Tells this mail from an earlier one that it replaced in the outbox.
+	// Tells this envelope from an earlier one that it replaced in the outbox.
 	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Left out of the outbox row, since the message or signal has them.
 	Variables            []byte                `protobuf:"bytes,3,opt,name=variables,proto3" json:"variables,omitempty"`
@@ -903,23 +903,23 @@ type Envelope struct {
 	Offer                *Offer                `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
 	Interest             *InterestUpdate       `protobuf:"bytes,6,opt,name=interest,proto3" json:"interest,omitempty"`
 	Signal               *Signal               `protobuf:"bytes,7,opt,name=signal,proto3" json:"signal,omitempty"`
-	Reached              *FanoutResult         `protobuf:"bytes,8,opt,name=reached,proto3" json:"reached,omitempty"`
+	FanoutResult         *FanoutResult         `protobuf:"bytes,8,opt,name=fanout_result,json=fanoutResult,proto3" json:"fanout_result,omitempty"`
 	StartedInstanceEnded *StartedInstanceEnded `protobuf:"bytes,9,opt,name=started_instance_ended,json=startedInstanceEnded,proto3" json:"started_instance_ended,omitempty"`
 	BroadcastRequest     *BroadcastRequest     `protobuf:"bytes,10,opt,name=broadcast_request,json=broadcastRequest,proto3" json:"broadcast_request,omitempty"`
 	// With the opening of a wait: those of the instance's earlier waits at the same
-	// mailbox, if they are still under way. They are heard first.
+	// mailbox, if they are still under way. They are applied first.
 	Before []*SubscriptionUpdate `protobuf:"bytes,11,rep,name=before,proto3" json:"before,omitempty"`
 	// The variables of each of Offer.following. They too are left out of the outbox row.
 	FollowingVariables [][]byte `protobuf:"bytes,12,rep,name=following_variables,json=followingVariables,proto3" json:"following_variables,omitempty"`
-	// Asks the node that sends the mail to look a resource up in the catalog, and to
+	// Asks the node that sends the envelope to look a resource up in the catalog, and to
 	// put its key, if there is one, in Command.definitions.
 	Binding *Binding     `protobuf:"bytes,30,opt,name=binding,proto3" json:"binding,omitempty"`
 	Call    *Call        `protobuf:"bytes,31,opt,name=call,proto3" json:"call,omitempty"`
 	Child   *ChildUpdate `protobuf:"bytes,32,opt,name=child,proto3" json:"child,omitempty"`
 	Throw   *Throw       `protobuf:"bytes,33,opt,name=throw,proto3" json:"throw,omitempty"`
 	Decide  *Decide      `protobuf:"bytes,20,opt,name=decide,proto3" json:"decide,omitempty"`
-	// The instance that is held until this mail is confirmed. The receiver holds its
-	// reply in turn, until the signal waits that the mail leads to are open.
+	// The instance whose barrier stands until this envelope is confirmed. The receiver delays its
+	// reply in turn, until the signal waits that the envelope leads to are open.
 	BarrierInstance uint64 `protobuf:"fixed64,34,opt,name=barrier_instance,json=barrierInstance,proto3" json:"barrier_instance,omitempty"`
 	// The sender's Meta.barrier_paths.
 	BarrierPaths  uint32 `protobuf:"varint,35,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
@@ -1013,9 +1013,9 @@ func (x *Envelope) GetSignal() *Signal {
 	return nil
 }
 
-func (x *Envelope) GetReached() *FanoutResult {
+func (x *Envelope) GetFanoutResult() *FanoutResult {
 	if x != nil {
-		return x.Reached
+		return x.FanoutResult
 	}
 	return nil
 }
@@ -1744,7 +1744,7 @@ func (x *StartTimer) GetCycle() string {
 	return ""
 }
 
-// Confirmation says that the receiver has committed a mail.
+// Confirmation says that the receiver has committed an envelope.
 type Confirmation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	OutboxKey []byte                 `protobuf:"bytes,1,opt,name=outbox_key,json=outboxKey,proto3" json:"outbox_key,omitempty"`
@@ -1814,23 +1814,23 @@ func (x *Confirmation) GetPlain() bool {
 	return false
 }
 
-// Receipt is what the receiver of a mail has to say in return.
+// Receipt is what the receiver of an envelope has to say in return.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Answers interest in a name.
+	// Answers an InterestUpdate.
 	Past *PastSignals `protobuf:"bytes,1,opt,name=past,proto3" json:"past,omitempty"`
-	// Answers an announcement: the signal's key, unless its id had other content.
+	// Answers a BroadcastRequest: the signal's key, unless its id had other content.
 	Signal uint64 `protobuf:"fixed64,2,opt,name=signal,proto3" json:"signal,omitempty"`
 	// Answers a signal that was for more slots than the receiver has: the first of the others.
 	Rest uint32 `protobuf:"varint,70,opt,name=rest,proto3" json:"rest,omitempty"`
-	// The mail was not sent at all, and is only to be divided at that slot.
+	// The envelope was not sent at all, and is only to be divided at that slot.
 	Unsent bool `protobuf:"varint,71,opt,name=unsent,proto3" json:"unsent,omitempty"`
 	// Answers a message without a correlation key: it is to be published in the slot of the empty key.
 	Referred bool `protobuf:"varint,3,opt,name=referred,proto3" json:"referred,omitempty"`
-	// The mail is logged, but is to be sent again, not confirmed. It answers an impatient mail,
-	// and the news of a wait with a deadline that may still be owed an acknowledged message.
+	// The envelope is logged, but is to be sent again, not confirmed. It answers one with skip_barrier_wait,
+	// and the update of a wait with a deadline that may still be owed an acknowledged message.
 	AskAgain bool `protobuf:"varint,4,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
-	// Answers a throw whose reply could not be held, since its call still was.
+	// Answers a throw whose reply could not wait for the parent's barrier, since that was waiting for the call.
 	Early bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
 	// Answers a signal whose id the receiver has had with other content.
 	Declined bool `protobuf:"varint,6,opt,name=declined,proto3" json:"declined,omitempty"`
@@ -2004,7 +2004,7 @@ type Subscription struct {
 	Wait     uint64                 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	OpenedAt int64                  `protobuf:"varint,3,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	// How long before opened_at the wait may really have opened, given that
-	// clocks are only known within bounds. Doubt goes in the taker's favour.
+	// clocks are only known within bounds. Doubt goes in the wait's favour.
 	Leeway int64 `protobuf:"varint,4,opt,name=leeway,proto3" json:"leeway,omitempty"`
 	// Taking a message may open a wait for a signal.
 	LeadsToSignalWait bool `protobuf:"varint,5,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
@@ -2500,7 +2500,7 @@ type InterestUpdate struct {
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	FirstSlot uint32                 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
 	LastSlot  uint32                 `protobuf:"varint,3,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
-	// The highest epoch is the latest news.
+	// The highest epoch is the latest update.
 	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Withdrawn     bool   `protobuf:"varint,5,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2572,7 +2572,7 @@ func (x *InterestUpdate) GetWithdrawn() bool {
 	return false
 }
 
-// Signal has no key if it comes by a detour, past the shard of its name.
+// Signal has no key if it is a fallback broadcast, which bypasses the shard of its name.
 type Signal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2648,7 +2648,7 @@ type BroadcastRequest struct {
 	RequestId   string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Fingerprint uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Variables   []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
-	// The instance that threw it. Its id is then remembered until a second mail says
+	// The instance that threw it. Its id is then remembered until a second request says
 	// that the first is confirmed, and so will not be sent again.
 	Thrower       uint64 `protobuf:"fixed64,5,opt,name=thrower,proto3" json:"thrower,omitempty"`
 	Confirmed     bool   `protobuf:"varint,6,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
@@ -2728,13 +2728,13 @@ func (x *BroadcastRequest) GetConfirmed() bool {
 	return false
 }
 
-// SeenSignal is a shard's note of having had a signal.
+// SeenSignal is a shard's record of having received a signal.
 type SeenSignal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero while the shard has had it only by a detour.
+	// Zero while the shard has had it only as a fallback broadcast.
 	Key         uint64 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
 	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// The instances that a finished detour reached. After a split, the part with this slot reports them.
+	// The instances that a finished fallback broadcast reached. After a split, the successor with this slot reports them.
 	Reached       uint64 `protobuf:"varint,3,opt,name=reached,proto3" json:"reached,omitempty"`
 	Slot          uint32 `protobuf:"varint,70,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2905,9 +2905,9 @@ type Meta struct {
 	Settings *Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The last block of keys handed out.
 	Block uint64 `protobuf:"varint,5,opt,name=block,proto3" json:"block,omitempty"`
-	// Orders mail, interests, passes and sweep rows.
+	// Orders envelopes, interests, fan-outs and sweep rows.
 	Serial uint64 `protobuf:"varint,6,opt,name=serial,proto3" json:"serial,omitempty"`
-	// The last row of the commit order, the last that was trimmed from it, and
+	// The last row of the change log, the last that was trimmed from it, and
 	// when a trim was last scheduled.
 	LastChange      uint64 `protobuf:"varint,7,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	TrimmedChange   uint64 `protobuf:"varint,8,opt,name=trimmed_change,json=trimmedChange,proto3" json:"trimmed_change,omitempty"`
@@ -2917,7 +2917,7 @@ type Meta struct {
 	SweepFloor int64 `protobuf:"varint,11,opt,name=sweep_floor,json=sweepFloor,proto3" json:"sweep_floor,omitempty"`
 	// Some row of the start table may name an instance that is no longer kept.
 	IdsOutliveJournals bool `protobuf:"varint,12,opt,name=ids_outlive_journals,json=idsOutliveJournals,proto3" json:"ids_outlive_journals,omitempty"`
-	// No wait whose closing came by mail had opened after this.
+	// No wait whose closing came through an outbox had opened after this.
 	ClosedThrough int64 `protobuf:"varint,13,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
 	// How often the rows have been restored from a backup.
 	Generation uint32 `protobuf:"varint,80,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -3171,17 +3171,17 @@ func (x *Answer) GetDefinition() uint64 {
 // the usual mailbox, with one of each, is a single row.
 type Mailbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Some lanes were not advanced, because a log entry had used up its budget.
+	// Some consumers were not advanced, because a log entry had used up its budget.
 	StartsDue bool `protobuf:"varint,140,opt,name=starts_due,json=startsDue,proto3" json:"starts_due,omitempty"`
 	// The last position given to a message.
 	Last   uint64           `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
 	Newest *BufferedMessage `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`
-	// How many older letters have rows of their own.
-	Filed     uint64      `protobuf:"varint,3,opt,name=filed,proto3" json:"filed,omitempty"`
-	Consumers []*Consumer `protobuf:"bytes,4,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	// How many older messages have rows of their own.
+	OlderCount uint64      `protobuf:"varint,3,opt,name=older_count,json=olderCount,proto3" json:"older_count,omitempty"`
+	Consumers  []*Consumer `protobuf:"bytes,4,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	// The latest expiry of all its messages so far.
-	Reach int64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
-	// Some taker has been chained, and the relays of all its takers so far.
+	LatestExpiry int64 `protobuf:"varint,5,opt,name=latest_expiry,json=latestExpiry,proto3" json:"latest_expiry,omitempty"`
+	// Whether any of its subscriptions so far led to a signal wait, and the barrier paths of them all.
 	LeadsToSignalWait bool   `protobuf:"varint,6,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
 	BarrierPaths      uint32 `protobuf:"varint,7,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -3239,9 +3239,9 @@ func (x *Mailbox) GetNewest() *BufferedMessage {
 	return nil
 }
 
-func (x *Mailbox) GetFiled() uint64 {
+func (x *Mailbox) GetOlderCount() uint64 {
 	if x != nil {
-		return x.Filed
+		return x.OlderCount
 	}
 	return 0
 }
@@ -3253,9 +3253,9 @@ func (x *Mailbox) GetConsumers() []*Consumer {
 	return nil
 }
 
-func (x *Mailbox) GetReach() int64 {
+func (x *Mailbox) GetLatestExpiry() int64 {
 	if x != nil {
-		return x.Reach
+		return x.LatestExpiry
 	}
 	return 0
 }
@@ -3282,9 +3282,9 @@ type BufferedMessage struct {
 	Fingerprint uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	MessageId   string                 `protobuf:"bytes,4,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
 	ExpiresAt   int64                  `protobuf:"varint,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	// Mailbox.reach as it was with this letter. It never falls, so it can be searched.
-	Reach int64 `protobuf:"varint,6,opt,name=reach,proto3" json:"reach,omitempty"`
-	// The message has an earlier letter too, from before it was renewed.
+	// Mailbox.latest_expiry as it was with this message. It never falls, so it can be searched.
+	LatestExpiry int64 `protobuf:"varint,6,opt,name=latest_expiry,json=latestExpiry,proto3" json:"latest_expiry,omitempty"`
+	// The message has an earlier position too, from before it was renewed.
 	Renewal       bool `protobuf:"varint,7,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3355,9 +3355,9 @@ func (x *BufferedMessage) GetExpiresAt() int64 {
 	return 0
 }
 
-func (x *BufferedMessage) GetReach() int64 {
+func (x *BufferedMessage) GetLatestExpiry() int64 {
 	if x != nil {
-		return x.Reach
+		return x.LatestExpiry
 	}
 	return 0
 }
@@ -3376,7 +3376,7 @@ type Consumer struct {
 	// The wait that opened first, and how many more have rows of their own.
 	First  *Subscription `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
 	Queued uint64        `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
-	// Letters up to the cursor were taken, or skipped as expired.
+	// Messages up to the cursor were taken, or skipped as expired.
 	Cursor uint64  `protobuf:"varint,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Skips  []*Skip `protobuf:"bytes,5,rep,name=skips,proto3" json:"skips,omitempty"`
 	// The one offer that awaits its answer.
@@ -3385,9 +3385,9 @@ type Consumer struct {
 	OfferedPosition uint64        `protobuf:"varint,8,opt,name=offered_position,json=offeredPosition,proto3" json:"offered_position,omitempty"`
 	// The active instance that a message of this mailbox started, and when the
 	// last such instance ended.
-	Started     uint64 `protobuf:"fixed64,9,opt,name=started,proto3" json:"started,omitempty"`
-	VacantSince int64  `protobuf:"varint,10,opt,name=vacant_since,json=vacantSince,proto3" json:"vacant_since,omitempty"`
-	// Whether any message here could start the process, and the last letter that
+	Started        uint64 `protobuf:"fixed64,9,opt,name=started,proto3" json:"started,omitempty"`
+	StartedEndedAt int64  `protobuf:"varint,10,opt,name=started_ended_at,json=startedEndedAt,proto3" json:"started_ended_at,omitempty"`
+	// Whether any message here could start the process, and the last position that
 	// is known not to.
 	Startable   bool   `protobuf:"varint,11,opt,name=startable,proto3" json:"startable,omitempty"`
 	StartCursor uint64 `protobuf:"varint,12,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
@@ -3395,7 +3395,7 @@ type Consumer struct {
 	WithDeadline uint64 `protobuf:"varint,13,opt,name=with_deadline,json=withDeadline,proto3" json:"with_deadline,omitempty"`
 	Returning    uint64 `protobuf:"varint,14,opt,name=returning,proto3" json:"returning,omitempty"`
 	// From this position on, a publication is not acknowledged until the process has taken it. Zero for none.
-	HoldFrom uint64 `protobuf:"varint,15,opt,name=hold_from,json=holdFrom,proto3" json:"hold_from,omitempty"`
+	BarrierFrom uint64 `protobuf:"varint,15,opt,name=barrier_from,json=barrierFrom,proto3" json:"barrier_from,omitempty"`
 	// How many of Offer.following the last accepted offer delivered.
 	LastFollowing uint32 `protobuf:"varint,16,opt,name=last_following,json=lastFollowing,proto3" json:"last_following,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3495,9 +3495,9 @@ func (x *Consumer) GetStarted() uint64 {
 	return 0
 }
 
-func (x *Consumer) GetVacantSince() int64 {
+func (x *Consumer) GetStartedEndedAt() int64 {
 	if x != nil {
-		return x.VacantSince
+		return x.StartedEndedAt
 	}
 	return 0
 }
@@ -3530,9 +3530,9 @@ func (x *Consumer) GetReturning() uint64 {
 	return 0
 }
 
-func (x *Consumer) GetHoldFrom() uint64 {
+func (x *Consumer) GetBarrierFrom() uint64 {
 	if x != nil {
-		return x.HoldFrom
+		return x.BarrierFrom
 	}
 	return 0
 }
@@ -3544,7 +3544,7 @@ func (x *Consumer) GetLastFollowing() uint32 {
 	return 0
 }
 
-// Skip says where a lane began to skip some letters, and when the last of them expired.
+// Skip says where a consumer began to skip some messages, and when the last of them expired.
 type Skip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -3608,11 +3608,11 @@ type Message struct {
 	Position       uint64                 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
 	Starts         []uint64               `protobuf:"varint,8,rep,packed,name=starts,proto3" json:"starts,omitempty"`
 	Deliveries     []*api.Delivery        `protobuf:"bytes,9,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
-	// The chained takers that have not confirmed an offer of it.
+	// The subscriptions that lead to a signal wait and have not confirmed an offer of it.
 	Unconfirmed []*Subscription `protobuf:"bytes,10,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// It has no correlation key, and yet shares its mailbox with the waits for the empty one.
 	Referred bool `protobuf:"varint,11,opt,name=referred,proto3" json:"referred,omitempty"`
-	// Set once the message has been renewed: the position of its first letter.
+	// Set once the message has been renewed: its first position.
 	FirstPosition uint64 `protobuf:"varint,12,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3836,9 +3836,9 @@ type Broadcast struct {
 	Delivered  uint64  `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// The instances that it started.
 	Started []uint64 `protobuf:"fixed64,30,rep,packed,name=started,proto3" json:"started,omitempty"`
-	// Its thrower may still repeat the announcement.
+	// Its thrower may still repeat the BroadcastRequest.
 	Repeatable bool `protobuf:"varint,31,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
-	// It is delivered, and is to start its processes when it is announced again.
+	// It is delivered, and is to start its processes when the BroadcastRequest comes again.
 	StartsDue bool `protobuf:"varint,32,opt,name=starts_due,json=startsDue,proto3" json:"starts_due,omitempty"`
 	// A shard has declined it, so it can never be acknowledged.
 	Contested bool `protobuf:"varint,33,opt,name=contested,proto3" json:"contested,omitempty"`
@@ -4031,7 +4031,7 @@ func (x *Span) GetLast() uint32 {
 }
 
 // Fanout is a walk over the subscribers of one name, to deliver a signal or,
-// without one, to open the waits that were held for the directory's confirmation.
+// without one, to open the waits that were pending until the directory's confirmation.
 type Fanout struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Serial    uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -4042,9 +4042,9 @@ type Fanout struct {
 	// deliveries, so a new leader resumes without a skip or a repeat.
 	Cursor  []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Reached uint64 `protobuf:"varint,6,opt,name=reached,proto3" json:"reached,omitempty"`
-	// After a split, the part with this slot keeps the count so far.
+	// After a split, the successor with this slot keeps the count so far.
 	Slot uint32 `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
-	// A chained pass lasts until the waits that its deliveries led to are open, which
+	// A fan-out that leads to signal waits lasts until those are open, which
 	// may be after it has walked to the end.
 	LeadsToSignalWait bool `protobuf:"varint,8,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
 	Walked            bool `protobuf:"varint,9,opt,name=walked,proto3" json:"walked,omitempty"`
@@ -4211,7 +4211,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\x83\b\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\x8e\b\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tlast_slot\x18F \x01(\rR\blastSlot\x12\x16\n" +
@@ -4220,8 +4220,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04wait\x18\x04 \x01(\v2&.millrace.record.v1.SubscriptionUpdateR\x04wait\x12/\n" +
 	"\x05offer\x18\x05 \x01(\v2\x19.millrace.record.v1.OfferR\x05offer\x12>\n" +
 	"\binterest\x18\x06 \x01(\v2\".millrace.record.v1.InterestUpdateR\binterest\x122\n" +
-	"\x06signal\x18\a \x01(\v2\x1a.millrace.record.v1.SignalR\x06signal\x12:\n" +
-	"\areached\x18\b \x01(\v2 .millrace.record.v1.FanoutResultR\areached\x12^\n" +
+	"\x06signal\x18\a \x01(\v2\x1a.millrace.record.v1.SignalR\x06signal\x12E\n" +
+	"\rfanout_result\x18\b \x01(\v2 .millrace.record.v1.FanoutResultR\ffanoutResult\x12^\n" +
 	"\x16started_instance_ended\x18\t \x01(\v2(.millrace.record.v1.StartedInstanceEndedR\x14startedInstanceEnded\x12Q\n" +
 	"\x11broadcast_request\x18\n" +
 	" \x01(\v2$.millrace.record.v1.BroadcastRequestR\x10broadcastRequest\x12>\n" +
@@ -4445,17 +4445,18 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
-	"definition\"\xb8\x02\n" +
+	"definition\"\xd2\x02\n" +
 	"\aMailbox\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12;\n" +
-	"\x06newest\x18\x02 \x01(\v2#.millrace.record.v1.BufferedMessageR\x06newest\x12\x14\n" +
-	"\x05filed\x18\x03 \x01(\x04R\x05filed\x12:\n" +
-	"\tconsumers\x18\x04 \x03(\v2\x1c.millrace.record.v1.ConsumerR\tconsumers\x12\x14\n" +
-	"\x05reach\x18\x05 \x01(\x03R\x05reach\x12/\n" +
+	"\x06newest\x18\x02 \x01(\v2#.millrace.record.v1.BufferedMessageR\x06newest\x12\x1f\n" +
+	"\volder_count\x18\x03 \x01(\x04R\n" +
+	"olderCount\x12:\n" +
+	"\tconsumers\x18\x04 \x03(\v2\x1c.millrace.record.v1.ConsumerR\tconsumers\x12#\n" +
+	"\rlatest_expiry\x18\x05 \x01(\x03R\flatestExpiry\x12/\n" +
 	"\x14leads_to_signal_wait\x18\x06 \x01(\bR\x11leadsToSignalWait\x12#\n" +
-	"\rbarrier_paths\x18\a \x01(\rR\fbarrierPaths\"\xd7\x01\n" +
+	"\rbarrier_paths\x18\a \x01(\rR\fbarrierPaths\"\xe6\x01\n" +
 	"\x0fBufferedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\x06R\amessage\x12 \n" +
@@ -4463,9 +4464,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"message_id\x18\x04 \x01(\tR\tmessageId\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x14\n" +
-	"\x05reach\x18\x06 \x01(\x03R\x05reach\x12\x18\n" +
-	"\arenewal\x18\a \x01(\bR\arenewal\"\xdb\x04\n" +
+	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12#\n" +
+	"\rlatest_expiry\x18\x06 \x01(\x03R\flatestExpiry\x12\x18\n" +
+	"\arenewal\x18\a \x01(\bR\arenewal\"\xe8\x04\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -4477,14 +4478,14 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"offered_to\x18\x06 \x01(\v2 .millrace.record.v1.SubscriptionR\tofferedTo\x12'\n" +
 	"\x0foffered_message\x18\a \x01(\x06R\x0eofferedMessage\x12)\n" +
 	"\x10offered_position\x18\b \x01(\x04R\x0fofferedPosition\x12\x18\n" +
-	"\astarted\x18\t \x01(\x06R\astarted\x12!\n" +
-	"\fvacant_since\x18\n" +
-	" \x01(\x03R\vvacantSince\x12\x1c\n" +
+	"\astarted\x18\t \x01(\x06R\astarted\x12(\n" +
+	"\x10started_ended_at\x18\n" +
+	" \x01(\x03R\x0estartedEndedAt\x12\x1c\n" +
 	"\tstartable\x18\v \x01(\bR\tstartable\x12!\n" +
 	"\fstart_cursor\x18\f \x01(\x04R\vstartCursor\x12#\n" +
 	"\rwith_deadline\x18\r \x01(\x04R\fwithDeadline\x12\x1c\n" +
-	"\treturning\x18\x0e \x01(\x04R\treturning\x12\x1b\n" +
-	"\thold_from\x18\x0f \x01(\x04R\bholdFrom\x12%\n" +
+	"\treturning\x18\x0e \x01(\x04R\treturning\x12!\n" +
+	"\fbarrier_from\x18\x0f \x01(\x04R\vbarrierFrom\x12%\n" +
 	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
@@ -4634,7 +4635,7 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	26, // 14: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
 	29, // 15: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
 	30, // 16: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
-	33, // 17: millrace.record.v1.Envelope.reached:type_name -> millrace.record.v1.FanoutResult
+	33, // 17: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
 	28, // 18: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
 	31, // 19: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
 	25, // 20: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate

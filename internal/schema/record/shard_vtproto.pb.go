@@ -926,8 +926,8 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x4a
 	}
-	if m.Reached != nil {
-		size, err := m.Reached.MarshalToSizedBufferVT(dAtA[:i])
+	if m.FanoutResult != nil {
+		size, err := m.FanoutResult.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2842,8 +2842,8 @@ func (m *Mailbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Reach != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reach))
+	if m.LatestExpiry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestExpiry))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2859,8 +2859,8 @@ func (m *Mailbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x22
 		}
 	}
-	if m.Filed != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Filed))
+	if m.OlderCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OlderCount))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -2922,8 +2922,8 @@ func (m *BufferedMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Reach != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reach))
+	if m.LatestExpiry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestExpiry))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -2996,8 +2996,8 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.HoldFrom != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldFrom))
+	if m.BarrierFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierFrom))
 		i--
 		dAtA[i] = 0x78
 	}
@@ -3026,8 +3026,8 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.VacantSince != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VacantSince))
+	if m.StartedEndedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedEndedAt))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -3970,8 +3970,8 @@ func (m *Envelope) SizeVT() (n int) {
 		l = m.Signal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Reached != nil {
-		l = m.Reached.SizeVT()
+	if m.FanoutResult != nil {
+		l = m.FanoutResult.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.StartedInstanceEnded != nil {
@@ -4752,8 +4752,8 @@ func (m *Mailbox) SizeVT() (n int) {
 		l = m.Newest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Filed != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Filed))
+	if m.OlderCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OlderCount))
 	}
 	if len(m.Consumers) > 0 {
 		for _, e := range m.Consumers {
@@ -4761,8 +4761,8 @@ func (m *Mailbox) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Reach != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reach))
+	if m.LatestExpiry != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestExpiry))
 	}
 	if m.LeadsToSignalWait {
 		n += 2
@@ -4799,8 +4799,8 @@ func (m *BufferedMessage) SizeVT() (n int) {
 	if m.ExpiresAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAt))
 	}
-	if m.Reach != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reach))
+	if m.LatestExpiry != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestExpiry))
 	}
 	if m.Renewal {
 		n += 2
@@ -4848,8 +4848,8 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.Started != 0 {
 		n += 9
 	}
-	if m.VacantSince != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.VacantSince))
+	if m.StartedEndedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartedEndedAt))
 	}
 	if m.Startable {
 		n += 2
@@ -4863,8 +4863,8 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.Returning != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Returning))
 	}
-	if m.HoldFrom != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldFrom))
+	if m.BarrierFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierFrom))
 	}
 	if m.LastFollowing != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastFollowing))
@@ -7136,7 +7136,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reached", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FanoutResult", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7163,10 +7163,10 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Reached == nil {
-				m.Reached = &FanoutResult{}
+			if m.FanoutResult == nil {
+				m.FanoutResult = &FanoutResult{}
 			}
-			if err := m.Reached.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.FanoutResult.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12146,9 +12146,9 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Filed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OlderCount", wireType)
 			}
-			m.Filed = 0
+			m.OlderCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12158,7 +12158,7 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Filed |= uint64(b&0x7F) << shift
+				m.OlderCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12199,9 +12199,9 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reach", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestExpiry", wireType)
 			}
-			m.Reach = 0
+			m.LatestExpiry = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12211,7 +12211,7 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Reach |= int64(b&0x7F) << shift
+				m.LatestExpiry |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12418,9 +12418,9 @@ func (m *BufferedMessage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reach", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestExpiry", wireType)
 			}
-			m.Reach = 0
+			m.LatestExpiry = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12430,7 +12430,7 @@ func (m *BufferedMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Reach |= int64(b&0x7F) << shift
+				m.LatestExpiry |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12723,9 +12723,9 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VacantSince", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedEndedAt", wireType)
 			}
-			m.VacantSince = 0
+			m.StartedEndedAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12735,7 +12735,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VacantSince |= int64(b&0x7F) << shift
+				m.StartedEndedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12819,9 +12819,9 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldFrom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierFrom", wireType)
 			}
-			m.HoldFrom = 0
+			m.BarrierFrom = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12831,7 +12831,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.HoldFrom |= uint64(b&0x7F) << shift
+				m.BarrierFrom |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
