@@ -86,6 +86,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 |---|---|
 | [simulation](simulation.md) | Deterministic simulation of a cluster |
 | [verify](verify.md), [aimed-verify](2027-01-01-aimed-verify.md) | Checking the promises from outside, under random and under aimed faults |
+| [review-of-changed-tests](2027-01-01-review-of-changed-tests.md) | Whether the tests that changed with the contract are still as strict |
 | [load-generator](load-generator.md) | Checking millions of shipments without remembering them |
 
 ## Old and new names
