@@ -17,8 +17,7 @@ import (
 
 const (
 	maintainEvery = time.Second
-	// backedUpFactor is how many checkpoints' worth may gather in memory before
-	// starts are refused.
+	// backedUpFactor is how many checkpoints' worth of changes may gather in memory before starts are refused.
 	backedUpFactor = 3
 )
 
@@ -97,12 +96,14 @@ func (a *applier) BackedUp() bool {
 
 func (a *applier) NearlyFull() bool { return a.host.disk.nearlyFull.Load() }
 
+// Post runs f on the apply loop, unless the applier has been closed by then.
 func (a *applier) Post(f func()) { a.replica.applyLoop.Post(func() { a.protect(f) }) }
 
 func (a *applier) After(d time.Duration, f func()) {
 	a.replica.applyLoop.After(d, func() { a.protect(f) })
 }
 
+// protect runs f, and turns a failure of the store or any other panic into a reopening of the replica.
 func (a *applier) protect(f func()) {
 	if a.closed {
 		return
@@ -192,11 +193,12 @@ func (a *applier) close() {
 	a.closed = true
 	a.backup.release()
 	if a.store != nil {
-		_ = a.store.Close() // All that matters is in the log.
+		_ = a.store.Close() // Whatever this fails to write is still in the log.
 		a.store = nil
 	}
 }
 
+// apply is called on the control loop, and so is done once the entries have been applied.
 func (a *applier) apply(entries []committedEntry, done func()) {
 	handedAt := a.host.Runtime.Now()
 	a.Post(func() {
@@ -285,6 +287,7 @@ func (a *applier) query(queries []query) {
 	})
 }
 
+// maintain runs once in each maintainEvery.
 func (a *applier) maintain() {
 	a.store.Idle()
 	now := vitals{a.store.Health(), a.BackedUp()}

@@ -21,12 +21,12 @@ type Arrangement struct {
 	CheckpointBytes int
 }
 
-// holdings is how a host gets from one Arrangement to the next.
+// holdings is what a Host needs to get from one Arrangement to the next.
 type holdings struct {
 	wanted Arrangement
-	// strays are groups that an earlier run left on the disk.
+	// strays are the groups that an earlier run of the node left on the disk, and that no Arrangement has covered yet.
 	strays []uint64
-	// leaving have files that are not gone yet, so none of the same id can begin.
+	// leaving are removed replicas whose files are not gone yet. No replica of the same group can begin until then.
 	leaving    []*Replica
 	spareLoops []loop.Loop
 }
@@ -92,8 +92,8 @@ func (h *Host) newReplica(config GroupConfig) *Replica {
 	return r
 }
 
-// remove blanks a replica's log before its files go. Should it ever be asked for again,
-// by a copy of the catalog that has lost its end, it then knows that it has forgotten.
+// remove blanks a replica's log before its files are deleted. A local cache of the catalog that has
+// lost its latest changes may ask for the replica again. It then knows that it has forgotten its promises.
 func (h *Host) remove(r *Replica) {
 	r.logger.Info("deleting this replica, which is no longer needed")
 	r.stopWork()
@@ -114,7 +114,7 @@ func (h *Host) remove(r *Replica) {
 func (h *Host) deleteFiles(r *Replica) {
 	fs := h.Store.FS
 	names, err := fs.List(h.Dir)
-	// The store goes last, or a crash could leave what was set aside to take its place.
+	// The store is deleted last. Otherwise, after a crash, an older copy beside it could take its place.
 	slices.Sort(names)
 	for _, name := range slices.Backward(names) {
 		if id, ok := groupOf(name); ok && id == r.ID && err == nil {
@@ -134,7 +134,7 @@ func (h *Host) deleteFiles(r *Replica) {
 	})
 }
 
-// groupOf reads the name of a store, or of something beside one.
+// groupOf returns the group that a store's folder, or a file beside it, belongs to.
 func groupOf(name string) (id uint64, ok bool) {
 	name, _, _ = strings.Cut(name, ".")
 	id, err := strconv.ParseUint(name, 10, 64)

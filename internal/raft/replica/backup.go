@@ -11,21 +11,26 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
-// A backup is each shard as it was at one place in its log, its cut. The cuts fit together
-// if nothing before one was caused by something after another. Otherwise a mail may be
-// confirmed and deleted in the sender's part, and not have arrived in the receiver's.
+// Backups.
 //
-// So every frame between nodes carries the number of the latest backup that its sender has
-// heard of, and a leader that has heard of one logs its cut before any other command.
-// Whatever comes of an entry after a cut, by any way and through any number of nodes, brings
-// the news along. This is Lai and Yang's snapshot. The channels need no recording, because
-// mail stays in its outbox until it is confirmed. Nobody waits for anybody, and no
-// node sees another's rows.
+// The problem: a backup takes each shard at one entry of its log, its backup barrier, without stopping
+// any of them. The parts must fit together. Otherwise an envelope could be confirmed and deleted in
+// the sender's part, and not have arrived in the receiver's.
 //
-// Every replica captures its rows as it applies the cut, so any that comes to lead can write
-// them. A second note says that one has, or why not, and lets the captures go.
+// The invariant: nothing before one shard's barrier was caused by something after another's.
+//
+// The steps, which are Lai and Yang's distributed snapshot:
+//
+//  1. Every frame between nodes carries the number of the latest backup that its sender has heard of.
+//     So every effect of an entry after a barrier brings that number along, through any number of nodes.
+//  2. A leader that has heard of a backup logs its barrier before any other command.
+//  3. Every replica captures its rows as it applies the barrier, so any that comes to lead can write them.
+//  4. The leader writes its capture to a file, and logs that it has, or why it could not. The replicas
+//     then release their captures.
+//
+// Messages in transit need no recording, because an envelope stays in its outbox until it is confirmed.
 
-// stuckWriteAfter is how long a part may get nowhere, as on a network's disk that hangs.
+// stuckWriteAfter is how long the writing of a part may make no progress, as on a network disk that hangs.
 const stuckWriteAfter = time.Minute
 
 // A backupWriter captures a replica's rows at a barrier, and writes them if it is asked to. It belongs to the apply loop.
@@ -35,7 +40,7 @@ type backupWriter struct {
 	capture *capture
 }
 
-// A capture is a replica's rows at a cut.
+// A capture is a replica's rows as of a backup barrier.
 type capture struct {
 	backup uint64
 	rows   *store.Export
@@ -45,14 +50,15 @@ type capture struct {
 	released atomic.Bool
 }
 
-// backupProgress is what the control loop knows of its replica's writing.
+// backupProgress is what the control loop knows about the work of its replica's backupWriter.
 type backupProgress struct {
-	// wroteAt is when that last got anywhere, and outcome is how it ended.
+	// wroteAt is when the last chunk was written. outcome is the control entry that says how the writing ended.
 	wroteAt time.Duration
 	outcome *record.ControlEntry
 }
 
-// proposeBackupBarrier reports whether the log is past the cut of every backup that this node has heard of.
+// proposeBackupBarrier does so if this node has heard of a backup that the log has no barrier for.
+// It reports whether commands may be proposed now.
 func (rn *raftNode) proposeBackupBarrier() bool {
 	latest := rn.host.Mesh.LatestBackup()
 	if rn.replica.CreatePart == nil || latest <= max(rn.replica.controlState.GetBackup(), rn.leadership.control.barrier) {
@@ -70,6 +76,7 @@ func (r *Replica) owesBackupPart() bool {
 	return r.CreatePart != nil && (r.host.Mesh.LatestBackup() > logged || logged != 0 && !r.controlState.Ended)
 }
 
+// tickBackup has the leader's part written, and logs the outcome.
 func (rn *raftNode) tickBackup() {
 	id := rn.replica.controlState.GetBackup()
 	now := rn.host.Runtime.Now()
@@ -89,7 +96,7 @@ func (rn *raftNode) tickBackup() {
 	}
 }
 
-// apply returns the sum of the notes after one more, as far as backups go. A later backup
+// apply returns the backup fields of the control state after one more control entry. A later backup
 // takes the place of one that has not ended.
 func (w *backupWriter) apply(entry *record.ControlEntry) *record.ControlEntry {
 	a := w.applier
@@ -108,7 +115,7 @@ func (w *backupWriter) apply(entry *record.ControlEntry) *record.ControlEntry {
 	return &record.ControlEntry{Backup: entry.Backup, Ended: entry.Ended, Failure: entry.Failure}
 }
 
-// forBackup leaves out what only means something in this cluster.
+// forBackup filters a row for a backup. It leaves out what has a meaning only in this cluster.
 func forBackup(key, value []byte) []byte {
 	switch key[0] {
 	case tableDecision:
@@ -184,7 +191,7 @@ func (w *backupWriter) writePart(c *capture) {
 	a.host.archive.Post(func() { w.writePart(c) })
 }
 
-// endPart is safe on any loop.
+// endPart reports the outcome to the control loop. It is safe on any loop.
 func (w *backupWriter) endPart(id uint64, err error) {
 	a := w.applier
 	a.postToControl(func(r *Replica) {

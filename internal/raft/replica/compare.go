@@ -14,10 +14,15 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
-// Replicas that have applied the same entries must have the same rows. Bad memory or a bug can
-// break that without breaking any file's checksum, so the replicas keep comparing themselves:
+// Comparisons.
 //
-//  1. The leader logs an entry that names a span of keys. Successive spans sweep the whole store.
+// The problem: bad memory or a bug can give replicas different rows without breaking any file's checksum.
+//
+// The invariant: a replica discards its rows only if a quorum had other rows at the same entry.
+//
+// The steps:
+//
+//  1. The leader logs an entry that names a span of keys. Successive spans cover the whole store.
 //  2. Each replica that applies the entry hashes its rows in the span, in the background, and
 //     sends the digest to the others. Local tables, and rows hidden after a split, are left out.
 //  3. Each replica judges only itself, so the leader has no more say than a follower. If a quorum
@@ -25,9 +30,9 @@ import (
 //     quorum agrees, it stops serving. If the answers differ and some are missing, it goes on.
 //
 // A replica that knows of a difference, from here or from a write set, asks for that span to be
-// compared again until the replicas agree on it. So lost messages and changes of leader only
-// delay the verdict. Meanwhile it takes no write sets, since a leader with wrong rows could
-// otherwise copy them to the followers and so win the vote.
+// compared again until the replicas agree on it. So lost messages and changes of leader only delay
+// the verdict. Meanwhile it takes no write sets, since a leader with wrong rows could otherwise copy
+// them to the followers and so win the vote.
 
 // comparisonFormat is the first byte of an entry that names a span.
 const comparisonFormat = 0x72
@@ -148,7 +153,7 @@ func (c *comparer) propose(span store.Span) {
 	}
 	entry := binary.AppendUvarint([]byte{comparisonFormat}, uint64(len(span.From)))
 	if rn.raft.Propose(slices.Concat(entry, span.From, span.To)) == nil {
-		rn.drain() // This brings r.appended up to date, by which later proposals are numbered.
+		rn.drain() // This brings rn.appended up to date, by which later proposals are numbered.
 		rn.host.wake()
 	}
 }
@@ -186,7 +191,7 @@ func (a *applier) applyComparison(e *raftpb.Entry) {
 	})
 }
 
-// rest puts off the next span. Followers keep the time too, since any of them may come to lead.
+// rest puts off the next span. Followers keep the schedule too, since any of them may come to lead.
 func (c *comparer) rest(span store.Span, size uint64) {
 	h := c.replica.host
 	now := h.Runtime.Now()
@@ -252,7 +257,7 @@ func (c *comparer) judge() {
 	case noQuorum:
 		c.dispute(span, "no quorum agrees")
 		if !c.stopped() {
-			r.logger.Error("no quorum of replicas has the same rows; this one serves nothing until that is mended")
+			r.logger.Error("no quorum of replicas has the same rows; this one serves nothing until that is repaired")
 		}
 		c.Agreement = Deadlocked
 		c.disputed = span
@@ -287,7 +292,7 @@ func (c *comparer) dispute(span store.Span, finding string) {
 
 // suspectRow is for a row that is not as the leader's write set says.
 func (c *comparer) suspectRow(key []byte) {
-	c.dispute(store.SpanOf(key), "this replica's row does not match its leader's patch")
+	c.dispute(store.SpanOf(key), "this replica's row does not match its leader's write set")
 }
 
 // A verdict is what the digests of one comparison mean for one replica.

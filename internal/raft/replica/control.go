@@ -6,20 +6,21 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// A note is an entry that is for the replica and not for its machine. It switches a
-// behaviour on, or begins or ends the group's part in a backup (cut.go). One row has
-// the sum of the notes so far, and a successor takes that over.
+// A control entry is a log entry for the replica itself, and not for its state machine. It raises the
+// cluster version, or begins or ends the group's part in a backup (backup.go). One row has the combined
+// effect of all control entries so far, the control state. A successor inherits that row.
 const (
 	tableControl  = 0x3E
 	controlFormat = 0x71
 )
 
-// firstClusterVersion is that of a log which has switched to none.
+// firstClusterVersion is that of a log with no control entry that raises it.
 const firstClusterVersion = 1
 
-// proposedControl is a leader's memory of the notes that it has proposed in its term.
+// proposedControl keeps a leader from repeating, within its term, what it has proposed or asked for.
 type proposedControl struct {
-	clusterVersion        uint32
+	clusterVersion uint32
+	// These are the latest backups whose barrier was proposed, whose part was asked for, and whose end was proposed.
 	barrier, asked, ended uint64
 }
 
@@ -33,18 +34,20 @@ func (rn *raftNode) proposeControlEntry(entry *record.ControlEntry) bool {
 }
 
 func (rn *raftNode) tickControlEntries() {
+	proposed := &rn.leadership.control
 	wanted := rn.host.holdings.wanted.ClusterVersion
-	if wanted > max(firstClusterVersion, rn.replica.controlState.GetClusterVersion(), rn.leadership.control.clusterVersion) && rn.proposeControlEntry(&record.ControlEntry{ClusterVersion: wanted}) {
-		rn.leadership.control.clusterVersion = wanted
+	current := max(firstClusterVersion, rn.replica.controlState.GetClusterVersion(), proposed.clusterVersion)
+	if wanted > current && rn.proposeControlEntry(&record.ControlEntry{ClusterVersion: wanted}) {
+		proposed.clusterVersion = wanted
 	}
 	rn.proposeBackupBarrier()
 	rn.tickBackup()
 }
 
 func (a *applier) loadControlState() error {
-	sum, err := decodeControlEntry(a.store.Get([]byte{tableControl}))
+	state, err := decodeControlEntry(a.store.Get([]byte{tableControl}))
 	if err == nil {
-		a.setControlState(sum)
+		a.setControlState(state)
 	}
 	return err
 }
@@ -54,11 +57,11 @@ func (a *applier) applyControlEntry(data []byte) error {
 	if err != nil {
 		return err
 	}
-	sum := a.backup.apply(entry)
-	sum.ClusterVersion = max(a.controlState.ClusterVersion, entry.ClusterVersion)
-	row, _ := sum.MarshalVT()
+	state := a.backup.apply(entry)
+	state.ClusterVersion = max(a.controlState.ClusterVersion, entry.ClusterVersion)
+	row, _ := state.MarshalVT()
 	a.store.Put([]byte{tableControl}, row)
-	a.setControlState(sum)
+	a.setControlState(state)
 	return nil
 }
 
@@ -66,17 +69,17 @@ func decodeControlEntry(data []byte) (*record.ControlEntry, error) {
 	entry := new(record.ControlEntry)
 	err := entry.UnmarshalVT(data)
 	if err == nil && entry.ClusterVersion > record.ClusterVersion {
-		err = fmt.Errorf("a log has switched to behaviour %d and this build knows only %d: run a newer build", entry.ClusterVersion, record.ClusterVersion)
+		err = fmt.Errorf("a log has switched to cluster version %d and this build knows only %d: run a newer build", entry.ClusterVersion, record.ClusterVersion)
 	}
 	return entry, err
 }
 
-func (a *applier) setControlState(sum *record.ControlEntry) {
-	a.controlState = sum
+func (a *applier) setControlState(state *record.ControlEntry) {
+	a.controlState = state
 	// This reaches the control loop before anything that the next entries cause.
 	a.postToControl(func(r *Replica) {
-		r.controlState = sum
-		r.host.Mesh.HearOfBackup(sum.Backup)
+		r.controlState = state
+		r.host.Mesh.HearOfBackup(state.Backup)
 	})
 }
 

@@ -38,8 +38,8 @@ func (d *diskWatch) wrote(took, now time.Duration) {
 		d.slowUntil = now + slowFor
 	}
 	d.wasSlow = took > slowSync
-	d.Syncs = d.Syncs + 1
-	d.SyncTime = d.SyncTime + took
+	d.Syncs++
+	d.SyncTime += took
 }
 
 func (h *Host) watchFreeSpace() {

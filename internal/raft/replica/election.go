@@ -206,8 +206,7 @@ func (rn *raftNode) transferLeadership() {
 	}
 }
 
-// admitRaft notes what a message says about its sender, and reports whether Raft
-// should see it.
+// admitRaft records what a message says about its sender, and reports whether Raft should see it.
 func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 	from := m.GetFrom()
 	if rn.replica.recovery.Fences(from) {
@@ -220,7 +219,7 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		if m.GetTerm() < rn.term {
 			break
 		}
-		// A heartbeat commits only what this replica has acknowledged.
+		// A heartbeat commits only what this replica has acknowledged. If the log lacks that, the disk has lost writes.
 		if m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > rn.appended {
 			rn.replica.onLogFoundShort()
 			return false

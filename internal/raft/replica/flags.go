@@ -22,11 +22,11 @@ func (a *applier) flagged(f flag) bool {
 	return !oserror.IsNotExist(err)
 }
 
-// setFlagAsync sets or clears a flag, and then goes on on the control loop.
+// setFlagAsync sets or clears a flag, and then calls next on the control loop.
 func (a *applier) setFlagAsync(f flag, set bool, next func()) {
 	a.Post(func() {
 		if err := a.setFlag(f, set); err != nil {
-			a.replica.logger.Error("cannot note the replica's state; trying again", "error", err)
+			a.replica.logger.Error("cannot record the replica's state; trying again", "error", err)
 			a.After(retryDiskAfter, func() { a.setFlagAsync(f, set, next) })
 			return
 		}

@@ -11,10 +11,10 @@ const (
 	// No start joins a queue longer than these. The first is generous, since one
 	// hiccup is no overload.
 	burstDelay, throttledDelay = 400 * time.Millisecond, 120 * time.Millisecond
-	// The allowance is cut by this share in each busy tick, and raised by this one in
-	// each other. It rises slowly because most of a start's work comes seconds later.
+	// The allowance falls by the first share in each busy tick, and rises by the second in each
+	// other tick. It rises slowly because most of a start's work comes seconds later.
 	throttleDecrease, throttleRise = 0.07, 0.015
-	// minAllowance lets a group that was idle when it became busy find its feet.
+	// minAllowance keeps a group that was idle when it became busy from refusing everything.
 	minAllowance = 5.0
 	// burstTicks is how much unused allowance is saved up.
 	burstTicks = 3

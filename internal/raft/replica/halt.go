@@ -21,11 +21,11 @@ import (
 // The steps:
 //
 //  1. After a first panic the replica is reopened at once, and applies its log again from the last
-//     checkpoint. That mends whatever came of a read, a leader's duties or a bad write set.
+//     checkpoint. That repairs whatever came of a read, a leader's duties or a bad write set.
 //  2. If the same entry panics a second time, the replica is halted: it is reopened without
 //     applying anything. It still votes and stores the log, and it may lead, but serves no client.
 //  3. Other panics that recur make it rest in the same way, for a time that doubles.
-//  4. A halted replica goes on when its node is restarted, perhaps with a mended build, or when
+//  4. A halted replica goes on when its node is restarted, perhaps with a fixed build, or when
 //     the log brings an operator's override; see override.go.
 
 const (
@@ -74,7 +74,7 @@ type breaker struct {
 	total  uint64
 }
 
-// trip notes a panic, and chooses the next state.
+// trip records a panic, and chooses the next state.
 func (b *breaker) trip(report panicReport, now time.Duration, mayHalt bool) {
 	sameEntry := report.entry != 0 && report.entry == b.last.entry
 	if now-b.lastAt > forgiveAfter {

@@ -1,10 +1,3 @@
-// Package replica runs a node's Raft groups: elections, proposals, reads,
-// checkpoints, snapshots, recovery from a bad disk, and admission.
-//
-// Raft runs on the control loop, which never waits for a disk. One sync loop
-// writes the log of all groups, with one fsync for whatever has gathered. Each
-// group applies on a loop of its own, and shares one loop for checkpoints
-// and another for snapshots.
 package replica
 
 import (
@@ -46,7 +39,7 @@ type Config struct {
 	Store store.Options
 	// A store is checkpointed at least this often.
 	CheckpointEvery time.Duration
-	// A leader sends a write set this long after the first entry in it, or with zero none.
+	// WriteSetEvery is how long after a write set's first entry the leader sends it. With zero there are none.
 	WriteSetEvery time.Duration
 	// ScrubEvery is the least time between two scrubs of the same files. With zero there are none.
 	ScrubEvery time.Duration
@@ -59,8 +52,8 @@ type Config struct {
 	// FenceAfter is how long a replica may be silent before the other two fence it off, so that either
 	// can recover from a reboot without it. Zero is for ever.
 	FenceAfter time.Duration
-	// Established says that this node leads a move's first successor, and Abandoned that it leads a
-	// group that has given up a move. They are called each tick until an Arrangement has the news.
+	// Established says that this node leads a move's first successor, and Abandoned that it leads a group
+	// that has abandoned a move. They are called at each tick until an Arrangement shows that the catalog knows.
 	Established, Abandoned func(move uint64)
 	// PollMembers asks the other nodes for a later catalog. It returns those that may have one,
 	// and whether a group's only replica must wait.
@@ -85,11 +78,11 @@ type GroupConfig struct {
 	CreatePart func(id uint64) (*backup.Writer, error)
 }
 
-// A Host belongs to the control loop.
+// A Host runs all of a node's replicas. It belongs to the control loop.
 type Host struct {
 	Config
 	syncLoop, background loop.Loop
-	// checkpoints writes those at a pace that snapshots could not wait behind.
+	// checkpoints is paced, and so is too slow to share with the snapshots on background.
 	checkpoints       loop.Loop
 	checkpointsQueued atomic.Int32
 	// archive writes backups, to a disk that may be far away.
@@ -109,7 +102,8 @@ type Host struct {
 
 	readyPosted     bool
 	handleReadyFunc func()
-	// What to do once the batch being written is durable, and the one after it.
+	// writing says that the sync loop has a batch of the log. afterBatch is what to do once that is
+	// durable, and afterNext what to do once the next one is.
 	writing               bool
 	afterBatch, afterNext []func()
 
@@ -175,9 +169,14 @@ func (h *Host) sharedWith(node, id uint64) *Replica {
 
 // Serve answers a call, if this node leads its group.
 //
-// A write is taken only in the term that it names, and only if no later one of its
-// caller has come first. So once the log has answered an attempt, no earlier attempt
-// can still take effect, and the answer is final even if it is a refusal.
+// The problem: a caller that has timed out sends its write again, and the earlier attempt may still be
+// on its way.
+//
+// The invariant: once the log has answered an attempt, no earlier attempt can still take effect. So the
+// answer is final, even if it is a refusal.
+//
+// To keep that, a write is taken only in the term that it names, and only if no later write of the same
+// caller has arrived first.
 func (h *Host) Serve(call *wire.Call, reply Reply) {
 	r := h.byID[call.Group]
 	write := call.Kind == wire.Call_WRITE || call.Kind == wire.Call_START
@@ -217,16 +216,16 @@ func (h *Host) Resign() { h.resigned = true }
 type Status struct {
 	Group, Term uint64
 	Leading     bool
-	// Trouble says why the replica is not caught up and voting, or is empty; see readiness.
+	// Trouble says why the replica is not ready, or is empty; see readiness.go.
 	Trouble string
 	// Wait is set if it cannot go on until other nodes answer or an operator steps in.
 	Wait Wait
 	// Delay is how long its oldest unapplied entry has waited.
 	Delay time.Duration
-	// Lateness is what a leader's machine last reported.
+	// Lateness is how far behind a leader's own work is, as its state machine last reported.
 	Lateness time.Duration
 	Applied  uint64
-	// WriteSetApplied counts the entries for which it took the leader's rows, since it was opened.
+	// WriteSetEntries counts the entries for which it took the leader's rows, since it was opened.
 	WriteSetEntries uint64
 	// Halted says that it applies nothing because of a panic, and Panics counts those since the node started.
 	Halted bool
@@ -237,8 +236,8 @@ type Status struct {
 	Comparisons
 }
 
-// Status describes the node's replicas, by group, but for those that a move has yet to
-// wake or has ended.
+// Status describes the node's replicas in the order of their groups. It leaves out observers, sealed
+// replicas, and successors whose parent is still in charge.
 func (h *Host) Status() []Status {
 	var all []Status
 	for _, r := range h.replicas {
@@ -275,7 +274,7 @@ func (h *Host) tick() {
 	h.wake()
 }
 
-// wake arranges a turn, after whatever else is already queued on the loop.
+// wake schedules handleReady, after whatever is already queued on the control loop.
 func (h *Host) wake() {
 	if !h.readyPosted {
 		h.readyPosted = true
@@ -283,7 +282,7 @@ func (h *Host) wake() {
 	}
 }
 
-// handleReady does what the groups' Rafts ask, then writes all their entries at once.
+// handleReady does what each group's Raft asks for, and then has all their new entries written in one batch.
 func (h *Host) handleReady() {
 	for _, r := range h.replicas {
 		if r.node != nil {
@@ -300,6 +299,7 @@ func (h *Host) handleReady() {
 	}
 }
 
+// write runs on the sync loop.
 func (h *Host) write(batch *wal.Batch) {
 	began := h.Runtime.Now()
 	if err := batch.Write(); err != nil {
@@ -311,7 +311,7 @@ func (h *Host) write(batch *wal.Batch) {
 	h.Loop.Post(func() {
 		h.Log.Finish(batch)
 		h.disk.wrote(took, h.Runtime.Now())
-		// These may ask for more, which must then wait behind them.
+		// A callback may append further ones, which must run after those that are already waiting.
 		for i := 0; i < len(h.afterBatch); i++ {
 			h.afterBatch[i]()
 		}

@@ -193,8 +193,8 @@ func (r *Replica) resetLog(at store.Position) {
 	r.afterDurable(r.reconcileLog)
 }
 
-// recover reopens a store that has failed. A damaged one is thrown away first, and
-// the log or the other replicas fill it again. The log is sound, so the replica keeps its vote.
+// recover reopens a store that has failed. A damaged one is discarded first, and the log or a snapshot
+// fills it again. The log is intact, so the replica keeps its vote.
 func (r *Replica) recover(cause error) {
 	if !errors.Is(cause, store.ErrCorrupt) {
 		r.logger.Error("this replica's store has failed; opening it again", "error", cause)

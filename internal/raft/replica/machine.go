@@ -12,16 +12,16 @@ import (
 
 // A StateMachine is what a group replicates. All its methods run on its Env's loop.
 type StateMachine interface {
-	// Apply runs the commands of one committed entry. replies is empty, unless
-	// this replica proposed the entry: then it has one for each command.
+	// Apply runs the commands of one committed entry. If this replica proposed the entry, replies has
+	// one element for each command. Otherwise it is empty.
 	Apply(at Stamp, commands [][]byte, replies []Reply)
 	// Query answers a READ, a FIRST_ANSWER or a LEASE. It is only called between Lead and Follow,
 	// and for the first two only once all that was acknowledged before it has been applied.
 	Query(call *wire.Call, reply Reply)
-	// Lead says that this replica leads and has applied all that earlier leaders did.
+	// Lead says that this replica leads, and has applied all entries of earlier leaders.
 	Lead()
-	// Follow ends that, before any entry of a later leader is applied. It must not use
-	// the store, which may have failed.
+	// Follow says that it no longer leads. It is called before any entry of a later leader is applied.
+	// It must not use the store, which may have failed.
 	Follow()
 	// Seal says that the group has ended, and its successors go on from its rows. No other method is called after it.
 	Seal()
@@ -40,12 +40,12 @@ type Env interface {
 	// store.Failure that escapes from one has the replica reopened. For other panics, see halt.go.
 	Loop() loop.Loop
 	Store() *store.Store
-	// Propose logs a command of the machine's own, if this replica still leads. It is
-	// never refused for load. reply is called on Loop.
+	// Propose logs a command of the state machine's own, if this replica still leads. It is never
+	// refused for load. reply is called on Loop.
 	Propose(command []byte, reply Reply)
 	// ClusterVersion is the latest that the group has switched to; see record.ClusterVersion.
 	ClusterVersion() uint32
-	// Now estimates the Earliest of a stamp taken now. It is only good on a leader.
+	// Now estimates the Earliest of a Stamp taken now. It is valid only on a leader.
 	Now() int64
 	// BackedUp reports whether the store holds more in memory than checkpoints can keep up with.
 	BackedUp() bool
@@ -80,11 +80,11 @@ func decodeEntry(data []byte, commands [][]byte) (Stamp, [][]byte, error) {
 		return Stamp{}, nil, errors.New("the log has an entry in a newer format: run a newer build")
 	}
 	earliest, n := binary.Varint(data[1:])
-	doubt, m := binary.Varint(data[1+n:])
+	uncertainty, m := binary.Varint(data[1+n:])
 	for data = data[1+n+m:]; len(data) > 0; {
 		length, n := binary.Uvarint(data)
 		commands = append(commands, data[n:][:length])
 		data = data[n+int(length):]
 	}
-	return Stamp{earliest, earliest + doubt}, commands, nil
+	return Stamp{earliest, earliest + uncertainty}, commands, nil
 }

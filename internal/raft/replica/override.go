@@ -71,7 +71,7 @@ type overrides struct {
 	reply   Reply
 }
 
-// search notes the override in a committed entry, and reports whether there is a new one.
+// search records the override in a committed entry, and reports whether it is a new one.
 func (o *overrides) search(e *raftpb.Entry) bool {
 	o.searchedTo = e.GetIndex()
 	found, ok := decodeOverride(e)

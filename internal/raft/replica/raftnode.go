@@ -111,7 +111,7 @@ func (rn *raftNode) drain() {
 		}
 		rn.releaseReads()
 		if rn.leading && rn.backlog.handed > handed {
-			rn.replica.applier.Post(func() { rn.host.Loop.Post(rn.host.Mesh.FlushHint) }) // Behind the replies.
+			rn.replica.applier.Post(func() { rn.host.Loop.Post(rn.host.Mesh.FlushHint) }) // This runs after the replies have been queued.
 		}
 	}
 }
@@ -157,6 +157,7 @@ func (rn *raftNode) tick() {
 // applying reports whether the apply loop has entries that it has not finished.
 func (rn *raftNode) applying() bool { return rn.applied < rn.backlog.handed }
 
+// append gives entries and votes to the log, and sends Raft's responses only once they are durable.
 func (rn *raftNode) append(m *raftpb.Message) {
 	if n := len(m.Entries); n > 0 {
 		rn.log.Append(m.Entries)
@@ -183,12 +184,13 @@ func (rn *raftNode) append(m *raftpb.Message) {
 	})
 }
 
+// apply puts committed entries in the backlog.
 func (rn *raftNode) apply(m *raftpb.Message) {
 	for _, entry := range m.Entries {
 		rn.replica.searchForOverride(entry)
 	}
 	if rn.replica.logOnly || rn.replica.breaker.stopped() {
-		_ = rn.raft.Step(m.Responses[0]) // They come again once it is reopened.
+		_ = rn.raft.Step(m.Responses[0]) // Raft offers these entries again after the next reopening.
 		return
 	}
 	for _, entry := range m.Entries {
@@ -204,9 +206,9 @@ func (rn *raftNode) apply(m *raftpb.Message) {
 	rn.workOffBacklog()
 }
 
-// priorityOf lets news of a commit wait for other traffic: only a follower's apply
-// loop wants it, and nobody waits for that. The answer to a heartbeat waits for the
-// answer to the entries that came with it.
+// priorityOf lets a message that only carries the commit index wait for other traffic, because no
+// caller waits for a follower's apply loop. The answer to a heartbeat waits for the answer to the
+// entries that came with it.
 func priorityOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 	if m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 || m.GetType() == raftpb.MsgHeartbeatResp && withEntries {
 		return mesh.Piggyback
@@ -214,8 +216,8 @@ func priorityOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 	return mesh.Immediate
 }
 
-// send wraps a message with its group, the sender's commit index, which Raft does
-// not show a follower that lags, how much every replica has, and the sender's traits.
+// send puts a header before a Raft message: the group, the sender's commit index (which Raft does not
+// show a follower that lags), how much of the log every replica has, and the sender's traits.
 func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	if rn.replica.recovery.Fences(m.GetTo()) {
 		return
@@ -284,8 +286,7 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: s.members()}}, nil
 }
 
-// raftLogger passes on only Raft's warnings. Its news of each vote is noise beside
-// the changes of leader that a raftNode logs itself.
+// raftLogger passes on only Raft's warnings and errors. A raftNode logs the changes of leader itself.
 type raftLogger struct{ *slog.Logger }
 
 func (raftLogger) Debug(...any)                  {}
@@ -301,7 +302,7 @@ func (raftLogger) Fatalf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }
 func (raftLogger) Panic(v ...any)                { panic(fmt.Sprint(v...)) }
 func (raftLogger) Panicf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }
 
-// updateReplicated works out, on the leader, how much of the log all who are in touch have.
+// updateReplicated works out, on the leader, how much of the log all reachable replicas have.
 func (rn *raftNode) updateReplicated() {
 	rn.replica.replicated = rn.appended
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {

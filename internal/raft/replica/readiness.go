@@ -18,7 +18,7 @@ const (
 	handOverGrace = 5 * time.Second
 )
 
-// readiness is what a replica remembers in order to tell routine events from trouble.
+// readiness is what a replica remembers in order to tell routine events from faults.
 type readiness struct {
 	// founding says that the replica is a successor which has never trusted its disk, and has never had
 	// one to lose. Its parent cannot be sealed meanwhile, since that takes this node's consent.

@@ -19,7 +19,7 @@ const (
 	inTouchFor = time.Second
 )
 
-// markRolledBack records in the groups' logs that the mark has shown the disk to be an older copy.
+// markRolledBack records in the groups' logs that the high-water mark has shown the disk to be an older copy.
 // The mark goes on showing that until the record is durable.
 func (h *Host) markRolledBack() {
 	for _, id := range h.Log.Groups() {
@@ -108,7 +108,7 @@ func (r *Replica) loseLog() {
 	r.saveRecovery()
 }
 
-// onLogFoundShort is for a log that was taken on trust, and turns out to have lost its end.
+// onLogFoundShort is for a running replica whose log was trusted, and turns out to have lost its end.
 func (r *Replica) onLogFoundShort() {
 	r.logger.Error("this replica's log lacks entries that it acknowledged; asking the others")
 	r.open(nil)
@@ -163,7 +163,7 @@ func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
 	r.recovery.OnReport(from, decodeReport(probe), r.recoveryLog())
 	r.saveRecovery()
 	if r.recovery.Durable().Disk != before.Disk {
-		// Founding takes three rounds, which need not be a tick apart.
+		// Founding takes three exchanges, which need not be a tick apart.
 		r.sendProbes(r.recovery.Probes(true))
 	}
 }

@@ -126,6 +126,7 @@ func (r *Replica) others() []uint64 {
 	return others
 }
 
+// whyNotReady completes a sentence about a replica that is not caught up and voting, or is empty.
 func (r *Replica) whyNotReady() string {
 	switch wait := r.wait(); {
 	case r.breaker.stopped():
@@ -149,7 +150,7 @@ func (r *Replica) whyNotReady() string {
 	}
 }
 
-// logBase returns the index that the log goes on from.
+// logBase returns the index before the log's first entry.
 func (r *Replica) logBase() uint64 {
 	first, _ := r.log.FirstIndex()
 	return first - 1
@@ -157,7 +158,7 @@ func (r *Replica) logBase() uint64 {
 
 func (r *Replica) isObserver() bool { return !slices.Contains(r.Replicas, r.host.Self) }
 
-// appliedIndex returns how far the machine has got.
+// appliedIndex returns the last entry that the control loop knows to be applied.
 func (r *Replica) appliedIndex() uint64 {
 	if r.node != nil {
 		return r.node.applied
@@ -165,12 +166,12 @@ func (r *Replica) appliedIndex() uint64 {
 	return max(r.observer.applied, r.durable.Index)
 }
 
-// releaseLog lets go of the entries that nobody needs, and reports whether that is all
-// that the store has.
+// releaseLog lets the log drop the entries that nobody needs. It reports whether those are all the
+// entries up to the last checkpoint.
 //
-// A replica that is slow but in touch may be needed for a quorum at any moment, and a
-// snapshot would then take longer than timers can wait. So the others keep their logs for
-// it, up to a limit. Any of them may be the one to lead.
+// A replica that is slow but reachable may be needed for a quorum at any moment, and a snapshot would
+// then take longer than timers can wait. So the others keep their logs for it, up to Config.LogLimit.
+// All of them do, because any may come to lead.
 func (r *Replica) releaseLog() (all bool) {
 	index := r.durable.Index
 	if r.host.Log.Bytes() < r.host.LogLimit && !r.host.disk.nearlyFull.Load() && !r.host.Log.Ailing() {

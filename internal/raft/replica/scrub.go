@@ -13,7 +13,7 @@ import (
 // store or the log at a time. It only detects: a damaged store is handed to Replica.recover, as
 // if a request had met the damage, and the log deletes a damaged segment by itself.
 //
-// Damage is likeliest while a node is down, and an operator takes readiness as leave to stop the
+// Damage is likeliest while a node is down, and an operator takes readiness as permission to stop the
 // next node. So each store is scrubbed at start-up at full speed, and the node is not ready until
 // that is done. A restart must also be quick however large the stores are, so readiness waits
 // no longer than startupScrubLimit. The replicas vote and serve meanwhile, which is safe because
@@ -181,7 +181,7 @@ func (h *Host) beginPacedWork() (pace func()) {
 	return h.Store.Pacer.Begin()
 }
 
-// afterReading goes on on the control loop, after a pause that keeps the pass to its speed.
+// afterReading calls next on the control loop, after a pause that keeps the pass to its speed.
 func (s *scrubber) afterReading(bytes int64, next func()) {
 	s.host.Loop.Post(func() {
 		s.bytes += bytes

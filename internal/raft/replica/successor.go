@@ -9,10 +9,10 @@ import (
 
 // An Origin says where a group gets its first state.
 //
-// That state counts as a snapshot, at the position of the parent's seal, from which the
-// successor's log goes on. A replica without it is uninitialized: to Raft a follower that is behind,
-// which may vote but must not lead. It forks the parent on its own node if it can, and
-// otherwise fetches a snapshot like any other.
+// That state counts as a snapshot at the position of the parent's seal, and the successor's log
+// continues from there. A replica that lacks it is uninitialized. To Raft it is a follower that is
+// behind: it may vote, but must not lead. It forks the parent on its own node if it can, and
+// otherwise fetches a snapshot like any other replica.
 type Origin struct {
 	// Move is zero for a group that the cluster was founded with.
 	Move uint64

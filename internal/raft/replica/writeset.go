@@ -14,36 +14,40 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
-// Running commands is half of a node's work, and all replicas get the same rows from it. So
-// the leader sends a write set, the rows that its last few entries wrote, and the followers keep
-// those entries waiting and write the rows instead.
+// Write sets.
 //
-// Nothing depends on that. A write set is outside the log, is sent once, and is used only in
-// place of committed entries that the follower has itself. For any other entry, or if no
-// write set comes in time, the follower runs the commands (backlog.go).
+// The problem: running commands is half of a node's work, and every replica does it to get the same rows.
 //
-// A follower checks its leader in two ways: a row that a write set extends must match a checksum, and
-// for a sample of the write sets it runs the commands after all. compare.go settles any difference.
+// The invariant: a write set only ever replaces committed entries that the follower has in its own log.
+// It is no part of the log and is sent once, so losing one costs only time.
+//
+// The steps:
+//
+//  1. The leader records the rows that its last few entries wrote, and sends them as a write set.
+//  2. A follower keeps committed entries waiting in its backlog. If a write set for them comes, it
+//     writes those rows. If none comes in time, it runs the commands (writeset_backlog.go).
+//  3. A follower checks its leader in two ways. A row that a write set extends must match a checksum,
+//     and for a sample of the write sets it runs the commands after all. compare.go settles any difference.
 
 const (
 	// writeSetBytes ends a write set early, so that it holds up neither a link nor a follower's core.
 	writeSetBytes = 256 << 10
-	// writeSetSlack is how many entries a follower may lack before a write set's first and still be
-	// sent it. One of the two is usually a sync or so behind the quorum.
+	// writeSetSlack is how many entries a follower may lack before a write set's first entry, and still
+	// be sent it. One follower is usually about one fsync behind the quorum.
 	writeSetSlack = 16
 )
 
 // A WriteSetSource is a StateMachine whose followers can take its rows instead of running its commands.
 type WriteSetSource interface {
-	// Record begins or ends the gathering of news: what followers need beside the rows.
+	// Record begins or ends the recording of the index delta, which is what followers need beside the rows.
 	Record(on bool)
-	// TakeIndexDelta returns the news since it or Record was last called.
+	// TakeIndexDelta returns the index delta since it or Record was last called.
 	TakeIndexDelta() []byte
 	// WriteSetApplied says that the store has been given a leader's rows.
 	WriteSetApplied(indexDelta []byte)
 }
 
-// A writeSet has what the entries after one index, up to another, did on the leader.
+// A writeSet has the rows that the leader wrote for the entries from after+1 to index.
 type writeSet struct {
 	group, after, index uint64
 	// term is that of the last entry.
@@ -58,7 +62,7 @@ func (ws *writeSet) encode(frame []byte) []byte {
 	return append(append(frame, ws.indexDelta...), ws.rows...)
 }
 
-// decode leaves the news and the rows in the payload.
+// decode reports whether the payload is well formed. The index delta and the rows share its memory.
 func (ws *writeSet) decode(payload []byte) bool {
 	var indexDelta uint64
 	for _, field := range [...]*uint64{&ws.group, &ws.after, &ws.index, &ws.term, &indexDelta} {
@@ -137,8 +141,8 @@ func (w *writeSetRecorder) flush() {
 	}
 }
 
-// take returns one for no entries if theirs is not worth sending, which tells a follower
-// not to wait. In a burst it is the leader's time that is short, and sending would take some.
+// take ends the current write set. If that is not worth sending, it returns one for no entries, which
+// tells a follower not to wait. That is so in a burst, when it is the leader that is short of time.
 func (w *writeSetRecorder) take() *writeSet {
 	a := w.applier
 	ws := &writeSet{group: a.replica.ID, after: a.applied.Index, index: a.applied.Index}
@@ -169,7 +173,7 @@ func (w *writeSetRecorder) send() {
 	})
 }
 
-var errWriteSetDiffers = errors.New("a row came out of the leader's patch with a wrong checksum")
+var errWriteSetDiffers = errors.New("a row came out of the leader's write set with a wrong checksum")
 
 // audited reports whether the followers are to run a write set's commands and compare the results
 // with it. They all choose the same write sets, so that together they can outvote their leader.
@@ -177,11 +181,11 @@ func (ws *writeSet) audited(oneIn uint64) bool {
 	return oneIn > 0 && xxhash.Sum64(binary.BigEndian.AppendUint64(nil, ws.index))%oneIn == 0
 }
 
-// audit is posted just after the write set's entries.
+// audit compares a write set with the rows that its commands have just written here.
 func (a *applier) audit(ws *writeSet) {
 	a.Post(func() {
 		if a.applied.Index != ws.index {
-			panic(fmt.Sprintf("replica: group %d audits the patch up to entry %d at entry %d", a.replica.ID, ws.index, a.applied.Index))
+			panic(fmt.Sprintf("replica: group %d audits the write set up to entry %d at entry %d", a.replica.ID, ws.index, a.applied.Index))
 		}
 		if differs := a.store.CheckWriteSet(ws.rows); differs != nil {
 			a.postToControl(func(r *Replica) { r.comparer.suspectRow(differs) })

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func ticksUntilCampaign(e *election) int {
+	for ticks := 1; ; ticks++ {
+		if _, campaign := e.tickFollower(); campaign {
+			return ticks
+		}
+	}
+}
+
+func TestWhenAFollowerCampaigns(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		place int
+		event func(*election)
+		want  int
+	}{
+		{"the preferred member", 0, func(*election) {}, campaignTicks},
+		{"the third member", 2, func(*election) {}, campaignTicks + 2},
+		{"a leader that lost its quorum", 0, func(e *election) { e.onDeposed(false) }, 1},
+		{"a leader that voted for another", 0, func(e *election) { e.onDeposed(true) }, ballotTicks},
+		{"asked for its vote at the last moment", 0, func(e *election) {
+			e.silence = campaignTicks - 1
+			e.onBallot()
+		}, ballotTicks},
+	} {
+		e := election{place: c.place}
+		e.onLeaderHeard()
+		c.event(&e)
+		require.Equal(t, c.want, ticksUntilCampaign(&e), c.name)
+	}
+}
+
+func TestThePreferredReplicaReclaimsTheLeadOnlyAfterUnbrokenHealth(t *testing.T) {
+	e := election{fit: true}
+	for range 2 {
+		require.False(t, e.tickReclaim(false))
+		for range reclaimTicks - 1 {
+			require.False(t, e.tickReclaim(true))
+		}
+	}
+	require.True(t, e.tickReclaim(true))
+}

@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+// answers records what each caller was told.
+type answers map[string]wire.Reply_Status
+
+func (a answers) of(caller string) Reply {
+	return func(reply *wire.Reply) { a[caller] = reply.Status }
+}
+
+func proposeNext(q *proposalQueue, index uint64) int {
+	commands, size := q.nextEntry()
+	q.onProposed(index, len(commands), size)
+	return len(commands)
+}
+
+func TestOnlyProposedCommandsAreInDoubtWhenTheLeadIsLost(t *testing.T) {
+	got := answers{}
+	var q proposalQueue
+	q.add([]byte("a"), got.of("proposed"))
+	q.stampBatch(Stamp{100, 100})
+	proposeNext(&q, 7)
+	q.add([]byte("b"), got.of("queued"))
+	q.onLeadLost()
+	require.Equal(t, answers{"proposed": wire.Reply_IN_DOUBT, "queued": wire.Reply_NOT_LEADER}, got)
+}
+
+func TestStuckCommandsAreRefusedAndThoseInFlightAreKept(t *testing.T) {
+	got := answers{}
+	var q proposalQueue
+	q.add([]byte("a"), got.of("proposed"))
+	q.stampBatch(Stamp{100, 100})
+	proposeNext(&q, 7)
+	q.add([]byte("b"), got.of("queued"))
+	for range stuckTicks {
+		q.tick()
+	}
+	require.Empty(t, got)
+	q.tick()
+	require.Equal(t, answers{"queued": wire.Reply_NOT_LEADER}, got)
+	require.Empty(t, q.onCommitted(6))
+	require.Len(t, q.onCommitted(7), 1)
+}
+
+func TestACommandThatArrivesDuringTheClockWaitGetsALaterStamp(t *testing.T) {
+	var q proposalQueue
+	q.add([]byte("early"), nil)
+	_, uncertainty := q.stampBatch(Stamp{100, 120})
+	require.EqualValues(t, 20, uncertainty)
+
+	q.add([]byte("late"), nil)
+	at, uncertainty := q.stampBatch(Stamp{120, 140})
+	require.Equal(t, Stamp{120, 120}, at)
+	require.Zero(t, uncertainty)
+	require.Equal(t, 1, proposeNext(&q, 1), "the late command may have been sent after 120")
+
+	at, _ = q.stampBatch(Stamp{120, 140})
+	require.Equal(t, Stamp{120, 140}, at)
+}
+
+func TestALargeBatchBecomesSeveralEntries(t *testing.T) {
+	var q proposalQueue
+	for _, size := range []int{maxEntryBytes / 2, maxEntryBytes / 2, maxEntryBytes + 1, 1} {
+		q.add(make([]byte, size), nil)
+	}
+	q.stampBatch(Stamp{})
+	require.Equal(t, []int{2, 1, 1}, []int{proposeNext(&q, 1), proposeNext(&q, 2), proposeNext(&q, 3)})
+	require.Zero(t, q.bytes)
+	require.Panics(t, func() { q.onCommitted(2) }, "entry 1 was passed over")
+}
+
+func TestAReadWaitsForItsOwnConfirmationAndForItsEntries(t *testing.T) {
+	var earlier, q readQueue
+	stale := earlier.beginBatch(4)
+	q.add(new(wire.Call), nil)
+	context := q.beginBatch(5)
+	ready := func(handed uint64) bool {
+		_, ok := q.takeReady(handed)
+		return ok
+	}
+	q.onConfirmed(5, raft.ReadState{Index: 8, RequestCtx: stale})
+	require.False(t, ready(100), "a batch of an earlier term had the same id")
+	q.onConfirmed(5, raft.ReadState{Index: 10, RequestCtx: context})
+	require.False(t, ready(9))
+	require.True(t, ready(10))
+	require.False(t, ready(10))
+}
+
+func commandEntry(index, term uint64) committedEntry {
+	return committedEntry{Entry: &raftpb.Entry{Index: &index, Term: &term, Data: []byte{entryFormat}}}
+}
+
+func TestHowAWriteSetMatchesTheBacklog(t *testing.T) {
+	b := backlog{handed: 10}
+	b.add(commandEntry(11, 2))
+	b.add(commandEntry(12, 3))
+	for _, c := range []struct {
+		name               string
+		after, index, term uint64
+		want               writeSetMatch
+	}{
+		{"for the waiting entries", 10, 12, 3, writeSetUsable},
+		{"for the first of them", 10, 11, 2, writeSetUsable},
+		{"of a deposed leader", 10, 12, 2, writeSetUseless},
+		{"repeated", 8, 10, 2, writeSetUseless},
+		{"after its first entry has timed out", 9, 12, 3, writeSetLate},
+		{"before its last entry is committed", 10, 13, 3, writeSetEarly},
+		{"after a lost one", 11, 12, 3, writeSetEarly},
+	} {
+		require.Equal(t, c.want, b.match(&writeSet{after: c.after, index: c.index, term: c.term}), c.name)
+	}
+	require.Panics(t, func() { b.add(commandEntry(14, 3)) }, "a gap")
+}
+
+func TestAFollowerWaitsForWriteSetsOnlyWhileTheyKeepComing(t *testing.T) {
+	var b backlog
+	b.add(commandEntry(1, 1))
+	b.addWriteSet(new(writeSet), time.Second)
+	b.add(commandEntry(2, 1))
+	require.EqualValues(t, 1, b.due(time.Second, false))
+	require.EqualValues(t, 2, b.due(time.Second, true), "a leader never waits")
+	require.EqualValues(t, 2, b.due(time.Second+writeSetTimeout, false))
+}
