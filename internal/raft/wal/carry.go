@@ -29,6 +29,7 @@ func (l *Log) carryForward() {
 		}
 		if entries, err := g.Entries(from+1, g.last()+1, math.MaxUint64); err == nil {
 			g.staged.entries = entries
+			g.staged.carried = true
 			l.carriedTo = l.end + size
 		}
 	}

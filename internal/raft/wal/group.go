@@ -52,6 +52,8 @@ type staged struct {
 	hardChanged bool
 	reset       *entryID
 	entries     []*raftpb.Entry
+	// carried says that the entries are old ones, which are only being written again.
+	carried bool
 }
 
 // FirstIndex is the index of the oldest entry held, or the next to come.
@@ -289,7 +291,7 @@ func (g *Group) takeChange() *change {
 	g.staged = staged{hard: s.hard, recovery: s.recovery, verified: s.verified}
 
 	c := &change{group: g.id, hard: s.hard, recovery: s.recovery, after: g.idAt(g.last()), entries: s.entries}
-	c.promises = len(s.entries) > 0 || s.reset != nil || s.hard.term != g.hard.term || s.hard.vote != g.hard.vote
+	c.promises = len(s.entries) > 0 && !s.carried || s.reset != nil || s.hard.term != g.hard.term || s.hard.vote != g.hard.vote
 	floor := g.base.index
 	if s.reset != nil {
 		c.reset = true

@@ -114,6 +114,10 @@ var rulesOutOfReach = []string{
 	"missing-shards-named", "every-shard-answers", "feed-once-in-order", "feed-complete",
 	"call-starts-one-child", "child-has-its-call", "result-meets-call", "result-reaches-parent",
 	"error-reaches-parent", "no-child-left-behind", "only-call-ends-child",
+	// These judge the episodes of verify's aimed schedule. The simulation has scripts and rules of its own for each.
+	"busy-key-loses-nothing", "definitions-name-position", "definitions-never-go-back",
+	"message-starts-deployed", "signal-starts-deployed", "no-false-alarm", "ready-does-not-blink",
+	"disks-back-end-wait", "waiting-says-why", "reboot-beside-dead-goes-on",
 }
 
 func TestASeedGivesTheSameRunEveryTime(t *testing.T) {
