@@ -52,7 +52,7 @@ func (s *shedder) refusal(shard uint64, now time.Duration) string {
 	return ""
 }
 
-// refused notes that a shard has refused a start. The refusals of one batch count
+// refused records that a shard has refused a start. The refusals of one batch count
 // as one, or a single burst would stop all starts.
 func (s *shedder) refused(shard uint64, reason string, now time.Duration) {
 	s.mu.Lock()

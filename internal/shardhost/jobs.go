@@ -62,7 +62,7 @@ func (j *jobLeaser) end() {
 	}
 }
 
-// offer notes that the job at a place has no lease.
+// offer records that the job at a place has no lease.
 func (j *jobLeaser) offer(jobType string, place shard.JobPlace) {
 	if q := j.queues[jobType]; q == nil {
 		j.queues[jobType] = &jobQueue{from: place}

@@ -388,6 +388,19 @@ func TestANodeThatIsCutOffCallsThroughANeighbour(t *testing.T) {
 	require.False(t, r.takeAttempt(2).call.Forward, "the leader can be reached again")
 }
 
+func TestAForwardedPingDoesNotReplaceADirectRoute(t *testing.T) {
+	r := newRig(t)
+	r.request(Slot(0), wire.Call_WRITE)
+	r.answerPing(2, shard, 2, 1)
+	r.takeAttempt(2)
+	r.answerPing(3, shard, 2, 1) // Node 3 has forwarded its ping to the leader.
+
+	// Once the leader is suspect, a stale route through node 3 would be used without a new search.
+	r.suspects[2] = true
+	r.request(Slot(0), wire.Call_WRITE)
+	r.requireNoAttempt()
+}
+
 func TestACallIsForwardedOnceAndItsReplyReturnsTheSameWay(t *testing.T) {
 	r := newRig(t)
 	r.groups[shard].Replicas = []uint64{self, 2, 3}
