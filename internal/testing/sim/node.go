@@ -114,7 +114,9 @@ func (n *node) joinList() []string {
 		return n.join
 	}
 	marks, _ := n.process.files.List(markDir) // After a reboot there are none.
-	if slices.ContainsFunc(marks, func(name string) bool { return strings.HasPrefix(name, "known-peers-") && !strings.HasSuffix(name, ".new") }) {
+	if slices.ContainsFunc(marks, func(name string) bool {
+		return strings.HasPrefix(name, "known-peers-") && !strings.HasSuffix(name, ".new")
+	}) {
 		return n.join
 	}
 	return addresses(w.nodes[:2])
