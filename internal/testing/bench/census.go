@@ -66,7 +66,7 @@ func (r *run) crossOff(listed, earlier []int64) (strangers []int64) {
 	claimed := make([]bool, len(listed))
 	for _, c := range r.cohorts {
 		for i, key := range c.keys {
-			if key <= 0 || c.role == narrow {
+			if key <= 0 || c.role == narrow || c.role == flooding {
 				continue
 			}
 			switch at, found := slices.BinarySearch(listed, key); {

@@ -22,10 +22,18 @@ const (
 	// The results of the jobs that a storm or a closure creates are shown but not
 	// judged, since those scenarios ask what becomes of the shipments beside them.
 	kindBurst kind = "burstJob"
+	// The requests of a flood are not judged either, but those of the bystander beside it are.
+	kindFlood            kind = "flood"
+	kindBystanderStart   kind = "bystanderStart"
+	kindBystanderPublish kind = "bystanderPublish"
 	// These two ask every shard, and have a limit of their own.
 	kindPage   kind = "firstPage"
 	kindCounts kind = "counts"
 )
+
+func (k kind) judged() bool { return k != kindBurst && k != kindFlood }
+
+func (k kind) ofBystander() bool { return k == kindBystanderStart || k == kindBystanderPublish }
 
 func (k kind) asksEveryShard() bool { return k == kindPage || k == kindCounts }
 

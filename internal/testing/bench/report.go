@@ -180,7 +180,7 @@ func (t *tally) figures() RequestFigures {
 
 func (m *meter) worstP99() (worst float64) {
 	for k, t := range m.Requests {
-		if k != kindBurst && !k.asksEveryShard() {
+		if k.judged() && !k.asksEveryShard() {
 			worst = max(worst, t.Latency.percentile(99))
 		}
 	}
@@ -232,6 +232,8 @@ func (f RequestFigures) missed(k kind) (missed []string) {
 	limit := latencyLimit
 	if k.asksEveryShard() {
 		limit = searchLimit
+	} else if k.ofBystander() {
+		limit = bystanderLimit
 	}
 	if f.P99Ms > millis(limit) {
 		missed = append(missed, fmt.Sprintf("p99 of %s is %.0f ms", k, f.P99Ms))
@@ -244,7 +246,7 @@ func (f RequestFigures) missed(k kind) (missed []string) {
 
 func (r *Report) missedLimits() (missed []string) {
 	for _, k := range slices.Sorted(maps.Keys(r.Requests)) {
-		if k != kindBurst {
+		if k.judged() {
 			missed = append(missed, r.Requests[k].missed(k)...)
 		}
 	}
@@ -258,6 +260,9 @@ func (r *Report) missedLimits() (missed []string) {
 	over(r.BacklogGrowthMs, growthLimit, "a backlog grew by %.0f ms")
 	if r.SignalFigures != nil {
 		over(r.LastDeliveryMs, lateLimit, "a signal took %.0f ms to deliver")
+	}
+	if _, flooded := r.Requests[kindFlood]; flooded && r.OverloadFigures != nil {
+		over(r.RecoveryMs, recoveryLimit, "the recovery took %.0f ms")
 	}
 	if r.Wrong > 0 {
 		missed = append(missed, fmt.Sprintf("%d answers were wrong", r.Wrong))

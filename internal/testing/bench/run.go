@@ -43,6 +43,11 @@ var Scenarios = []Scenario{
 	{"large", "Carry shipments that start with 10 KB of variables", holdDuration, 0, 0, (*run).large},
 	{"tasks", "Carry shipments that have ten tasks instead of one", holdDuration, 0, 0, (*run).tasks},
 	{"cold", "Send messages to shipments that have long been waiting", time.Minute, 0, 0, (*run).cold},
+	{"flood-signals", "Send more signals than can be delivered, beside a bystander", floodDuration, 0, 0, signalFlood.measure},
+	{"flood-messages", "Start too many instances by message, beside a bystander", floodDuration, 0, 0, messageStartFlood.measure},
+	{"flood-costly", "Offer too many starts that run a costly script, beside a bystander", floodDuration, 0, 0, costlyStartFlood.measure},
+	{"flood-later", "Offer cheap starts that run a costly script after a timer, beside a bystander", floodDuration, 0, 0, costlyLaterFlood.measure},
+	{"flood-loops", "Start instances that loop without a wait, beside a bystander", floodDuration, 0, 0, loopFlood.measure},
 }
 
 // A run is one scenario on one cluster, from one generator. What keeps it from

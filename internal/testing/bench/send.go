@@ -94,8 +94,8 @@ func (r *run) send(m *meter, req request) (int64, error) {
 func (r *run) duplicate(m *meter, req request, other endpoint, first int64) {
 	k := kindDuplicate
 	sent := time.Now()
-	if req.kind == kindBurst {
-		k = kindBurst
+	if req.kind == kindBurst || req.kind.ofBystander() {
+		k = req.kind
 	}
 	second, err := req.attempt(other)
 	m.firstAttempt(k, sent, err)

@@ -46,6 +46,8 @@ const (
 	dormant    role = 'D' // One that may take a cold step.
 	closure    role = 'C' // The signal of the fan-out.
 	narrow     role = 'N' // One of many small signals.
+	flooding   role = 'O' // A request of a flood.
+	bystanding role = 'B' // An instance that runs beside a flood.
 )
 
 // An item is one instance or signal of a run. Generator i of n makes those whose
