@@ -185,7 +185,7 @@ func Start(config Config) (*Engine, error) {
 		e.bootstrap = catalog.NewBootstrap(catalog.BootstrapConfig{
 			Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Rand: e.rand, Logger: e.Logger, Cache: e.catalog,
 			Self: e.Self, Join: e.Join, Expect: e.Expect, Former: former, Found: e.foundCluster, Admit: e.admit,
-			WentOn: func(group uint64) bool { return e.host != nil && e.host.Verified(group) }, SplitBrain: e.stopOnSplitBrain,
+			Verified: func(group uint64) bool { return e.host != nil && e.host.Verified(group) }, SplitBrain: e.stopOnSplitBrain,
 		})
 		e.catalog.Watch(e.joinIfMember)
 		e.joinIfMember()

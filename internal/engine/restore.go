@@ -55,7 +55,7 @@ func (e *Engine) checkCatalog(m *catalog.Map) error {
 			return fmt.Errorf("cluster %s did not begin from backup %s: leave --restore out, or start all nodes with it on empty --data folders", clusterName(m), o.Name)
 		}
 		if m.Founding() == nil {
-			e.catalog.Add(1, o.catalog.Legacy())
+			e.catalog.Add(1, o.catalog.ResourceChanges())
 		}
 	}
 	return e.checkClusterVersion("the cluster", m)

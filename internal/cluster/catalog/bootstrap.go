@@ -51,9 +51,9 @@ type BootstrapConfig struct {
 	Found func(cluster uint64, founders []*record.Member) *record.Change
 	// Admit asks the catalog to add a node. It is called only on a member.
 	Admit func(*record.Member)
-	// WentOn reports whether the node has verified its replica of a group, and so may have served
+	// Verified reports whether the node has verified its replica of a group, and so may have served
 	// from it.
-	WentOn func(group uint64) bool
+	Verified func(group uint64) bool
 	// SplitBrain stops a node that has served alone, now that a member of its true cluster has
 	// reached it.
 	SplitBrain func(member string)

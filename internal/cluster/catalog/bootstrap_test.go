@@ -43,7 +43,7 @@ func (l *bootstrapNetwork) boot(expect int, join []string, addresses ...string) 
 		l.nodes[address] = NewBootstrap(BootstrapConfig{
 			Runtime: l, Loop: l, Network: l, Rand: rand.New(rand.NewPCG(l.boots, 0)), Logger: quiet,
 			Cache: openCopy(l.t, vfs.NewMem(), &l.Manual), Self: &record.Member{PeerAddress: address}, Join: join, Expect: expect,
-			WentOn: func(uint64) bool { return true }, SplitBrain: func(string) { delete(l.nodes, address) },
+			Verified: func(uint64) bool { return true }, SplitBrain: func(string) { delete(l.nodes, address) },
 			Found: Found, Admit: func(m *record.Member) { l.admitted[m.PeerAddress] = true },
 		})
 	}

@@ -26,9 +26,9 @@ func Refound(first *record.Change, name string, old *Map, parts []keys.Range) {
 	}
 }
 
-// Legacy returns the changes that follow the first in a cluster restored from m. They are m's
+// ResourceChanges returns the changes that follow the first in a cluster restored from m. They are m's
 // changes, with everything removed except what they did to resources.
-func (m *Map) Legacy() (changes []*record.Change) {
+func (m *Map) ResourceChanges() (changes []*record.Change) {
 	for _, c := range m.Changes[1:] {
 		c = proto.CloneOf(c)
 		c.Members = nil

@@ -28,7 +28,7 @@ func TestALegacyHasOnlyResources(t *testing.T) {
 	}
 	var kept []protoreflect.Name
 	m := &Map{Changes: []*record.Change{founding(), full.Interface().(*record.Change)}}
-	m.Legacy()[0].ProtoReflect().Range(func(f protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
+	m.ResourceChanges()[0].ProtoReflect().Range(func(f protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
 		kept = append(kept, f.Name())
 		return true
 	})

@@ -47,7 +47,7 @@ func (b *Bootstrap) mayAccept(from string, gossip *wire.Gossip) bool {
 	}
 	run := b.Self.LoneRun
 	switch {
-	case b.WentOn(m.Catalog.Id):
+	case b.Verified(m.Catalog.Id):
 		b.SplitBrain(from)
 	case run == 0:
 		return true

@@ -170,7 +170,7 @@ func decodeSpan(entry []byte) store.Span {
 func (a *applier) applyComparison(e *raftpb.Entry) {
 	a.recorder.flush()
 	span := decodeSpan(e.Data)
-	a.store.Swept(span)
+	a.store.MarkCompared(span)
 	// A replica that is replaying its log meets these entries faster than it can hash.
 	if a.replica.isObserver() || a.digesting {
 		return

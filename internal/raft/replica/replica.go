@@ -174,7 +174,7 @@ func (r *Replica) appliedIndex() uint64 {
 // All of them do, because any may come to lead.
 func (r *Replica) releaseLog() (all bool) {
 	index := r.durable.Index
-	if r.host.Log.Bytes() < r.host.LogLimit && !r.host.disk.nearlyFull.Load() && !r.host.Log.Ailing() {
+	if r.host.Log.Bytes() < r.host.LogLimit && !r.host.disk.nearlyFull.Load() && !r.host.Log.HasDamagedSegment() {
 		index = r.observers.retain(min(index, r.replicated), r.host.Runtime.Now())
 	}
 	index = r.sender.retain(index)

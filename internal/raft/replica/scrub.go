@@ -66,7 +66,7 @@ func (s *scrubber) startingUp() bool { return s.host.Runtime.Now() < startupScru
 // whyNotReady says why a replica's files keep the node from being ready, or is empty.
 func (s *scrubber) whyNotReady(r *Replica) string {
 	switch {
-	case s.host.Log.Ailing():
+	case s.host.Log.HasDamagedSegment():
 		return "its node is replacing a damaged part of the log"
 	case s.host.ScrubEvery > 0 && !r.scrub.verified && s.startingUp():
 		return "verifying its files"

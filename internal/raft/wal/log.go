@@ -189,7 +189,7 @@ func (l *Log) dropReleased() []*segment {
 }
 
 func (l *Log) canDropOldest() bool {
-	return len(l.segments) > 1 && (l.Bytes() > l.options.SpareBytes || l.Ailing()) &&
+	return len(l.segments) > 1 && (l.Bytes() > l.options.SpareBytes || l.HasDamagedSegment()) &&
 		!slices.ContainsFunc(l.groups, func(g *Group) bool { return g.needsBefore(l.segments[1].start) })
 }
 

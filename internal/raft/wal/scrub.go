@@ -91,9 +91,9 @@ func (l *Log) Report(c SegmentCheck, result error) (damaged bool) {
 	return true
 }
 
-// Ailing reports whether the log still has a segment that is known to be damaged. The groups
+// HasDamagedSegment reports whether the log still has a segment that is known to be damaged. The groups
 // should then release all that they can.
-func (l *Log) Ailing() bool { return len(l.segments) > 0 && l.mustDelete(l.segments[0]) }
+func (l *Log) HasDamagedSegment() bool { return len(l.segments) > 0 && l.mustDelete(l.segments[0]) }
 
 // mustDelete reports whether a segment must be deleted regardless of SpareBytes. Segments are
 // deleted oldest first, so that holds for all up to the damaged one.

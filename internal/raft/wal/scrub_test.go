@@ -26,13 +26,13 @@ func TestADamagedSegmentGoesOnceItIsReleasedAndTheLogSurvivesARestart(t *testing
 			require.True(t, r.scrub())
 			require.False(t, r.scrub(), "the same damage is reported twice")
 			r.grow(1, 2)
-			require.True(t, r.Ailing(), "entries went before they were released")
+			require.True(t, r.HasDamagedSegment(), "entries went before they were released")
 			require.True(t, r.Group(1).Pins())
 
 			r.Group(1).Release(40)
 			require.True(t, r.Pending())
 			r.commit()
-			require.False(t, r.Ailing())
+			require.False(t, r.HasDamagedSegment())
 
 			r.restart()
 			require.False(t, r.Damaged())
@@ -53,5 +53,5 @@ func TestASegmentThatIsRecycledDuringItsCheckIsNotDamaged(t *testing.T) {
 	result := check.Run(func() {})
 	require.Error(t, result)
 	require.False(t, r.Report(check, result))
-	require.False(t, r.Ailing())
+	require.False(t, r.HasDamagedSegment())
 }

@@ -36,9 +36,9 @@ func (s *Store) comparePosition() []byte {
 	return bytes.Clone(table)
 }
 
-// Swept advances the cursor past a span, if that is the next one. The span may have been chosen by
+// MarkCompared advances the cursor past a span, if that is the next one. The span may have been chosen by
 // another replica, so that any of them can continue the comparison.
-func (s *Store) Swept(span Span) {
+func (s *Store) MarkCompared(span Span) {
 	if !bytes.Equal(span.From, s.comparePosition()) {
 		return
 	}

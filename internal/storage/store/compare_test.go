@@ -73,7 +73,7 @@ func TestASweepReachesEveryRowThoughAnEarlierTableOutgrowsIt(t *testing.T) {
 		span := s.NextSpan(ownFileBytes)
 		require.False(t, span.Covers(Replicated))
 		maps.DeleteFunc(unvisited, func(key, _ string) bool { return span.has([]byte(key)) })
-		s.Swept(span)
+		s.MarkCompared(span)
 		addFile(plain)
 		addFile(plain)
 	}
