@@ -82,7 +82,7 @@ func sharedClusterVersion(members []*record.Member) (shared uint32) {
 
 func (m *StateMachine) join(node *record.Member) *api.Response {
 	if node.ClusterVersion < m.current.ClusterVersion {
-		return api.Failure(api.Code_INVALID_STATE, "the node does not know behaviour %d: run a newer build", m.current.ClusterVersion)
+		return api.Failure(api.Code_INVALID_STATE, "the node does not know cluster version %d: run a newer build", m.current.ClusterVersion)
 	}
 	return m.putMember(m.current.Listing(node))
 }
