@@ -9,7 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// A new part of a change is kept in a restored cluster unless Legacy drops it. It must if it speaks of nodes or groups.
+// A new part of a change is kept in a restored cluster unless ResourceChanges drops it. It must if it speaks of nodes or groups.
 func TestALegacyHasOnlyResources(t *testing.T) {
 	full := new(record.Change).ProtoReflect()
 	for i, fields := 0, full.Descriptor().Fields(); i < fields.Len(); i++ {

@@ -74,7 +74,7 @@ func (c SegmentCheck) Run(pace func()) error {
 	return nil
 }
 
-// Report takes the result of a check, and returns whether it has found new damage. If so, Ailing is
+// Report takes the result of a check, and returns whether it has found new damage. If so, HasDamagedSegment is
 // true until the log has deleted that segment.
 func (l *Log) Report(c SegmentCheck, result error) (damaged bool) {
 	if result == nil || c.number < l.segments[0].number || c.number <= l.damagedSegment {
