@@ -23,8 +23,8 @@ type broadcaster struct {
 
 // A broadcastCall is one client's broadcast. Once it is sent, it belongs to the control loop.
 type broadcastCall struct {
-	// home is the slot of the signal's name.
-	home     uint32
+	// nameSlot is the slot of the signal's name.
+	nameSlot uint32
 	deadline time.Duration
 	// done is nil once the client has been answered.
 	done func(*api.Response)
@@ -33,15 +33,17 @@ type broadcastCall struct {
 
 	// envelope is what the fallback sends to each of the other shards.
 	envelope *record.Envelope
-	// fellBack says that the fallback has sent it to some shard, and taken that one may deliver it.
-	fellBack, taken bool
+	// fellBack says that the fallback has sent the envelope to at least one shard.
+	fellBack bool
+	// mayBeDelivered says that one of those shards has not declined it, and so may deliver the signal.
+	mayBeDelivered bool
 	// inFlight counts the fallback's calls that have not ended.
 	inFlight int
 }
 
 // broadcast sends a signal to the shard of its name, which cmd.Slot gives. It is safe on any goroutine.
 func (b *broadcaster) broadcast(cmd *record.Command, op *api.Broadcast, deadline time.Duration, done func(*api.Response)) {
-	c := &broadcastCall{home: cmd.Slot, deadline: deadline, done: done, envelope: &record.Envelope{
+	c := &broadcastCall{nameSlot: cmd.Slot, deadline: deadline, done: done, envelope: &record.Envelope{
 		Variables: op.Variables, BarrierPaths: cmd.BarrierPaths, Signal: &record.Signal{Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint},
 	}}
 	b.calls.send(router.Slot(cmd.Slot), wire.Call_WRITE, marshal(cmd), deadline, func(answer *api.Response) {
@@ -65,7 +67,7 @@ func (c *broadcastCall) conclude() {
 		return
 	}
 	if code := c.answer.Code; c.fellBack && code != api.Code_OK && code != api.Code_UNKNOWN {
-		if c.taken || code != api.Code_REQUEST_ID_REUSED {
+		if c.mayBeDelivered || code != api.Code_REQUEST_ID_REUSED {
 			c.answer = api.Failure(api.Code_UNKNOWN, "the shard of this signal's name has not confirmed it, and others may deliver it: repeat it with the same request id")
 		} else if c.inFlight > 0 {
 			return

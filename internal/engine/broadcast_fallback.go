@@ -60,7 +60,7 @@ func (s *fallbackSender) sendQueued() {
 		}
 		span := keys.Range{First: next.unsent.First, Last: s.catalog.Map().Span(next.unsent.First).Last}
 		next.unsent.First = span.Last + 1
-		if !span.Contains(next.call.home) {
+		if !span.Contains(next.call.nameSlot) {
 			s.send(next.call, span)
 		}
 	}
@@ -83,7 +83,7 @@ func (s *fallbackSender) send(c *broadcastCall, span keys.Range) {
 			// The shard has split since this was sent, and has taken it for its own slots only.
 			s.queue = append(s.queue, &fallbackBroadcast{c, keys.Range{First: rest, Last: span.Last}})
 		}
-		c.taken = c.taken || reply.GetResponse().GetCode() != api.Code_NOT_FOUND
+		c.mayBeDelivered = c.mayBeDelivered || reply.GetResponse().GetCode() != api.Code_NOT_FOUND
 		c.conclude()
 		s.loop.Post(s.sendQueued)
 	}})

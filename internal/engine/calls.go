@@ -22,7 +22,7 @@ const maxLoad, maxLoadForStarts = 100_000, 40_000
 const retryBusyAfter = 100 * time.Millisecond
 
 // A caller sends requests through the router, bounds how many the node holds, and turns what the
-// router reports into an answer for a client. send and ask are safe on any goroutine.
+// router reports into an answer for a client. send and sendForReceipt are safe on any goroutine.
 type caller struct {
 	*core
 	// load is the weight of the requests that are in flight or wait for the catalog.
@@ -51,8 +51,8 @@ func (r *caller) send(to router.Address, kind wire.Call_Kind, body []byte, deadl
 	r.begin(&call{done: done}, to, kind, body, deadline)
 }
 
-// ask is send for a command that may be answered with a receipt.
-func (r *caller) ask(to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response, *record.Receipt)) {
+// sendForReceipt is send for a command that may be answered with a receipt.
+func (r *caller) sendForReceipt(to router.Address, kind wire.Call_Kind, body []byte, deadline time.Duration, done func(*api.Response, *record.Receipt)) {
 	c := new(call)
 	c.done = func(response *api.Response) { done(response, c.receipt) }
 	r.begin(c, to, kind, body, deadline)

@@ -26,7 +26,7 @@ func (f *frontend) deploy(cmd *record.Command, op *api.Deploy, deadline time.Dur
 func (f *frontend) changeResources(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, done func(*api.Response)) {
 	change.RequestId = cmd.Request.RequestId
 	change.Fingerprint = cmd.Fingerprint
-	f.calls.ask(router.Catalog, wire.Call_WRITE, marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response, receipt *record.Receipt) {
+	f.calls.sendForReceipt(router.Catalog, wire.Call_WRITE, marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response, receipt *record.Receipt) {
 		deployed := response.GetDeployment()
 		if deployed == nil {
 			done(response)

@@ -115,7 +115,7 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		})
 		return
 	case *api.Request_Start:
-		if !bind(cmd, m, op.Start, fresh) || !f.settled.Load() {
+		if !bindDefinition(cmd, m, op.Start, fresh) || !f.settled.Load() {
 			f.parking.park(req, deadline, done)
 			return
 		}
@@ -123,7 +123,7 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Start.BusinessId, req.RequestId))
 		done = f.unlessRepeat(m, req, cmd, deadline, done)
 	case *api.Request_Migrate:
-		if !bind(cmd, m, wanted(req), fresh) {
+		if !bindDefinition(cmd, m, wantedDefinition(req), fresh) {
 			f.parking.park(req, deadline, done)
 			return
 		}
@@ -159,7 +159,7 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 // publishKeyless publishes a message without a correlation key. The first shard may refer it to a second;
 // see shard/message_keyless.go.
 func (f *frontend) publishKeyless(cmd *record.Command, kind wire.Call_Kind, deadline time.Duration, done func(*api.Response)) {
-	f.calls.ask(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, func(response *api.Response, receipt *record.Receipt) {
+	f.calls.sendForReceipt(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, func(response *api.Response, receipt *record.Receipt) {
 		if !receipt.GetReferred() {
 			done(response)
 			return

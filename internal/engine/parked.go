@@ -74,14 +74,14 @@ func (p *parked) write(fresh bool) {
 }
 
 func (p *parked) placeable(fresh bool) bool {
-	want := wanted(p.req)
-	return want == nil || bind(new(record.Command), p.parking.catalog.Map(), want, fresh)
+	want := wantedDefinition(p.req)
+	return want == nil || bindDefinition(new(record.Command), p.parking.catalog.Map(), want, fresh)
 }
 
-// bind puts the wanted definition into a command, and reports whether the command can be sent. A deleted
+// bindDefinition puts the wanted definition into a command, and reports whether the command can be sent. A deleted
 // definition will do once the cache is fresh, since the shard still owes a repeated request its first
 // answer.
-func bind(cmd *record.Command, m *catalog.Map, want *api.Start, fresh bool) bool {
+func bindDefinition(cmd *record.Command, m *catalog.Map, want *api.Start, fresh bool) bool {
 	d := definitionFor(m, want)
 	if d == nil {
 		return false
@@ -97,7 +97,7 @@ func (p *parked) refreshed(ok bool) {
 	case p.placeable(ok):
 		p.write(ok)
 	case ok:
-		p.refuse(api.Failure(api.Code_NOT_FOUND, "%s is not deployed: deploy it first, or check the spelling", describeProcess(wanted(p.req))))
+		p.refuse(api.Failure(api.Code_NOT_FOUND, "%s is not deployed: deploy it first, or check the spelling", describeProcess(wantedDefinition(p.req))))
 	default:
 		p.giveUp()
 	}
@@ -107,7 +107,7 @@ func (p *parked) giveUp() {
 	switch k := p.parking; {
 	case p.req == nil:
 	case k.settled.Load():
-		p.refuse(api.RefuseForNow(api.Code_UNAVAILABLE, "this node does not have %s and cannot reach the catalog", describeProcess(wanted(p.req))))
+		p.refuse(api.RefuseForNow(api.Code_UNAVAILABLE, "this node does not have %s and cannot reach the catalog", describeProcess(wantedDefinition(p.req))))
 	default:
 		p.refuse(api.RefuseForNow(api.Code_UNAVAILABLE, "this node has just started and has not heard what is deployed"))
 		// Requests end in about the order they came.
@@ -133,9 +133,9 @@ func (p *parked) end() (*api.Request, func(*api.Response)) {
 	return req, done
 }
 
-// wanted returns the definition that a start or a migration needs, in the form of a start. It is nil for
+// wantedDefinition returns the definition that a start or a migration needs, in the form of a start. It is nil for
 // other requests.
-func wanted(req *api.Request) *api.Start {
+func wantedDefinition(req *api.Request) *api.Start {
 	if migrate := req.GetMigrate(); migrate != nil {
 		return &api.Start{DefinitionKey: migrate.DefinitionKey}
 	}

@@ -98,7 +98,7 @@ func (m *boundEnvelope) send(kind wire.Call_Kind, more *record.Command, done fun
 	more.BarrierPaths = n.catalog.Map().BarrierPaths()
 	// Two encoded messages, one after the other, decode as one.
 	body := slices.Concat(m.command, marshal(more))
-	n.calls.ask(router.Slot(m.slot), kind, body, n.runtime.Now()+router.Timeout, done)
+	n.calls.sendForReceipt(router.Slot(m.slot), kind, body, n.runtime.Now()+router.Timeout, done)
 }
 
 func (n *shardNode) Schedules(slots keys.Range, known uint64) ([]*record.Schedule, uint64) {

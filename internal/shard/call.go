@@ -124,7 +124,7 @@ func (ct *callTable) startChild(slot uint32, call *record.Call, definitions []ui
 	}
 	c := call.Caller
 	child := ct.instances.blank(slot, m)
-	ct.starts.createUnasked(child, ct.runner.StartByCall(child.Instance, m.definition.Key, process.Cause{Time: ct.meta.Now},
+	ct.starts.createWithoutRequest(child, ct.runner.StartByCall(child.Instance, m.definition.Key, process.Cause{Time: ct.meta.Now},
 		process.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline}, call.BusinessId, call.Variables))
 	if child.State == api.State_ACTIVE {
 		ct.tellParent(&record.ChildUpdate{Caller: c, Child: child.Key}, 0)

@@ -69,7 +69,7 @@ func (c *instanceCache) blank() *instance {
 		return &instance{Instance: new(process.Instance)}
 	}
 	i := c.spare[n]
-	*i = instance{Instance: i.Instance, row: i.row[:0], span: i.span[:0], bookmark: i.bookmark[:0]}
+	*i = instance{Instance: i.Instance, row: i.row[:0], replayBuffer: i.replayBuffer[:0], bookmark: i.bookmark[:0]}
 	c.spare = c.spare[:n]
 	return i
 }
@@ -91,7 +91,7 @@ func (c *instanceCache) release() {
 }
 
 func (c *instanceCache) keep(i *instance) {
-	i.span = nil
+	i.replayBuffer = nil
 	c.young[i.Key] = i
 	i.weight = cap(i.row) + i.Size()
 	c.bytes += i.weight

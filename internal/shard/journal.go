@@ -27,7 +27,8 @@ import (
 //  2. A tail that outgrows maxTail moves to a chunk in the annex, the rows that are keyed by the
 //     instance.
 //  3. Once the chunks since the last snapshot outweigh that snapshot, the instance's state is written
-//     as a new one. A load begins there.
+//     as a new one. A load begins there. This is an instance snapshot, which has nothing to do with
+//     the snapshots that Raft's replicas send to each other.
 //
 // The invariant: the chunks and the tail together hold each version exactly once, and head.snapshot
 // <= head.chunked <= the instance's version.
@@ -48,8 +49,8 @@ type instanceTable struct {
 
 // The sizes, in bytes, at which a tail becomes a chunk and at which chunks may earn a snapshot.
 const (
-	maxTail         = 4 << 10
-	minSnapshotSpan = 16 << 10
+	maxTail        = 4 << 10
+	minReplayBytes = 16 << 10
 	// stepRoom is left after a row for the step that it was loaded for.
 	stepRoom = 192
 )
@@ -81,8 +82,8 @@ type instance struct {
 	// bookmark is stored after the tail. The last byte of the stored row is its length.
 	bookmark []byte
 	head     head
-	// span is the memory into which the chunks since the snapshot were loaded.
-	span []byte
+	// replayBuffer is the memory into which the chunks since the snapshot were loaded.
+	replayBuffer []byte
 	// nears is the goals that the instance was near after its last recorded step; see ackBarriers.
 	nears bpmn.Goals
 	// reportedVersion is the last version that the change log has for it.
@@ -98,12 +99,12 @@ type head struct {
 	definition uint64
 	// chunked and snapshot are the last versions that the chunks and the snapshot cover.
 	chunked, snapshot uint64
-	// span is the size of the chunks since the snapshot.
-	span uint64
+	// replayBytes is the size of the chunks since the snapshot.
+	replayBytes uint64
 }
 
 func (h *head) fields() [4]*uint64 {
-	return [4]*uint64{&h.definition, &h.chunked, &h.snapshot, &h.span}
+	return [4]*uint64{&h.definition, &h.chunked, &h.snapshot, &h.replayBytes}
 }
 
 func (i *instance) tail() []byte { return i.row[i.tailAt:] }
@@ -174,17 +175,17 @@ func (it *instanceTable) replay(i *instance, key uint64) {
 	}
 	i.Models = it.models.processOf
 	if i.head.chunked > i.head.snapshot {
-		it.loadSpan(i)
-		rows.Check(i.Replay(i.span))
+		it.loadChunks(i)
+		rows.Check(i.Replay(i.replayBuffer))
 	}
 	rows.Check(i.Resume(i.tail(), i.bookmark))
 }
 
-// loadSpan reads the chunks since the snapshot. It goes from the last one back, because each says
+// loadChunks reads the chunks since the snapshot. It goes from the last one back, because each says
 // where the one before it ends, and a few look-ups cost less than a scan.
-func (it *instanceTable) loadSpan(i *instance) {
-	i.span = slices.Grow(i.span, int(i.head.span))[:i.head.span]
-	for last, rest := i.head.chunked, i.span; last > i.head.snapshot; {
+func (it *instanceTable) loadChunks(i *instance) {
+	i.replayBuffer = slices.Grow(i.replayBuffer, int(i.head.replayBytes))[:i.head.replayBytes]
+	for last, rest := i.head.chunked, i.replayBuffer; last > i.head.snapshot; {
 		chunk := it.rows.Unmetered.Get(annex(i.Key, annexChunk).Number(last))
 		if len(chunk) < 8 || rows.Number(chunk) > last {
 			panic(fmt.Sprintf("shard: instance %d has no valid chunk that ends at version %d (%d bytes)", i.Key, last, len(chunk)))
@@ -273,16 +274,16 @@ func (it *instanceTable) spill(i *instance, step []byte) {
 	it.rows.Insert(annex(i.Key, annexChunk).Number(i.Version), it.encoded)
 	it.fileReceipts(i.Key, it.encoded[8:])
 	i.head.chunked = i.Version
-	before := i.head.span
-	i.head.span += uint64(len(i.tail()) + len(step))
+	before := i.head.replayBytes
+	i.head.replayBytes += uint64(len(i.tail()) + len(step))
 	// Instance.Size cannot decide when to take a snapshot: it is an estimate, and may differ between an
 	// instance that ran here and one that was loaded. The last snapshot's size is the same on every
-	// replica. Learning it means reading the snapshot, so that is done only when the span has doubled.
-	if i.head.span >= minSnapshotSpan && bits.Len64(i.head.span) > bits.Len64(before) &&
-		i.head.span > uint64(len(it.rows.Get(annex(i.Key, annexSnapshot)))) {
+	// replica. Learning it means reading the snapshot, so that is done only when replayBytes has doubled.
+	if i.head.replayBytes >= minReplayBytes && bits.Len64(i.head.replayBytes) > bits.Len64(before) &&
+		i.head.replayBytes > uint64(len(it.rows.Get(annex(i.Key, annexSnapshot)))) {
 		it.rows.Put(annex(i.Key, annexSnapshot), i.Snapshot())
 		i.head.snapshot = i.Version
-		i.head.span = 0
+		i.head.replayBytes = 0
 		i.head.definition = i.DefinitionKey
 	}
 	i.beginRow(make([]byte, 0, stepRoom))
@@ -350,8 +351,8 @@ func (it *instanceTable) activeAndCaughtUp(key uint64) *instance {
 // use. A long one stays in the cache until the entry ends, and so is charged once.
 func (it *instanceTable) charge(i *instance) {
 	if !i.long() {
-		it.meter.ChargeLoad(len(i.row) + int(i.head.span))
+		it.meter.ChargeLoad(len(i.row) + int(i.head.replayBytes))
 	} else if it.meter.FirstUse(i.Key) {
-		it.meter.ChargeLoad(len(i.row) + int(i.head.span) + i.Weight())
+		it.meter.ChargeLoad(len(i.row) + int(i.head.replayBytes) + i.Weight())
 	}
 }

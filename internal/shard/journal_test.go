@@ -89,7 +89,7 @@ func TestLongJournal(t *testing.T) {
 
 	r.restart()
 	head := r.instances.get(key).head
-	require.Less(t, head.span, uint64(minSnapshotSpan+1), "a load replays only what follows the snapshot")
+	require.Less(t, head.replayBytes, uint64(minReplayBytes+1), "a load replays only what follows the snapshot")
 	require.Greater(t, head.snapshot, uint64(len(whole)/2))
 	r.mustFold(key)
 	for _, from := range []uint64{1, head.snapshot, head.chunked - 3, head.chunked, head.chunked + 1} {

@@ -108,7 +108,7 @@ func (sc *scheduleTable) fire(timer rows.Key, definition uint64) {
 	sc.rows.Delete(timer)
 
 	i := sc.instances.blank(sc.starts.anySlot(), m)
-	sc.starts.createUnasked(i, sc.runner.StartByTimer(i.Instance, definition, process.Cause{Time: sc.meta.Now}, m.Elements[due.Element], due.DueAt))
+	sc.starts.createWithoutRequest(i, sc.runner.StartByTimer(i.Instance, definition, process.Cause{Time: sc.meta.Now}, m.Elements[due.Element], due.DueAt))
 
 	schedule.LastFired = max(schedule.LastFired, due.DueAt)
 	var again bool

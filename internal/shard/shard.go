@@ -58,7 +58,8 @@ type Result struct {
 	// result may be passed on.
 	Barrier uint64
 	// Provisional says that the command is to be repeated, because another barrier may follow this one or
-	// because it was put off.
+	// because it was put off. The shard does not keep the command: the leader answers NOT_YET, and the
+	// sender's router sends it again.
 	Provisional bool
 	// PutOff says that the entry's budget did not suffice for all of the command's work; see package
 	// rows.
@@ -157,6 +158,7 @@ func (s *Shard) Reload() {
 
 // Begin starts a commit at a moment that is known only to lie between earliest and latest. Timers
 // fire by the first and are set by the second, so that clock uncertainty can only make them late.
+// The shard's parts read the two as meta.Passed and meta.Now, neither of which ever goes back.
 func (s *Shard) Begin(earliest, latest int64) {
 	s.meter.BeginEntry()
 	s.instances.cache.pinned = true
@@ -300,7 +302,8 @@ func (s *Shard) Settings() *record.Settings { return s.meta.Settings }
 type Backlog struct {
 	// NextTimer and NextSweep are lower bounds, or Never.
 	NextTimer, NextSweep int64
-	Delivering           bool
+	// Delivering says that there is work to do at once: a fan-out, or the repair that follows a split.
+	Delivering bool
 }
 
 // Backlog reports what is waiting to be done.

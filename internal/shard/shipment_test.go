@@ -87,7 +87,7 @@ func (d *depot) batch() {
 	}
 }
 
-// react is the workers and the postman.
+// react does what the workers and the delivery of envelopes would do.
 func (d *depot) react(r *replica, effects *Effects) {
 	for _, job := range effects.Jobs {
 		if job.Queued {

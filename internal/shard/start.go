@@ -38,10 +38,10 @@ type startTable struct {
 // latest start, so one look-up says both whether a start is a repeat and whether the id is in use.
 // Its earlier starts move to rows of their own.
 const (
-	startByBusinessID = 'b' // process, business id
-	startEarlier      = 'e' // process, business id, request id
-	startByRequestID  = 'r' // process, request id
-	startUnasked      = 'm' // instance
+	startByBusinessID  = 'b' // process, business id
+	startEarlier       = 'e' // process, business id, request id
+	startByRequestID   = 'r' // process, request id
+	startByInstanceKey = 'm' // instance
 )
 
 func startKey(slot uint32, kind byte, processID, id string) rows.Key {
@@ -132,13 +132,13 @@ func (st *startTable) startByMessage(m *model, key uint64, msg *record.Message) 
 	step := st.runner.StartByMessage(inst.Instance, m.definition.Key,
 		process.Cause{Time: st.meta.Now, RequestID: msg.MessageId},
 		process.Message{Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, Variables: msg.Variables})
-	return st.createUnasked(inst, step)
+	return st.createWithoutRequest(inst, step)
 }
 
-// createUnasked stores an instance that a message, a signal, a timer or a call has started, and that
+// createWithoutRequest stores an instance that a message, a signal, a timer or a call has started, and that
 // therefore has no request id.
-func (st *startTable) createUnasked(i *instance, step []byte) *instance {
-	st.rows.Insert(rows.In(tableStart).Slot(keys.Slot(i.Key)).Kind(startUnasked).Key(i.Key), st.encode(&record.Answer{Key: i.Key}))
+func (st *startTable) createWithoutRequest(i *instance, step []byte) *instance {
+	st.rows.Insert(rows.In(tableStart).Slot(keys.Slot(i.Key)).Kind(startByInstanceKey).Key(i.Key), st.encode(&record.Answer{Key: i.Key}))
 	return st.instances.create(i, step)
 }
 
@@ -154,7 +154,7 @@ func (st *startTable) startRow(i *instance) rows.Key {
 	slot := keys.Slot(i.Key)
 	requestID := st.instances.events(i, 1, 1)[0].RequestId
 	if requestID == "" {
-		return rows.In(tableStart).Slot(slot).Kind(startUnasked).Key(i.Key)
+		return rows.In(tableStart).Slot(slot).Kind(startByInstanceKey).Key(i.Key)
 	}
 	if i.BusinessID == "" {
 		return startKey(slot, startByRequestID, i.ModelAt(1).ID, requestID)
