@@ -11,6 +11,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [how-others-shard](how-others-shard.md) | How production engines shard their histories and timers |
 | [design-and-libraries](design-and-libraries.md) | Why we chose this design, these libraries, and event loops instead of goroutines |
 | [edges](2027-01-01-edges.md) | Which limits of the guarantees cost only time, which are unavoidable, and which are open |
+| [readable-code](2027-01-01-readable-code.md) | Making the code readable for a newcomer, counted before and after |
 
 ## Running processes
 
