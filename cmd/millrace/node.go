@@ -55,6 +55,7 @@ The same command line bootstraps the cluster, joins it, and restarts a node, eve
 	f.StringVar(&c.Tracing.Endpoint, "trace-endpoint", "", "the URL of an OpenTelemetry collector (OTLP over HTTP): turns on traces")
 	f.Float64Var(&c.Tracing.Ratio, "trace-ratio", 0.001, "the share of requests to trace, where the caller's traceparent does not decide")
 	f.BoolVar(&c.Insecure, "insecure", false, "allow listening on addresses other than loopback without credentials")
+	f.StringSliceVar(&c.AllowedHosts, "allowed-hosts", nil, "answer HTTP only under these host names, besides IP addresses, localhost and the node's own name (default: any name, if the node has credentials or --insecure)")
 	f.BoolVar(&c.TrustDisks, "trust-disks", false, "declare that disks are never restored from older copies, so that a rebooted node need not hear from all the others")
 	f.StringVar(&c.MarkDir, "mark-dir", "/dev/shm/millrace", "the folder for high-water marks; it must outlive the process but not a reboot, and must never be restored with --data")
 	f.Int64Var(&c.LogSpare, "test-log-spare", engine.DefaultSizes.LogSpare, "for tests: bytes of log kept for replicas that lag")

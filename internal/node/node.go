@@ -39,7 +39,9 @@ type Config struct {
 	// MaxClusterVersion keeps the cluster from switching to a later cluster version.
 	MaxClusterVersion uint32
 	Security
-	Tracing tracing.Config
+	// AllowedHosts are further names under which the node answers HTTP requests.
+	AllowedHosts []string
+	Tracing      tracing.Config
 	// LogSpare is how much of the Raft log is kept for replicas that lag.
 	LogSpare int64
 	// TestClockFile holds a duration by which to falsify the wall clock.
@@ -199,7 +201,7 @@ func reachable(listening, host string) string {
 
 // lockFolder keeps a second node from using the same data folder.
 func lockFolder(dir string) (unlock func(), err error) {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("--data: %w", err)
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(dir, "LOCK"))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 
 	"github.com/millrace-io/millrace/internal/gateway/serve"
 	"github.com/millrace-io/millrace/internal/security/auth"
@@ -55,8 +56,25 @@ func (c *Config) peerTLS(ctx context.Context) (func() *tls.Config, error) {
 	return certs.ForPeers(ctx, c.Certs, c.Logger)
 }
 
+// hosts returns the names under which the node answers.
+//
+// Credentials and TLS each defeat DNS rebinding by themselves. With --insecure, clients come by names
+// that the node cannot know, and a browser on the console looks just like one on a rebinding page.
+// So those nodes check names only if they are given a list.
+func (c *Config) hosts() serve.Hosts {
+	if len(c.AllowedHosts) == 0 && (c.Insecure || c.Auth.Guarded() || cmp.Or(c.PublicCerts, c.Certs) != "") {
+		return nil
+	}
+	hostname, _ := os.Hostname()
+	advertised, _, err := net.SplitHostPort(c.Advertise)
+	if err != nil {
+		advertised = c.Advertise
+	}
+	return append(serve.Hosts{hostname, advertised}, c.AllowedHosts...)
+}
+
 func (c *Config) clientRules(ctx context.Context) (rules serve.Rules, err error) {
-	rules = serve.Rules{Timeout: serve.DefaultTimeout, Logger: c.Logger}
+	rules = serve.Rules{Timeout: serve.DefaultTimeout, Hosts: c.hosts(), Logger: c.Logger}
 	if dir := cmp.Or(c.PublicCerts, c.Certs); dir != "" {
 		rules.TLS, err = certs.ForClients(ctx, dir, c.Logger)
 		if err != nil {

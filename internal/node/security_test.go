@@ -65,16 +65,21 @@ func startGuarded(t *testing.T) *guardedNode {
 	c := loopback(t)
 	c.Certs = dir
 	c.Auth = auth.Config{Tokens: filepath.Join(dir, "tokens"), Issuer: provider.URL, Audience: authtest.Audience, RolesClaim: "roles"}
+	n.listeners = start(t, c)
+	return n
+}
+
+func start(t *testing.T, c Config) (l *listeners) {
 	opened := make(chan *listeners)
 	ended := make(chan error, 1)
 	go func() { ended <- run(t.Context(), c, func(l *listeners) { opened <- l }) }()
 	select {
-	case n.listeners = <-opened:
+	case l = <-opened:
 	case err := <-ended:
 		require.NoError(t, err)
 	}
 	t.Cleanup(func() { require.NoError(t, <-ended) })
-	return n
+	return l
 }
 
 func loopback(t *testing.T) Config {
@@ -209,4 +214,48 @@ func TestOffLoopbackANodeNeedsCredentialsOrLeave(t *testing.T) {
 			require.Equal(t, allowed, c.check() == nil, "%+v", c)
 		}
 	}
+}
+
+func get(t *testing.T, l *listeners, host, path string) *http.Response {
+	req, err := http.NewRequestWithContext(t.Context(), "GET", fmt.Sprintf("http://%s%s", l.httpListener.Addr(), path), nil)
+	require.NoError(t, err)
+	req.Host = host
+	req.Close = true
+	resp, err := http.DefaultClient.Do(req)
+	require.NoError(t, err)
+	require.NoError(t, resp.Body.Close())
+	return resp
+}
+
+func TestANodeWithoutCredentialsRefusesAForeignHost(t *testing.T) {
+	l := start(t, loopback(t))
+	for _, host := range []string{"localhost:8080", "LOCALHOST.", "app.localhost", "127.0.0.1:1", "[::1]:8080", "10.0.0.1"} {
+		require.Equal(t, http.StatusOK, get(t, l, host, "/openapi.json").StatusCode, host)
+	}
+	for _, host := range []string{"rebound.example:8080", "localhost.rebound.example", "127.0.0.1.rebound.example"} {
+		require.Equal(t, http.StatusForbidden, get(t, l, host, "/openapi.json").StatusCode, host)
+	}
+}
+
+func TestOnlyTheConsoleMayRunInABrowser(t *testing.T) {
+	l := start(t, loopback(t))
+	for _, path := range []string{"/v2/process-definitions/1/xml", "/v2/decision-definitions/1/xml", "/openapi.json", "/no-such-route"} {
+		header := get(t, l, "localhost", path).Header
+		require.Contains(t, header.Get("Content-Security-Policy"), "sandbox", path)
+		require.Equal(t, "nosniff", header.Get("X-Content-Type-Options"), path)
+	}
+	require.NotContains(t, get(t, l, "localhost", "/").Header.Get("Content-Security-Policy"), "sandbox")
+}
+
+func TestAnInsecureNodeAnswersUnderAnyNameUnlessGivenAList(t *testing.T) {
+	c := loopback(t)
+	c.Insecure = true
+	require.Equal(t, http.StatusOK, get(t, start(t, c), "balancer.example", "/openapi.json").StatusCode)
+
+	c = loopback(t)
+	c.Insecure = true
+	c.AllowedHosts = []string{"balancer.example"}
+	l := start(t, c)
+	require.Equal(t, http.StatusOK, get(t, l, "Balancer.example:80", "/openapi.json").StatusCode)
+	require.Equal(t, http.StatusForbidden, get(t, l, "rebound.example", "/openapi.json").StatusCode)
 }

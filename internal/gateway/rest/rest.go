@@ -4,7 +4,9 @@ package rest
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"reflect"
 	"strconv"
@@ -47,6 +49,10 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 	answered := make(chan *api.Response, 1)
 	backend.Submit(r.Context(), req, func(resp *api.Response) { answered <- resp })
 	resp := <-answered
+	if errors.Is(context.Cause(r.Context()), api.ErrCredentialLapsed) {
+		// The answer is withheld. A status of 401 would claim that nothing was stored.
+		resp = api.Failure(api.Code_UNKNOWN, "%v, and a write may have taken effect: repeat it with a valid token and the same request id", api.ErrCredentialLapsed)
+	}
 	if resp.CatalogVersion != 0 {
 		w.Header().Set(positionHeader, catalogPosition(resp.CatalogVersion))
 	}

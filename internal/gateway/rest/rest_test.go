@@ -2,6 +2,7 @@ package rest
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -120,4 +121,15 @@ func TestAPageOfAnotherSiteCannotWrite(t *testing.T) {
 		r.Header.Set("Sec-Fetch-Site", site)
 		require.Equal(t, want, answer(New(new(gatewaytest.Script)), r).Code, site)
 	}
+}
+
+func TestAnAnswerIsWithheldFromALapsedCredential(t *testing.T) {
+	ctx, end := context.WithCancelCause(t.Context())
+	engine := gatewaytest.Func(func(_ context.Context, _ *api.Request, done func(*api.Response)) {
+		end(api.ErrCredentialLapsed)
+		done(&api.Response{Result: &api.Response_Jobs{Jobs: &api.Jobs{Jobs: []*api.Job{{Variables: []byte(`{"a":"secret"}`)}}}}})
+	})
+	w := answer(New(engine), newRequest("POST", "/v2/jobs/activation", `{"type":"j","timeout":1,"maxJobsToActivate":1}`).WithContext(ctx))
+	require.Equal(t, http.StatusGatewayTimeout, w.Code)
+	require.NotContains(t, w.Body.String(), "secret")
 }

@@ -15,12 +15,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-const (
-	// maxCalls bounds the calls of one connection. A client queues the rest by itself.
-	maxCalls = 2048
-	// recheckInterval is how long a stream may outlive its credential.
-	recheckInterval = time.Second
-)
+// maxCalls bounds the calls of one connection. A client queues the rest by itself.
+const maxCalls = 2048
 
 var refusalCodes = map[api.Code]codes.Code{
 	api.Code_UNAUTHENTICATED: codes.Unauthenticated, api.Code_PERMISSION_DENIED: codes.PermissionDenied, api.Code_UNAVAILABLE: codes.Unavailable,
@@ -44,46 +40,23 @@ func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
 	return options
 }
 
-// An admission holds the credential that a call was admitted with, and the function that cancels
-// the call.
-type admission struct {
-	authorization string
-	caller        api.Caller
-	end           context.CancelFunc
-}
-
-type admissionKey struct{}
+// cancelKey finds, in a call's context, the function that cancels the call.
+type cancelKey struct{}
 
 func (r Rules) admit(ctx context.Context, authorization string, needed api.Role) (context.Context, error) {
-	a := &admission{authorization: authorization}
-	if r.Identify != nil {
-		a.caller = r.Identify(ctx, authorization)
-		ctx = api.WithCaller(ctx, a.caller)
-	}
+	ctx, end := context.WithCancelCause(ctx)
+	ctx = r.authenticate(ctx, authorization, end)
 	if refusal := api.Forbids(ctx, needed); refusal != nil {
+		end(nil)
 		return ctx, status.Error(refusalCodes[refusal.Code], refusal.Detail)
 	}
-	ctx, a.end = context.WithCancel(ctx)
-	return context.WithValue(ctx, admissionKey{}, a), nil
+	return context.WithValue(ctx, cancelKey{}, end), nil
 }
 
-// watch ends a stream whose credential has lapsed, or whose client does not read.
+// watch ends a stream whose client does not read.
 func (r Rules) watch(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	ctx := stream.Context()
-	a := ctx.Value(admissionKey{}).(*admission)
-	if r.Identify != nil {
-		go func() {
-			defer a.end()
-			for ticks := time.Tick(recheckInterval); r.Identify(ctx, a.authorization).Role >= a.caller.Role; {
-				select {
-				case <-ticks:
-				case <-ctx.Done():
-					return
-				}
-			}
-		}()
-	}
-	stalled := time.AfterFunc(r.Timeout, a.end)
+	end := stream.Context().Value(cancelKey{}).(context.CancelCauseFunc)
+	stalled := time.AfterFunc(r.Timeout, func() { end(nil) })
 	stalled.Stop()
 	return handle(server, &timeoutStream{stream, r.Timeout, stalled})
 }

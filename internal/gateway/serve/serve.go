@@ -28,6 +28,8 @@ type Rules struct {
 	TLS *tls.Config
 	// Identify authenticates an Authorization header. If it is nil, anybody may do anything.
 	Identify func(ctx context.Context, authorization string) api.Caller
+	// Hosts applies to HTTP alone, since a browser cannot make a gRPC call.
+	Hosts Hosts
 	// Timeout is how long a client may take to send a request, or leave an answer unread. A third of
 	// it is allowed for the handshake and the headers.
 	Timeout time.Duration
@@ -43,16 +45,30 @@ type HTTP struct {
 // HTTP returns a server for handler, which must hold each route to its role with api.Forbids.
 func (r Rules) HTTP(handler http.Handler) HTTP {
 	server := &http.Server{
-		Handler: handler, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(r.Logger.Handler(), slog.LevelWarn),
+		Handler: r.guard(handler), MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(r.Logger.Handler(), slog.LevelWarn),
 		ReadHeaderTimeout: r.Timeout / 3, ReadTimeout: r.Timeout, IdleTimeout: idleTimeoutFactor * r.Timeout,
 	}
-	if r.Identify != nil {
-		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-			caller := r.Identify(req.Context(), req.Header.Get("Authorization"))
-			handler.ServeHTTP(w, req.WithContext(api.WithCaller(req.Context(), caller)))
-		})
-	}
 	return HTTP{server, r}
+}
+
+// inertPolicy is the Content-Security-Policy of every answer that does not set its own. Answers carry
+// what clients have stored, such as a model with a script in it, which must not run with the
+// credentials of a user who opens it in a browser.
+const inertPolicy = "default-src 'none'; frame-ancestors 'none'; sandbox"
+
+func (r Rules) guard(handler http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		w.Header().Set("Content-Security-Policy", inertPolicy)
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		if !r.Hosts.allow(req.Host) {
+			refuseHost(w)
+			return
+		}
+		ctx, end := context.WithCancelCause(req.Context())
+		defer end(nil)
+		ctx = r.authenticate(ctx, req.Header.Get("Authorization"), end)
+		handler.ServeHTTP(w, req.WithContext(ctx))
+	}
 }
 
 // Serve offers HTTP/1.1 only. With it, a limit on connections also limits requests, and a client

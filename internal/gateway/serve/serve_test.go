@@ -122,3 +122,54 @@ func TestAStreamEndsWithItsCredential(t *testing.T) {
 	revoked.Store(true)
 	<-ended
 }
+
+// revocable returns rules under which a credential is good for one check.
+func revocable() Rules {
+	var checks atomic.Int64
+	return Rules{Timeout: time.Hour, Logger: shortTimeout.Logger, Identify: func(context.Context, string) api.Caller {
+		if checks.Add(1) > 1 {
+			return api.Caller{Doubt: api.Failure(api.Code_UNAUTHENTICATED, "revoked")}
+		}
+		return api.Caller{Role: api.RoleAdmin}
+	}}
+}
+
+// awaitEnd reports whether ctx ends before a test should give up.
+func awaitEnd(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return true
+	case <-time.After(20 * time.Second):
+		return false
+	}
+}
+
+func TestALongPollEndsWithItsCredential(t *testing.T) {
+	t.Parallel()
+	listener := listen(t, 1)
+	go revocable().HTTP(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, "ended: ", awaitEnd(r.Context()))
+	})).Serve(listener)
+	answer, err := io.ReadAll(say(t, listener, "GET / HTTP/1.0\r\n\r\n"))
+	require.NoError(t, err)
+	require.Contains(t, string(answer), "ended: true")
+}
+
+func TestAUnaryCallEndsWithItsCredential(t *testing.T) {
+	t.Parallel()
+	ended := make(chan bool, 1)
+	method := grpc.MethodDesc{MethodName: "Wait", Handler: func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		ended <- awaitEnd(ctx)
+		return nil, status.Error(codes.Aborted, "ended")
+	}}
+	server := grpc.NewServer(revocable().GRPC(map[string]api.Role{"/Test/Wait": api.RoleRead})...)
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Methods: []grpc.MethodDesc{method}}, nil)
+	listener := listen(t, 1)
+	go server.Serve(listener)
+	defer server.Stop()
+	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer conn.Close()
+	require.Error(t, conn.Invoke(t.Context(), "/Test/Wait", wrapperspb.String(""), new(wrapperspb.StringValue)))
+	require.True(t, <-ended)
+}

@@ -1,6 +1,9 @@
 package api
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
 // A Role is what a caller holds, and what a route, a call or a request needs.
 // Each allows all that the ones before it do.
@@ -51,6 +54,10 @@ type Caller struct {
 	// Doubt, if not nil, is the refusal that says why the credential was not accepted.
 	Doubt *Response
 }
+
+// ErrCredentialLapsed is the cause with which a call's context ends when its credential expires or
+// is revoked.
+var ErrCredentialLapsed = errors.New("the token expired or was revoked during the request")
 
 type callerKey struct{}
 

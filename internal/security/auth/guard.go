@@ -46,7 +46,8 @@ type grant struct {
 func NewGuard(ctx context.Context, c Config, logger *slog.Logger) (g *Guard, err error) {
 	g = &Guard{tokens: func() map[digest]grant { return nil }}
 	if c.Tokens != "" {
-		g.tokens, err = reload.Every(ctx, logger, func() (map[digest]grant, error) { return readTokens(c.Tokens) })
+		file := &tokenFile{path: c.Tokens, logger: logger}
+		g.tokens, err = reload.Every(ctx, logger, file.load)
 		if err != nil {
 			return nil, fmt.Errorf("--tokens: %w", err)
 		}

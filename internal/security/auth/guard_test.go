@@ -103,3 +103,22 @@ func TestAnOutageOfTheProviderIsNoVerdict(t *testing.T) {
 	provider.Down.Store(true)
 	require.Equal(t, "write", judge("Bearer "+provider.Sign(claims{"roles": "millrace:write"})), "the key is known by now")
 }
+
+func TestARevocationHoldsDespiteAMistakeInTheFile(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "tokens")
+	leaver, err := AddToken(file, "leaver", api.RoleAdmin, time.Time{})
+	require.NoError(t, err)
+	stayer, err := AddToken(file, "stayer", api.RoleRead, time.Time{})
+	require.NoError(t, err)
+	judge := newGuard(t, Config{Tokens: file})
+	text, err := os.ReadFile(file)
+	require.NoError(t, err)
+
+	require.NoError(t, os.WriteFile(file+".new", append([]byte("// "), text...), 0o600))
+	require.NoError(t, os.Rename(file+".new", file))
+	require.Eventually(t, func() bool { return judge("Bearer "+leaver) == "UNAUTHENTICATED" }, 20*time.Second, 20*time.Millisecond)
+	require.Equal(t, "read", judge("Bearer "+stayer))
+
+	require.NoError(t, os.Remove(file))
+	require.Eventually(t, func() bool { return judge("Bearer "+stayer) == "UNAUTHENTICATED" }, 20*time.Second, 20*time.Millisecond)
+}

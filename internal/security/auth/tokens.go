@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -44,12 +45,14 @@ func AddToken(file, name string, role api.Role, until time.Time) (token string, 
 	return token, errors.Join(err, f.Close())
 }
 
+// readTokens returns the tokens of the valid lines, even together with an error about the others.
 func readTokens(file string) (map[digest]grant, error) {
 	text, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err
 	}
 	tokens := map[digest]grant{}
+	var mistakes error
 	for i, line := range strings.Split(string(text), "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || fields[0][0] == '#' {
@@ -57,10 +60,35 @@ func readTokens(file string) (map[digest]grant, error) {
 		}
 		hash, granted, err := parseToken(fields)
 		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", file, i+1, err)
+			mistakes = errors.Join(mistakes, fmt.Errorf("%s:%d: %w", file, i+1, err))
+			continue
 		}
 		tokens[hash] = granted
 	}
+	return tokens, mistakes
+}
+
+// A tokenFile is read again and again by one goroutine.
+type tokenFile struct {
+	path   string
+	logger *slog.Logger
+	// loaded says that the file has been read once, and faulty that the last reading found a mistake.
+	loaded, faulty bool
+}
+
+// load refuses a mistake only when the node starts. Later, a token is valid only while the file has
+// a valid line for it. Keeping the earlier contents would undo a revocation for the sake of a typo.
+func (f *tokenFile) load() (map[digest]grant, error) {
+	tokens, err := readTokens(f.path)
+	wasRead := tokens != nil || errors.Is(err, os.ErrNotExist)
+	if err != nil && (!f.loaded || !wasRead) {
+		return nil, err
+	}
+	if err != nil && !f.faulty {
+		f.logger.Error("the file of tokens is missing or has a mistake; only its valid lines are accepted", "error", err)
+	}
+	f.loaded = true
+	f.faulty = err != nil
 	return tokens, nil
 }
 

@@ -77,3 +77,12 @@ func TestAnyDamageIsNoticed(t *testing.T) {
 		require.NoError(t, with(sound))
 	}
 }
+
+func TestOnlyItsOwnerCanReadABackup(t *testing.T) {
+	f := write(t, 1)
+	for _, name := range []string{".", catalogName, partName(halves[0])} {
+		info, err := os.Stat(filepath.Join(f.Dir, name))
+		require.NoError(t, err)
+		require.Zero(t, info.Mode().Perm()&0o077, "%s has mode %s", name, info.Mode())
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
@@ -51,6 +52,11 @@ func create(fs vfs.FS, dir, name, label string, node uint64) (w *Writer, err err
 	w.file, err = fs.Create(w.tempPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
+	}
+	if fs == vfs.Default {
+		// The folder is private already. The file's own mode protects a copy of it too, but some
+		// network file systems do not let it be changed.
+		_ = os.Chmod(w.tempPath, 0o600)
 	}
 	if err := errors.Join(w.write(append([]byte(magic), format)), w.Add([]byte(label))); err != nil {
 		w.Abort()

@@ -18,10 +18,10 @@ func Sync(fs vfs.FS, path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// Make creates a folder and its parents, and syncs them. An earlier process may
+// Make creates a folder and its parents for their owner alone, and syncs them. An earlier process may
 // have created them and died, so it syncs those that exist as well.
 func Make(fs vfs.FS, path string) error {
-	if err := fs.MkdirAll(path, 0o755); err != nil {
+	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
 	if err := errors.Join(Sync(fs, path), Sync(fs, fs.PathDir(path))); err != nil {

@@ -29,6 +29,7 @@ const unusedAfter = 2 * time.Minute
 // A Network is one node's end of its links. It is safe on any goroutine.
 type Network struct {
 	listener net.Listener
+	inbound  inbound
 	receive  func(frame []byte)
 	dialer   net.Dialer
 	mutual   func() *tls.Config

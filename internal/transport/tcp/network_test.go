@@ -243,3 +243,34 @@ func TestSendAndCloseDoNotWaitForAStuckPeer(t *testing.T) {
 	require.Less(t, frames, uint64(32))
 	require.Zero(t, peers)
 }
+
+func TestSilentStrangersAreBoundedAndKeepNoNodeOut(t *testing.T) {
+	from, to := pair(t)
+	for range maxHandshakes + 100 {
+		stranger, err := net.Dial("tcp", to.Address())
+		require.NoError(t, err)
+		defer stranger.Close()
+	}
+	sendUntilHeard(t, from, to.Address(), to, []byte("hello"))
+	to.inbound.mu.Lock()
+	defer to.inbound.mu.Unlock()
+	require.LessOrEqual(t, len(to.inbound.handshakes), maxHandshakes)
+}
+
+func TestTheOldestHandshakeMakesRoomAndLinksAreBounded(t *testing.T) {
+	var in inbound
+	oldest, remote := net.Pipe()
+	in.beginHandshake(oldest)
+	for range maxHandshakes {
+		socket, _ := net.Pipe()
+		in.beginHandshake(socket)
+	}
+	require.ErrorIs(t, remote.SetDeadline(time.Time{}), io.ErrClosedPipe)
+
+	for range maxLinks {
+		require.True(t, in.openLink())
+	}
+	require.False(t, in.openLink())
+	in.closeLink()
+	require.True(t, in.openLink())
+}

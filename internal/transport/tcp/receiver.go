@@ -22,6 +22,7 @@ const (
 func (n *Network) serve() {
 	for n.ctx.Err() == nil {
 		if socket, err := n.listener.Accept(); err == nil {
+			n.inbound.beginHandshake(socket)
 			n.goroutines.Go(func() { n.logger.Debug("link from a peer ended", "error", n.receiveFrom(socket)) })
 		} else if nap.For(n.ctx, acceptPause) {
 			n.logger.Warn("cannot accept a link from a peer", "error", err)
@@ -39,9 +40,15 @@ func (n *Network) receiveFrom(socket net.Conn) error {
 		r.stream = tls.Server(socket, n.mutual())
 	}
 	_ = socket.SetDeadline(time.Now().Add(ackTimeout)) // It fails only if the socket is closed.
-	if err := readPreface(r.stream); err != nil {
+	err := readPreface(r.stream)
+	n.inbound.endHandshake(socket)
+	if err != nil {
 		return err
 	}
+	if !n.inbound.openLink() {
+		return errTooManyLinks
+	}
+	defer n.inbound.closeLink()
 	_ = socket.SetDeadline(time.Time{})
 	n.goroutines.Go(func() { r.acknowledge(ctx) })
 

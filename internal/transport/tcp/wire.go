@@ -22,8 +22,9 @@ const (
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-	errCorrupt  = errors.New("corrupt message; check the network between the nodes")
-	errNotANode = errors.New("it is not a node, or only one of the two has --certs")
+	errCorrupt      = errors.New("corrupt message; check the network between the nodes")
+	errTooManyLinks = errors.New("this node has too many links from others")
+	errNotANode     = errors.New("it is not a node, or only one of the two has --certs")
 )
 
 func readPreface(r io.Reader) error {
@@ -51,12 +52,27 @@ func readFrame(r io.Reader) ([]byte, error) {
 	if length > MaxFrameBytes {
 		return nil, fmt.Errorf("%w: a frame of %d bytes", errCorrupt, length)
 	}
-	frame := make([]byte, length)
-	if _, err := io.ReadFull(r, frame); err != nil {
+	frame, err := readBody(r, int(length))
+	if err != nil {
 		return nil, err
 	}
 	if crc32.Checksum(frame, castagnoli) != binary.LittleEndian.Uint32(header[4:]) {
 		return nil, fmt.Errorf("%w: wrong checksum", errCorrupt)
 	}
 	return frame, nil
+}
+
+// readBody reads length bytes. It claims memory in steps as they arrive, so that a header alone
+// cannot claim that of the largest frame.
+func readBody(r io.Reader, length int) ([]byte, error) {
+	const growth = 8
+	var body []byte
+	for len(body) < length {
+		larger := make([]byte, min(length, growth*max(len(body), bufferBytes/2)))
+		if _, err := io.ReadFull(r, larger[copy(larger, body):]); err != nil {
+			return nil, err
+		}
+		body = larger
+	}
+	return body, nil
 }

@@ -1,0 +1,36 @@
+package serve
+
+import (
+	"context"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// recheckInterval is how long a call may outlive its credential.
+const recheckInterval = time.Second
+
+// authenticate attaches the caller to ctx. It calls end if the credential expires, is revoked or
+// loses its role before ctx ends. That holds for every kind of call, because polls, awaited results
+// and profiles stay open for as long as streams do.
+func (r Rules) authenticate(ctx context.Context, authorization string, end context.CancelCauseFunc) context.Context {
+	if r.Identify == nil {
+		return ctx
+	}
+	caller := r.Identify(ctx, authorization)
+	if caller.Doubt == nil {
+		// Most calls end before the first check, and so need no goroutine.
+		first := time.AfterFunc(recheckInterval, func() {
+			defer end(api.ErrCredentialLapsed)
+			ticks := time.Tick(recheckInterval)
+			for ctx.Err() == nil && r.Identify(ctx, authorization).Role >= caller.Role {
+				select {
+				case <-ticks:
+				case <-ctx.Done():
+				}
+			}
+		})
+		context.AfterFunc(ctx, func() { first.Stop() })
+	}
+	return api.WithCaller(ctx, caller)
+}
