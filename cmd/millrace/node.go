@@ -42,6 +42,7 @@ The same command line bootstraps the cluster, joins it, and restarts a node, eve
 	f.DurationVar(&c.Retention, "retention", 7*24*time.Hour, "how long ended instances are kept")
 	f.DurationVar(&c.FenceAfter, "fence-after", time.Minute, "how long a replica may be silent before the other two of its shard fence it off, so that either can reboot without it; 0 means never")
 	f.DurationVar(&c.ReplaceAfter, "replace-after", 5*time.Minute, "how long a node may be silent before its replicas are rebuilt on other nodes; 0 means never")
+	f.Var(&c.Memory, "memory", "the node's memory budget, such as 2GiB, apart from the page cache (default: half of the machine's or container's memory, at most 2GiB)")
 	f.StringVar(&c.BackupDir, "backup-dir", "", "where this node writes its parts of backups; preferably one folder that all nodes share")
 	f.StringVar(&c.Restore, "restore", "", "the folder of a backup, from which a new cluster is to begin")
 	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", record.ClusterVersion, "keep the cluster from switching to a cluster version above this, so that an upgrade can be undone")

@@ -102,11 +102,19 @@ type Sizes struct {
 // slowReplicaFactor is how many times LogSpare is kept for a replica that is slow but in touch.
 const slowReplicaFactor = 16
 
-// DefaultSizes keep a node under 2 GiB.
+// DefaultSizes suit a memory budget of 2 GiB.
 var DefaultSizes = Sizes{
 	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
 	LogSegment: 16 << 20, LogSpare: 256 << 20, WriteSetEvery: 100 * time.Millisecond, RelayFrom: 16,
 	ScrubEvery: time.Minute, CompareEvery: 15 * time.Second, AuditOneIn: 200,
+}
+
+// Scaled returns s with scale applied to each size that takes memory.
+func (s Sizes) Scaled(scale func(bytes int) int) Sizes {
+	for _, size := range []*int{&s.BlockCache, &s.InstanceCache, &s.CheckpointBytes} {
+		*size = scale(*size)
+	}
+	return s
 }
 
 // An Engine is an api.Backend, for requests that gateway.Checked has passed.

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
@@ -18,6 +19,8 @@ type collector struct {
 	engine  *engine.Engine
 	network *tcp.Network
 	data    string
+	budget  memory.Bytes
+	clients *memory.Pool
 }
 
 // Describe implements prometheus.Collector. Describing nothing leaves it unchecked.
@@ -37,6 +40,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		s.gauge("disk_free_bytes", "Room left on the disk of --data.", float64(usage.AvailBytes))
 		s.gauge("disk_size_bytes", "Size of the disk of --data.", float64(usage.TotalBytes))
 	}
+	held, evictions := c.clients.Stats()
+	s.gauge("memory_budget_bytes", "The node's memory budget.", float64(c.budget))
+	s.gauge("client_memory_bytes", "Memory that clients' requests and replies occupy.", float64(held))
+	s.counter("client_evictions_total", "Connections that were closed because they held the most when clients' memory ran out.", float64(evictions))
 	frames, bytes, peers := c.network.Stats()
 	s.counter("frames_sent_total", "Frames sent to other nodes.", float64(frames))
 	s.counter("frame_bytes_sent_total", "Bytes sent to other nodes.", float64(bytes))

@@ -53,7 +53,7 @@ func (w *heapWarmer) run(ctx context.Context) {
 				touched = 0
 				wanted = heapGoal()
 			}
-			wanted = int(min(int64(wanted+bytes), heapLimit, debug.SetMemoryLimit(-1)))
+			wanted = int(min(int64(wanted+bytes), standardHeap, debug.SetMemoryLimit(-1)))
 		}
 		for ; touched < wanted && ctx.Err() == nil && touch(w.base+uintptr(touched), touchStep); touched += touchStep {
 			w.yield()

@@ -9,10 +9,6 @@ import (
 	"github.com/millrace-io/millrace/internal/engine"
 )
 
-// inboxBytes bounds the frames that wait for the control loop. Beyond it the connections stop reading,
-// which is back-pressure on the senders' own bounded queues.
-const inboxBytes = 64 << 20
-
 // An inbox passes frames from the network to an engine, which is started later
 // because it needs the network.
 type inbox struct {
@@ -22,9 +18,11 @@ type inbox struct {
 	close  func()
 }
 
-func newInbox() *inbox {
+// newInbox returns an inbox in which so many bytes of frames may wait for the control loop. Beyond that
+// the connections stop reading, which is back-pressure on the senders' own bounded queues.
+func newInbox(bytes int) *inbox {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &inbox{room: semaphore.NewWeighted(inboxBytes), ctx: ctx, close: cancel}
+	return &inbox{room: semaphore.NewWeighted(int64(bytes)), ctx: ctx, close: cancel}
 }
 
 func (in *inbox) open(e *engine.Engine) { in.engine.Store(e) }

@@ -47,7 +47,7 @@ func (c *Config) listen() (l *listeners, err error) {
 
 // open begins to serve e. It calls stop if a server fails.
 func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules serve.Rules, stop func(error)) {
-	backend := gateway.Watched(e, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
+	backend := gateway.Watched(gateway.OneDeploymentAtATime(e), func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
 	rules.Identify = meter.countRejections(rules.Identify)
 	l.grpc = grpc.NewServer(slices.Concat(stream.ServerOptions(), rules.GRPC(callRoles), []grpc.ServerOption{zeebe.ServerOption()})...)
 	l.endWaits = []func(){stream.Register(l.grpc, backend, e.Runtime.BatchInterval), zeebe.Register(l.grpc, backend), e.EndPolls}

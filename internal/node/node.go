@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -21,6 +22,7 @@ import (
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/gateway/tracing"
 	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
 )
@@ -38,6 +40,8 @@ type Config struct {
 	BackupDir, Restore             string
 	// MaxClusterVersion keeps the cluster from switching to a later cluster version.
 	MaxClusterVersion uint32
+	// Memory is the node's memory budget. Zero stands for the default.
+	Memory memory.Bytes
 	Security
 	// AllowedHosts are further names under which the node answers HTTP requests.
 	AllowedHosts []string
@@ -60,7 +64,8 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	tuneRuntime()
+	shares := divide(cmp.Or(c.Memory, memory.Default(1)))
+	tuneRuntime(shares.heap)
 	unlock, err := lockFolder(c.Data)
 	if err != nil {
 		return err
@@ -73,6 +78,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	if err != nil {
 		return err
 	}
+	rules.Memory = memory.NewPool(shares.clients, shares.decoders)
 	mutual, err := c.peerTLS(ctx)
 	if err != nil {
 		return err
@@ -82,7 +88,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 		return err
 	}
 	defer clients.release()
-	inbox := newInbox()
+	inbox := newInbox(shares.inbox)
 	network, err := tcp.Listen(c.PeerListen, mutual, inbox.receive, c.Logger)
 	if err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
@@ -101,7 +107,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	if c.TestClockFile != "" {
 		followClockFile(ctx, c.TestClockFile, system)
 	}
-	config := c.engine(system, network, self, stop)
+	config := c.engine(system, network, self, shares.engine, stop)
 	config.ExpectMemory = newHeapWarmer(ctx, system.YieldToLoops).expect
 	e, err := engine.Start(config)
 	if err != nil {
@@ -110,7 +116,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	}
 	inbox.open(e)
 
-	clients.open(e, newMetrics(collector{e, network, c.Data}, &e.Failures), tracer, rules, stop)
+	clients.open(e, newMetrics(collector{e, network, c.Data, shares.budget, rules.Memory}, &e.Failures), tracer, rules, stop)
 	opened(clients)
 
 	<-ctx.Done()
@@ -151,19 +157,21 @@ func (c *Config) check() error {
 		return errors.New("--expect must be at least 1: give the number of nodes that found the cluster")
 	case c.Expect > 1 && len(c.Join) == 0:
 		return errors.New("--expect above 1 needs --join: give every node the same few peer addresses")
+	case c.Memory != 0 && c.Memory < memory.Least:
+		return fmt.Errorf("--memory must be at least %s", memory.Least)
 	case c.DedupWindow < time.Second || c.Retention < 0:
 		return errors.New("--dedup-window must be at least 1s, and --retention cannot be negative")
 	}
 	return c.checkExposure()
 }
 
-func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.Member, stop func(error)) engine.Config {
+func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.Member, sizes engine.Sizes, stop func(error)) engine.Config {
 	config := engine.Config{
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
 		Pacer: loop.NewPacer(system), FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
 		BackupFS: vfs.Default, BackupDir: c.BackupDir, Restore: c.Restore,
 		Self: self, Join: c.Join, Expect: c.Expect,
-		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, FenceAfter: c.FenceAfter, Sizes: engine.DefaultSizes,
+		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, FenceAfter: c.FenceAfter, Sizes: sizes,
 	}
 	config.Sizes.LogSpare = c.LogSpare
 	config.Sizes.LogSegment = min(config.Sizes.LogSegment, c.LogSpare/4)
@@ -211,15 +219,11 @@ func lockFolder(dir string) (unlock func(), err error) {
 	return func() { _ = lock.Close() }, nil
 }
 
-const (
-	// heapLimit keeps a node under 2 GiB.
-	heapLimit    = 1500 << 20
-	leastThreads = 3
-)
+const leastThreads = 3
 
 // tuneRuntime configures the Go runtime, except where an environment variable has.
-func tuneRuntime() {
-	preferHugePages(heapLimit)
+func tuneRuntime(heapLimit int) {
+	preferHugePages(min(heapLimit, standardHeap))
 	// With one thread, a commit queues behind a whole compaction. With a few, the
 	// kernel shares even a single core fairly between them. With many, the garbage
 	// collector takes each idle one for a spare core.
@@ -227,7 +231,7 @@ func tuneRuntime() {
 		runtime.GOMAXPROCS(max(leastThreads, runtime.GOMAXPROCS(0)))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(heapLimit)
+		debug.SetMemoryLimit(int64(heapLimit))
 	}
 }
 

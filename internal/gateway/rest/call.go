@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"unicode/utf8"
 
+	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -38,7 +40,9 @@ func (c *call) invalid(format string, args ...any) {
 }
 
 func (c *call) unreadable(err error) {
-	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+	if errors.Is(err, errNoMemory) {
+		c.problem = problemOf(gateway.NoMemory())
+	} else if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		c.fail(api.Code_TOO_LARGE, "the body is over %d bytes: a request may carry %d bytes of variables, and a deployment %d bytes of files",
 			tooLarge.Limit, api.MaxRequestVariables, api.MaxDeployment)
 	} else {
@@ -76,17 +80,40 @@ func (c *call) number(name, text string) uint64 {
 	return n
 }
 
+// body returns the request's body, which fails beyond limit bytes or when the node has no memory for it.
+func (c *call) body(limit int64) io.ReadCloser {
+	return admittedBody{http.MaxBytesReader(c.w, c.r.Body, limit), memory.AccountOf(c.r.Context())}
+}
+
+var errNoMemory = errors.New("no memory for the body")
+
+// An admittedBody charges an account for what has arrived, not for what a header announces. The
+// charge lasts until the request ends.
+type admittedBody struct {
+	io.ReadCloser
+	account *memory.Account
+}
+
+func (b admittedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	// The body is one more copy.
+	if !b.account.Admit((gateway.RequestCopies + 1) * n) {
+		return 0, errNoMemory
+	}
+	return n, err
+}
+
 // decode reads the JSON body, which may be empty, into body. It passes over
 // members that Camunda's API does not have, since stock clients send some.
 func (c *call) decode(body any) {
-	data, err := io.ReadAll(http.MaxBytesReader(c.w, c.r.Body, maxJSONBody))
+	data, err := io.ReadAll(c.body(maxJSONBody))
 	switch {
 	case err != nil:
 		c.unreadable(err)
 	case !utf8.Valid(data): // encoding/json would turn two different bad ids into the same one.
 		c.invalid("the body is not valid UTF-8")
 	case len(bytes.TrimSpace(data)) > 0:
-		c.explain(json.Unmarshal(data, body))
+		memory.AccountOf(c.r.Context()).Decode(len(data), func() { c.explain(json.Unmarshal(data, body)) })
 	}
 }
 
@@ -122,7 +149,7 @@ func expected(t reflect.Type) string {
 
 // resources reads the files of a multipart deployment.
 func (c *call) resources() (resources []*api.Resource) {
-	c.r.Body = http.MaxBytesReader(c.w, c.r.Body, maxMultipartBody)
+	c.r.Body = c.body(maxMultipartBody)
 	parts, err := c.r.MultipartReader()
 	if err != nil {
 		c.invalid("send the files as multipart/form-data parts named resources, as in curl -F resources=@order.bpmn")

@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -53,6 +54,8 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 		// The answer is withheld. A status of 401 would claim that nothing was stored.
 		resp = api.Failure(api.Code_UNKNOWN, "%v, and a write may have taken effect: repeat it with a valid token and the same request id", api.ErrCredentialLapsed)
 	}
+	// Until the client has read it, the reply is in memory as a response and as a body.
+	memory.AccountOf(r.Context()).Hold(2 * resp.SizeVT())
 	if resp.CatalogVersion != 0 {
 		w.Header().Set(positionHeader, catalogPosition(resp.CatalogVersion))
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -25,7 +26,15 @@ var refusalCodes = map[api.Code]codes.Code{
 // GRPC returns the options of a server that enforces the rules. roles gives the role that each
 // method needs by its full name, such as /grpc.health.v1.Health/Check.
 func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
-	options := []grpc.ServerOption{
+	transport := insecure.NewCredentials()
+	if r.TLS != nil {
+		transport = credentials.NewTLS(r.TLS)
+	}
+	return []grpc.ServerOption{
+		grpc.Creds(accountingCredentials{transport, r.Memory}), grpc.StatsHandler(callAccounting{}), grpc.ChainUnaryInterceptor(admitUnary),
+		grpc.ForceServerCodecV2(boundedCodec{pool: r.Memory}),
+		//lint:ignore SA1019 Its replacement is one decompressor for the whole process, clients included.
+		grpc.RPCDecompressor(deferredGzip{}),
 		// Unlike an interceptor, this refuses an unauthenticated caller before the request is read.
 		grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
 			return r.admit(ctx, strings.Join(call.Header["authorization"], ","), roles[call.FullMethodName])
@@ -34,10 +43,6 @@ func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
 		grpc.MaxConcurrentStreams(maxCalls), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.ConnectionTimeout(r.Timeout / 3),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeoutFactor * r.Timeout}),
 	}
-	if r.TLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(r.TLS)))
-	}
-	return options
 }
 
 // cancelKey finds, in a call's context, the function that cancels the call.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -30,6 +31,8 @@ type Rules struct {
 	Identify func(ctx context.Context, authorization string) api.Caller
 	// Hosts applies to HTTP alone, since a browser cannot make a gRPC call.
 	Hosts Hosts
+	// Memory bounds what requests and replies occupy. If it is nil, nothing does.
+	Memory *memory.Pool
 	// Timeout is how long a client may take to send a request, or leave an answer unread. A third of
 	// it is allowed for the handshake and the headers.
 	Timeout time.Duration
@@ -46,10 +49,16 @@ type HTTP struct {
 func (r Rules) HTTP(handler http.Handler) HTTP {
 	server := &http.Server{
 		Handler: r.guard(handler), MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(r.Logger.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
 		ReadHeaderTimeout: r.Timeout / 3, ReadTimeout: r.Timeout, IdleTimeout: idleTimeoutFactor * r.Timeout,
 	}
 	return HTTP{server, r}
 }
+
+// connKey finds a request's connection in its context.
+type connKey struct{}
 
 // inertPolicy is the Content-Security-Policy of every answer that does not set its own. Answers carry
 // what clients have stored, such as a model with a script in it, which must not run with the
@@ -67,7 +76,10 @@ func (r Rules) guard(handler http.Handler) http.HandlerFunc {
 		ctx, end := context.WithCancelCause(req.Context())
 		defer end(nil)
 		ctx = r.authenticate(ctx, req.Header.Get("Authorization"), end)
-		handler.ServeHTTP(w, req.WithContext(ctx))
+		conn := ctx.Value(connKey{}).(net.Conn)
+		account := r.Memory.Open(func() { go conn.Close() })
+		defer account.Close()
+		handler.ServeHTTP(w, req.WithContext(memory.WithAccount(ctx, account)))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
+	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -63,6 +65,10 @@ func (s *server) linger() time.Duration { return s.batchInterval() * 2 / 5 }
 type session struct {
 	*server
 	outbox *exchange.Outbox[answer]
+	// account pays for the stream's batch, requests and answers. It is that of the connection.
+	account *memory.Account
+	// held is what the answers in the outbox hold on the account, or closed once the stream has ended.
+	held atomic.Int64
 
 	// requests and bytes count what has been read and whose answer is not yet sent.
 	requests, bytes atomic.Int64
@@ -75,10 +81,18 @@ type answer struct {
 	resp *api.Response
 	// bytes is the size of request and response together.
 	bytes int64
+	// held is the size of the response alone.
+	held int64
 }
 
+// closed is so far below zero that no answers can raise session.held to it again.
+const closed = math.MinInt64 / 2
+
+var requestType = new(api.Request).ProtoReflect().Descriptor()
+
 func (s *server) Exchange(rpc api.Millrace_ExchangeServer) error {
-	c := &session{server: s, outbox: exchange.NewOutbox[answer](), sent: make(chan struct{}, 1)}
+	c := &session{server: s, outbox: exchange.NewOutbox[answer](), account: memory.AccountOf(rpc.Context()), sent: make(chan struct{}, 1)}
+	defer func() { c.account.Drop(int(c.held.Swap(closed))) }()
 	ctx, end := context.WithCancelCause(rpc.Context())
 	defer end(nil)
 	go func() { end(c.read(ctx, rpc)) }()
@@ -107,7 +121,9 @@ func (c *session) read(ctx context.Context, rpc grpc.ServerStream) error {
 		var batch exchange.Raw
 		err := rpc.RecvMsg(&batch)
 		if err == nil {
+			c.account.Hold(len(batch))
 			err = batch.Items(submit)
+			c.account.Drop(len(batch))
 		}
 		if err == io.EOF && !c.waitUntilBelow(ctx, 1) {
 			return ctx.Err()
@@ -122,12 +138,6 @@ func (c *session) submit(ctx context.Context, item []byte) error {
 	if !c.waitUntilBelow(ctx, maxRequests) {
 		return ctx.Err()
 	}
-	req := new(api.Request)
-	if err := req.UnmarshalVT(item); err != nil {
-		return errors.Join(exchange.ErrMalformed, err)
-	}
-	tag := req.Tag
-	in := int64(len(item))
 	// Count the request first, so that a draining stream either waits for it or never takes it.
 	c.requests.Add(1)
 	if c.open.Err() != nil {
@@ -135,13 +145,41 @@ func (c *session) submit(ctx context.Context, item []byte) error {
 		<-ctx.Done()
 		return ctx.Err()
 	}
+	footprint, err := exchange.Footprint(item, requestType)
+	if err != nil {
+		c.answer(exchange.TagOf(item), api.Failure(api.Code_TOO_LARGE, "%v", err), 0)
+		return nil
+	}
+	charge := gateway.RequestCopies * footprint
+	if !c.account.Admit(charge) {
+		c.answer(exchange.TagOf(item), gateway.NoMemory(), 0)
+		return nil
+	}
+	req := new(api.Request)
+	if err := req.UnmarshalVT(item); err != nil {
+		c.account.Release(charge)
+		c.requests.Add(-1)
+		return errors.Join(exchange.ErrMalformed, err)
+	}
+	tag := req.Tag
+	in := int64(len(item))
 	c.bytes.Add(in)
 	c.backend.Submit(ctx, req, func(resp *api.Response) {
-		out := int64(resp.SizeVT())
-		c.bytes.Add(out)
-		c.outbox.Put(answer{tag: tag, resp: resp, bytes: in + out})
+		c.account.Release(charge)
+		c.answer(tag, resp, in)
 	})
 	return nil
+}
+
+// answer queues the response to a request of requestBytes, unless the stream has ended.
+func (c *session) answer(tag uint64, resp *api.Response, requestBytes int64) {
+	out := int64(resp.SizeVT())
+	if c.held.Add(out) < 0 {
+		return
+	}
+	c.account.Hold(int(out))
+	c.bytes.Add(out)
+	c.outbox.Put(answer{tag: tag, resp: resp, bytes: requestBytes + out, held: out})
 }
 
 // waitUntilBelow reports false if ctx ends first.
@@ -157,17 +195,20 @@ func (c *session) waitUntilBelow(ctx context.Context, requests int64) bool {
 }
 
 func (c *session) write(w *exchange.Writer, answers []answer) error {
-	var bytes int64
+	var bytes, held int64
 	w.Linger = c.linger()
 	for _, a := range answers {
 		if err := w.Add(a.tag, a.resp); err != nil {
 			return err
 		}
 		bytes += a.bytes
+		held += a.held
 	}
 	if err := w.Flush(); err != nil {
 		return err
 	}
+	c.held.Add(-held)
+	c.account.Drop(int(held))
 	c.bytes.Add(-bytes)
 	c.requests.Add(-int64(len(answers)))
 	select {

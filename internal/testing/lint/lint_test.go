@@ -23,11 +23,11 @@ const module = "github.com/millrace-io/millrace/"
 // layers lists the packages from the bottom up, without "internal/". A package
 // may import those on earlier lines only.
 var layers = [][]string{
-	{"gateway/console", "storage/folder", "platform/nap", "security/reload", "raft/recovery", "raft/handoff", "security/auth/authtest"},
+	{"gateway/console", "storage/folder", "platform/nap", "platform/memory", "security/reload", "raft/recovery", "raft/handoff", "security/auth/authtest"},
 	{"schema/api", "security/certs", "schema/keys", "model/variables", "model/feel", "platform/loop", "transport/tcp", "raft/wal", "storage/store", "examples/models", "model/bpmn/bpmntest", "model/dmn/dmntest"},
 	{"model/cycle", "gateway/tracing"},
-	{"schema/record", "security/auth", "gateway/serve", "model/bpmn", "model/dmn", "view/index", "view/search", "transport/mesh", "platform/loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
-	{"schema/wire", "storage/backup", "model/deployment", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
+	{"schema/record", "security/auth", "model/bpmn", "model/dmn", "view/index", "view/search", "transport/mesh", "platform/loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
+	{"schema/wire", "gateway/serve", "storage/backup", "model/deployment", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
 	{"shard/rows"},
 	{"shard", "raft/replica", "security/login"},
 	{"view", "view/export", "transport/router"},

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/security/login"
 )
 
@@ -65,12 +66,19 @@ func nodeName(index int) string { return fmt.Sprintf("node-%d", index+1) }
 
 func logFile(dir string, index int) string { return filepath.Join(dir, nodeName(index)+".log") }
 
+// memoryVariable stands for --memory. Unlike the flag, it is ignored by a build that does not know it.
+const memoryVariable = "MILLRACE_MEMORY"
+
 func newNode(cfg Config, index int, addresses Addresses, dir, marks string) *Node {
 	name := nodeName(index)
 	n := &Node{
 		Index: index, Name: name, Addresses: addresses, Advertise: addresses.Peer,
 		DataDir: filepath.Join(dir, name), MarkDir: filepath.Join(marks, name), LogFile: logFile(dir, index),
 		Flags: slices.Clone(cfg.Flags), Env: slices.Clone(cfg.Env), Binary: cfg.Binary,
+	}
+	// The nodes share this machine. A flag or a variable of the caller's still decides.
+	if os.Getenv(memoryVariable) == "" {
+		n.Env = slices.Insert(n.Env, 0, memoryVariable+"="+memory.Default(cfg.Nodes+cfg.Spares).String())
 	}
 	if len(cfg.CPUs) > 0 {
 		n.cpus = []int{cfg.CPUs[index%len(cfg.CPUs)]}
