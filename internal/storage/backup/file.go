@@ -67,6 +67,7 @@ func create(fs vfs.FS, dir, name, label string, node uint64) (w *Writer, err err
 
 // Add appends a record.
 func (w *Writer) Add(data []byte) error {
+	//lint:ignore SA1019 S2 is part of the format of backups.
 	packed := s2.Encode(nil, data)
 	header := binary.BigEndian.AppendUint32(nil, uint32(len(packed)))
 	header = binary.BigEndian.AppendUint32(header, crc32.Checksum(packed, castagnoli))
