@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
@@ -27,13 +29,13 @@ type caller struct {
 	*core
 	// load is the weight of the requests that are in flight or wait for the catalog.
 	load    atomic.Int64
-	shedder shedder
+	shedder flow.Shedder
 	// installing has the calls that wait for a shard to log a model.
 	installing map[installation][]*call
 }
 
 func newCaller(c *core) *caller {
-	return &caller{core: c, shedder: shedder{shards: map[uint64]*shedding{}}, installing: map[installation][]*call{}}
+	return &caller{core: c, installing: map[installation][]*call{}}
 }
 
 // A call is a client's request on its way to a shard.
@@ -111,7 +113,7 @@ func (c *call) replied(reply *wire.Reply) {
 		return
 	case reply.GetStatus() == wire.Reply_OVERLOADED:
 		if c.Kind == wire.Call_START {
-			c.caller.shedder.refused(c.Group(), reply.Reason, c.caller.runtime.Now())
+			c.caller.shedder.Refused(c.Group(), shardhost.Classify(c.Body).Source, flow.Refusal(reply.Reason), c.caller.runtime.Now())
 		}
 		response = overloaded(c.isWrite(), c.groupName(), reply.Reason)
 	case response == nil && c.Kind == wire.Call_READ:

@@ -131,8 +131,9 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 	case *api.Request_Publish:
 		// The shard decides what a message starts. This node's cache of the catalog only decides how it is admitted.
 		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Publish.CorrelationKey, req.RequestId))
-		if op.Publish.CorrelationKey == "" && len(m.StartedBy(op.Publish.Name)) > 0 && !m.Caught(op.Publish.Name) {
-			kind = wire.Call_START // It can only start an instance, so it is admitted like a start.
+		if started := m.StartedBy(op.Publish.Name); len(started) > 0 {
+			kind = wire.Call_START
+			cmd.Definitions = started[:1]
 		}
 	case *api.Request_Broadcast:
 		cmd.Slot = keys.SlotOf(m.Salt, op.Broadcast.Name)
@@ -144,8 +145,8 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 	}
 	owner := m.Owner(cmd.Slot).Id
 	if kind == wire.Call_START {
-		if reason := f.calls.shedder.refusal(owner, f.runtime.Now()); reason != "" {
-			done(overloaded(true, groupName(m, owner), reason))
+		if reason := f.calls.shedder.Judge(owner, cmd.Definitions[0], f.runtime.Now()); reason != "" {
+			done(overloaded(true, groupName(m, owner), string(reason)))
 			return
 		}
 	}

@@ -24,6 +24,14 @@ func (inst *Instance) ModelAt(version uint64) *bpmn.Process {
 	return inst.Model
 }
 
+// FirstDefinition returns the key of the definition that the instance was started with.
+func (inst *Instance) FirstDefinition() uint64 {
+	if len(inst.migrations) > 0 {
+		return inst.migrations[0].from
+	}
+	return inst.DefinitionKey
+}
+
 // Migrate moves an instance to another definition. What is active stays as it is:
 // no mapping, job type or timer is evaluated again.
 func (r *Runner) Migrate(inst *Instance, c Cause, req *api.Migrate) ([]byte, *Refusal) {

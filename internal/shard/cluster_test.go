@@ -304,7 +304,7 @@ func work(timers, deliveries, sweeps uint32) *record.Command {
 // workOff has each shard do what is due, and reports whether there was anything.
 func (c *cluster) workOff() (worked bool) {
 	for _, r := range c.shards {
-		for b := r.Backlog(); b.Delivering || min(b.NextTimer, b.NextSweep) <= c.now; b = r.Backlog() {
+		for b := r.Backlog(); b.Delivering || min(r.FirstTimer(), b.NextSweep) <= c.now; b = r.Backlog() {
 			c.commit(r, work(512, 512, 256))
 			worked = true
 		}

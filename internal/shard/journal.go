@@ -226,6 +226,7 @@ func (it *instanceTable) create(i *instance, step []byte) *instance {
 // record appends a step to an instance's journal. If the step ended the instance, it schedules the
 // journal's deletion, and tells the mailbox or the parent that started the instance.
 func (it *instanceTable) record(i *instance, step []byte) {
+	it.movedProcess = i.FirstDefinition()
 	first := i.head.chunked == 0 && len(i.tail()) == 0
 	if len(i.tail())+len(step) > maxTail {
 		it.spill(i, step)

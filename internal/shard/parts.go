@@ -48,7 +48,7 @@ func (s *Shard) connectParts() {
 	}
 	s.starts = startTable{state: &s.state, models: &s.models, instances: &s.instances, barriers: &s.barriers}
 	s.startEvents = startEventTable{state: &s.state, models: &s.models}
-	s.schedules = scheduleTable{state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts}
+	s.schedules = scheduleTable{state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts, timers: &s.timers}
 	s.timers = timerQueue{
 		state: &s.state, instances: &s.instances, schedules: &s.schedules, calls: &s.calls,
 		fanouts: &s.fanouts,

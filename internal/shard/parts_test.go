@@ -21,7 +21,7 @@ func newState(t *testing.T) *state {
 	return &state{
 		rows:  &rows.Store{Unmetered: stored, Meter: meter},
 		meter: meter,
-		meta:  &record.Meta{Settings: &record.Settings{}, TimerFloor: Never, SweepFloor: Never},
+		meta:  &record.Meta{Settings: &record.Settings{}, SweepFloor: Never},
 	}
 }
 
@@ -39,9 +39,9 @@ func TestSweepItemsOfOneSecondShareARowAndAreNotDueEarly(t *testing.T) {
 	require.Equal(t, 2, countRows(s, tableSweep))
 
 	s.meta.Passed = 1999
-	require.Empty(t, s.takeDue(tableSweep, &s.meta.SweepFloor, 10, nil))
+	require.Empty(t, s.takeDue(tableSweep, &s.meta.SweepFloor, 10))
 	s.meta.Passed = 2000
-	require.Len(t, s.takeDue(tableSweep, &s.meta.SweepFloor, 10, nil), 1)
+	require.Len(t, s.takeDue(tableSweep, &s.meta.SweepFloor, 10), 1)
 	require.EqualValues(t, 6000, s.meta.SweepFloor)
 }
 

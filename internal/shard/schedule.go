@@ -26,6 +26,7 @@ type scheduleTable struct {
 	models    *modelTable
 	instances *instanceTable
 	starts    *startTable
+	timers    *timerQueue
 }
 
 func (sc *scheduleTable) scheduleKey(processID string) rows.Key {
@@ -37,7 +38,7 @@ func (sc *scheduleTable) scheduleTimer(schedule *record.Schedule) rows.Key {
 	if len(schedule.GetTimers()) == 0 {
 		return nil
 	}
-	return rows.In(tableTimer).Time(nextStart(schedule)).Key(keys.New(keys.SlotOf(sc.Salt, schedule.ProcessId), 0)).Number(schedule.Definition)
+	return timersOf(schedule.Definition).Time(nextStart(schedule)).Key(keys.New(keys.SlotOf(sc.Salt, schedule.ProcessId), 0)).Number(schedule.Definition)
 }
 
 func nextStart(schedule *record.Schedule) int64 { return max(schedule.Timers[0].DueAt, schedule.SetAt) }
@@ -92,7 +93,7 @@ func (sc *scheduleTable) save(schedule *record.Schedule, notBefore int64) {
 	schedule.SetAt = notBefore
 	if timer := sc.scheduleTimer(schedule); timer != nil {
 		sc.rows.Insert(timer, []byte{})
-		sc.meta.TimerFloor = min(sc.meta.TimerFloor, nextStart(schedule))
+		sc.timers.floors.lower(schedule.Definition, nextStart(schedule))
 	}
 	sc.rows.Put(sc.scheduleKey(schedule.ProcessId), sc.encode(schedule))
 }

@@ -23,6 +23,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -88,6 +89,8 @@ type Effects struct {
 	// Released holds the keys of the barriers that have ended.
 	Released []uint64
 	Tally    Tally
+	// Usage says what each process's instances did.
+	Usage []flow.Usage
 	// Cost is what the whole entry took.
 	Cost Cost
 }
@@ -103,6 +106,8 @@ type Shard struct {
 // state is what all the parts of a shard share.
 type state struct {
 	Config
+	// movedProcess is the first definition of the instance that the running command moved last, or zero.
+	movedProcess uint64
 	// ClusterVersion is set between commits, at the same place on every replica; see record.ClusterVersion.
 	ClusterVersion uint32
 
@@ -144,7 +149,7 @@ func (s *Shard) Reload() {
 
 	s.meta = rows.Parse[record.Meta](s.rows.Unmetered.Get(rows.In(tableMeta)))
 	if s.meta == nil {
-		s.meta = &record.Meta{Format: format, Settings: &record.Settings{}, TimerFloor: Never, SweepFloor: Never, Width: s.width()}
+		s.meta = &record.Meta{Format: format, Settings: &record.Settings{}, SweepFloor: Never, Width: s.width()}
 	}
 	if s.meta.Generation != s.Generation {
 		s.meta.Generation = s.Generation
@@ -164,7 +169,7 @@ func (s *Shard) Begin(earliest, latest int64) {
 	s.instances.cache.pinned = true
 	s.meta.Passed = max(s.meta.Passed, earliest)
 	s.meta.Now = max(s.meta.Now, latest)
-	s.effects = Effects{Envelopes: s.effects.Envelopes[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0]}
+	s.effects = Effects{Envelopes: s.effects.Envelopes[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0], Usage: s.effects.Usage[:0]}
 	s.outbox.localQuota = localEnvelopesPerCommit
 	s.decisions.work = 0
 	if s.splitRepair.needed() {
@@ -187,6 +192,7 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 	result := s.execute(cmd)
 	s.running = nil
 	result.Cost = s.meter.Reading().Minus(before)
+	s.chargeProcess(result.Cost, cmd.Work.GetTimers() > 0)
 	return result
 }
 
@@ -247,7 +253,7 @@ func (s *Shard) execute(cmd *record.Command) Result {
 // work does one batch of the shard's own work: due timers, fan-outs and sweeps.
 func (s *Shard) work(batch *record.Work) {
 	earlier := len(s.effects.Jobs)
-	s.timers.fireDue(int(batch.Timers), batch.PostponeStarts)
+	s.timers.runBatch(batch)
 	s.fanouts.runBatch(int(batch.Deliveries))
 	s.sweeper.runBatch(int(batch.Sweeps))
 	for n := earlier; n < len(s.effects.Jobs); n++ {
@@ -295,20 +301,32 @@ func (s *Shard) request(cmd *record.Command) Result {
 	}
 }
 
+// Passed returns the latest time that has surely come, by the entries applied so far.
+func (s *Shard) Passed() int64 { return s.meta.Passed }
+
+// FirstTimer returns a time before which no timer of any process is due, or Never.
+func (s *Shard) FirstTimer() int64 {
+	first := int64(Never)
+	for _, q := range s.TimerQueues() {
+		first = min(first, q.Next)
+	}
+	return first
+}
+
 // Settings returns the settings last logged.
 func (s *Shard) Settings() *record.Settings { return s.meta.Settings }
 
-// Backlog says when the shard next needs a Work command.
+// Backlog says when the shard next needs a Work command, apart from its timers.
 type Backlog struct {
-	// NextTimer and NextSweep are lower bounds, or Never.
-	NextTimer, NextSweep int64
+	// NextSweep is a lower bound, or Never.
+	NextSweep int64
 	// Delivering says that there is work to do at once: a fan-out, or the repair that follows a split.
 	Delivering bool
 }
 
 // Backlog reports what is waiting to be done.
 func (s *Shard) Backlog() Backlog {
-	return Backlog{s.meta.TimerFloor, s.meta.SweepFloor, len(s.fanouts.open.queue) > 0 || s.splitRepair.needed()}
+	return Backlog{s.meta.SweepFloor, len(s.fanouts.open.queue) > 0 || s.splitRepair.needed()}
 }
 
 // newKey returns the first key of a new block of keys in a slot.

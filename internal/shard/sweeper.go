@@ -26,7 +26,7 @@ type sweeper struct {
 
 // runBatch works through due rows until it has deleted about limit things.
 func (sp *sweeper) runBatch(limit int) {
-	for _, key := range sp.takeDue(tableSweep, &sp.meta.SweepFloor, limit/4, nil) {
+	for _, key := range sp.takeDue(tableSweep, &sp.meta.SweepFloor, limit/4) {
 		if limit <= 0 || sp.meter.Exhausted() {
 			sp.meta.SweepFloor = int64(rows.Number(key[1:]))
 			return

@@ -2,11 +2,13 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
@@ -16,12 +18,13 @@ import (
 // The problem: a timer must fire once and never early, on every replica at the same place in the log,
 // although their clocks differ. So no replica looks at a clock.
 //
-// The invariant: each open timer wait has one row, and no row is due before Meta.timer_floor.
+// The invariant: each open timer wait has one row. Each process has a queue of its own, so that a backlog
+// in one does not make the timers of another late.
 //
 // The steps:
 //
-//  1. When a timer wait opens, set writes a row that is keyed by its due time.
-//  2. The leader sees the floor in Backlog, and logs a Work command when that time has come.
+//  1. When a timer wait opens, set writes a row that is keyed by its process and its due time.
+//  2. The leader sees each queue's first due time in TimerQueues, and logs a Work command when that time has come.
 //  3. fireDue fires the rows whose time has surely passed, by the time in the log entry.
 //  4. The step closes the wait, which deletes the row in the same commit.
 type timerQueue struct {
@@ -30,67 +33,111 @@ type timerQueue struct {
 	schedules *scheduleTable
 	calls     *callTable
 	fanouts   *signalFanouts
+	floors    timerFloors
 }
 
 // Never is the due time when nothing is due.
 const Never = math.MaxInt64
 
-// timerKey sorts timers by due time, and then by the age of their instances, which is the order that
+// timerKey sorts a process's timers by due time, and then by the age of their instances, which is the order that
 // those have on disk. A date in the past counts as due when it was set, so that no timer appears far
 // behind the ones already fired. A cycle that catches up after an outage therefore joins the end of
 // the queue for each of its repetitions.
 func timerKey(inst *process.Instance, w *process.Wait) rows.Key {
-	return rows.In(tableTimer).Time(max(w.DueAt, w.OpenedAt)).Key(inst.Key).Number(w.ID)
+	return timersOf(inst.FirstDefinition()).Time(max(w.DueAt, w.OpenedAt)).Key(inst.Key).Number(w.ID)
 }
 
 func (tq *timerQueue) set(inst *process.Instance, w *process.Wait) {
 	tq.rows.Insert(timerKey(inst, w), []byte{})
-	tq.meta.TimerFloor = min(tq.meta.TimerFloor, max(w.DueAt, w.OpenedAt))
+	tq.floors.lower(inst.FirstDefinition(), max(w.DueAt, w.OpenedAt))
+	tq.usageOf(inst.FirstDefinition()).TimersAdded++
 }
 
 func (tq *timerQueue) cancel(inst *process.Instance, w *process.Wait) {
 	tq.rows.Delete(timerKey(inst, w))
+	tq.usageOf(inst.FirstDefinition()).TimersAdded--
 }
 
 // manySignalWaits is the number beyond which a timer does not bring its instance the signals that
 // it is owed. That could take many entries, and all later timers would wait behind it.
 const manySignalWaits = 64
 
-// fireDue fires up to limit due timers. It skips those of an instance that is in the middle of a long
-// delivery of signals: they stay due until the fan-outs are done with that instance.
-func (tq *timerQueue) fireDue(limit int, postponeStarts bool) {
+// runBatch fires the timers that a Work command asks for.
+func (tq *timerQueue) runBatch(batch *record.Work) {
+	limit := int(batch.Timers)
 	since := tq.runner.Work()
+	switch {
+	case limit == 0:
+	case batch.Process != 0:
+		tq.floors.set(batch.Process, max(tq.floors.get(batch.Process), batch.TimersFrom))
+		tq.fireDue(batch.Process, limit, since, batch.PostponeStarts)
+	default:
+		// The cached queues may include empty ones, and looking into those would be charged on some replicas only.
+		tq.floors = timerFloors{}
+		queues := slices.Clone(tq.allQueues())
+		slices.SortStableFunc(queues, func(a, b TimerQueue) int { return cmp.Compare(a.Next, b.Next) })
+		for _, q := range queues {
+			limit -= tq.fireDue(q.Process, limit, since, batch.PostponeStarts)
+		}
+	}
+}
+
+// fireDue fires up to limit due timers of one process, and returns how many it tried. It skips those of an
+// instance that is in the middle of a long delivery of signals: they stay due until the fan-outs are done with it.
+func (tq *timerQueue) fireDue(process uint64, limit, since int, postponeStarts bool) (tried int) {
 	var skipped []uint64
 	firstLeft := int64(Never)
-	due := tq.takeDue(tableTimer, &tq.meta.TimerFloor, limit, nil)
+	due := tq.findDue(process, limit, nil)
 	for len(due) > 0 {
 		row := due[0]
-		key, _ := instanceAndWait(row)
-		dueAt := int64(rows.Number(row[1:]))
 		if tq.batchSpent(since) {
-			firstLeft = min(firstLeft, dueAt)
+			firstLeft = min(firstLeft, timerDue(row))
 			break
 		}
 		fired := tq.fire(row, postponeStarts)
 		tq.instances.cache.release()
 		due = due[1:]
-		limit--
+		tried++
 		if !fired {
 			// The instance may have enough timers to fill the batch, so the batch is drawn again without them.
+			key, _ := instanceAndWait(row)
 			skipped = append(skipped, key)
-			firstLeft = min(firstLeft, dueAt)
-			tq.meta.TimerFloor = min(tq.meta.TimerFloor, dueAt)
-			due = tq.takeDue(tableTimer, &tq.meta.TimerFloor, limit, skipped)
+			firstLeft = min(firstLeft, timerDue(row))
+			tq.floors.lower(process, timerDue(row))
+			due = tq.findDue(process, limit-tried, skipped)
 		}
 	}
-	tq.meta.TimerFloor = min(tq.meta.TimerFloor, firstLeft)
+	tq.floors.lower(process, firstLeft)
+	return tried
 }
+
+// findDue returns the keys of up to limit due timers of a process, leaving out those of some instances.
+// It raises the queue's floor to the next timer, so the caller must fire them or lower the floor again.
+func (tq *timerQueue) findDue(process uint64, limit int, leftOut []uint64) []rows.Key {
+	var due []rows.Key
+	next := int64(Never)
+	tq.rows.Scan(timersOf(process).Time(tq.floors.get(process)), timersOf(process+1), func(key, _ []byte) bool {
+		if timerDue(key) > tq.meta.Passed || len(due) == limit {
+			next = timerDue(key)
+			return false
+		}
+		if instance, _ := instanceAndWait(key); !slices.Contains(leftOut, instance) {
+			due = append(due, append(rows.Key(nil), key...))
+		}
+		return true
+	})
+	tq.floors.set(process, next)
+	return due
+}
+
+// NextTimer returns a time before which no timer of a process is due, or Never.
+func (s *Shard) NextTimer(process uint64) int64 { return s.timers.floors.get(process) }
 
 // fire fires the timer of one row. It reports false if the timer has to wait for the signals that its
 // instance is owed.
 func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 	key, waitID := instanceAndWait(row)
-	late := tq.meta.Now - int64(rows.Number(row[1:]))
+	late := tq.meta.Now - timerDue(row)
 	if isScheduleTimer(key) {
 		if postponeStarts {
 			tq.schedules.postpone(row, waitID)
@@ -114,6 +161,7 @@ func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 			panic(fmt.Sprintf("shard: timer %d of instance %d is due at %d, and would fire at %d", waitID, key, w.DueAt, tq.meta.Passed))
 		}
 		tq.effects.Tally.fired(late)
+		tq.usageOf(timerProcess(row)).TimersFired++
 		tq.calls.timingOut = w.IsDeadline()
 		tq.instances.record(i, tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now}, waitID))
 		tq.calls.timingOut = false
@@ -129,9 +177,8 @@ func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 }
 
 // takeDue returns the keys of up to limit due rows of a table that is ordered by time, and raises
-// floor to the time of the next. The caller must delete them or lower the floor again. The timers of
-// the instances in leftOut are skipped.
-func (s *state) takeDue(table byte, floor *int64, limit int, leftOut []uint64) []rows.Key {
+// floor to the time of the next. The caller must delete them or lower the floor again.
+func (s *state) takeDue(table byte, floor *int64, limit int) []rows.Key {
 	if *floor > s.meta.Passed {
 		return nil
 	}
@@ -143,11 +190,6 @@ func (s *state) takeDue(table byte, floor *int64, limit int, leftOut []uint64) [
 			*floor = at
 			return false
 		}
-		if len(leftOut) > 0 {
-			if instance, _ := instanceAndWait(key); slices.Contains(leftOut, instance) {
-				return true
-			}
-		}
 		due = append(due, append(rows.Key(nil), key...))
 		return true
 	})
@@ -157,11 +199,11 @@ func (s *state) takeDue(table byte, floor *int64, limit int, leftOut []uint64) [
 // A TimerPlace is a place among the timers. The zero value is before them all.
 type TimerPlace []byte
 
-// CountTimers counts up to limit timers that lie beyond a place, and are due from one time
+// CountTimers counts up to limit timers of a process that lie beyond a place, and are due from one time
 // and before another. It also returns the place that it reached.
-func (s *Shard) CountTimers(beyond TimerPlace, from, before int64, limit int) (count int, reached TimerPlace) {
-	first := rows.In(tableTimer).Time(from)
-	end := rows.In(tableTimer).Time(before)
+func (s *Shard) CountTimers(process uint64, beyond TimerPlace, from, before int64, limit int) (count int, reached TimerPlace) {
+	first := timersOf(process).Time(from)
+	end := timersOf(process).Time(before)
 	if bytes.Compare(beyond, first) > 0 {
 		first = rows.Key(beyond)
 	}

@@ -12,7 +12,9 @@ package shardhost
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -83,8 +85,9 @@ type Host struct {
 	// viewScheduled says that a call of view.Advance is due, and viewPaused that an operator has stopped the
 	// view.
 	viewScheduled, viewPaused bool
-	// results is a buffer that Apply reuses.
+	// results and usage are those of the last entry. Apply reuses their memory.
 	results []shard.Result
+	usage   []flow.Usage
 
 	// leases has the leased jobs by key. It outlives a term, because an election may bring the same leader
 	// back.
@@ -135,6 +138,7 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 		}
 	}
 	effects := h.shard.Commit()
+	h.usage = effects.Usage
 	h.jobsChanged(effects.Jobs)
 	if h.leader != nil {
 		h.leader.committed(at, h.results, replies, effects)
@@ -148,10 +152,20 @@ func (h *Host) apply(at replica.Stamp, cmd *record.Command) shard.Result {
 		return h.shard.Apply(cmd)
 	}
 	h.env.Yield()
+	result := h.shard.Apply(cmd)
 	if h.leader != nil {
-		return h.leader.timers.apply(at, cmd)
+		h.leader.timers.applied(cmd.Work, result.Cost)
 	}
-	return h.shard.Apply(cmd)
+	return result
+}
+
+// Costs implements replica.Metered.
+func (h *Host) Costs() ([]flow.Work, []flow.Usage) {
+	costs := make([]flow.Work, len(h.results))
+	for i, result := range h.results {
+		costs[i] = flow.Work(result.Cost.Work)
+	}
+	return costs, slices.Clone(h.usage)
 }
 
 // Query implements replica.StateMachine. The replica calls it on the leader only.

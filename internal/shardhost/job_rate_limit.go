@@ -19,7 +19,7 @@ const (
 // that are still due, and of all other requests.
 type jobRateLimit struct {
 	until time.Duration
-	// jobLeaser may be handed out, as of asOf.
+	// jobs may be handed out, as of asOf.
 	jobs float64
 	asOf time.Duration
 }
@@ -70,7 +70,6 @@ func (j *jobLeaser) spend(jobType string, q *jobQueue, handedOut int) {
 	}
 	q.rateLimit.jobs -= float64(handedOut)
 	if q.rateLimit.jobs < 1 {
-		j.env.ReportBurst()
 		q.withheld = true
 		j.Node.Supply(j.ID, jobType, false)
 		j.awaitRefill(jobType, q)

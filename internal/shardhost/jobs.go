@@ -83,7 +83,7 @@ func (h *Host) jobsChanged(changes []shard.JobChange) {
 			h.leader.jobs.renew(c)
 		default:
 			h.leader.jobs.offer(c.Type, c.Place)
-			if c.Unasked && h.leader.timers.bursting {
+			if c.Unasked && h.leader.timers.bursting() {
 				h.leader.jobs.countBurstJob(h.leader.jobs.queues[c.Type])
 			}
 		}

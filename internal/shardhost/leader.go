@@ -3,6 +3,7 @@ package shardhost
 import (
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -38,7 +39,7 @@ type leaderState struct {
 
 func newLeaderState(s *Host) *leaderState {
 	l := &leaderState{Host: s, barriers: ackBarriers{held: map[uint64][]heldReply{}}}
-	l.timers = &timerScheduler{leaderState: l, alarm: shard.Never, batches: 1}
+	l.timers = newTimerScheduler(l)
 	l.forecast = &timerForecast{leaderState: l}
 	l.outbox = newOutboxSender(l)
 	l.jobs = newJobLeaser(l)
@@ -71,8 +72,12 @@ func (l *leaderState) after(d time.Duration, f func()) {
 
 // propose logs a command. done is told whether it was applied, but is not called once the term has ended.
 func (l *leaderState) propose(cmd *record.Command, done func(ok bool)) {
+	l.proposeAs(flow.Ticket{Flow: flow.Own}, cmd, done)
+}
+
+func (l *leaderState) proposeAs(ticket flow.Ticket, cmd *record.Command, done func(ok bool)) {
 	command, _ := cmd.MarshalVT()
-	l.env.Propose(command, func(r *wire.Reply) {
+	l.env.Propose(ticket, command, func(r *wire.Reply) {
 		if !l.ended {
 			done(r.Status == wire.Reply_DONE)
 		}
@@ -118,7 +123,7 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	l.versionWaiters.committed()
 	l.outbox.send(effects.Envelopes)
 	l.endWaiters.committed()
-	l.env.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.Backlog().NextTimer)) * time.Millisecond)
+	l.env.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.FirstTimer())) * time.Millisecond)
 	l.startEvents.poll()
 	l.timers.poll()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
@@ -64,7 +65,7 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) log(cmd *record.Command) {
 	command, _ := cmd.MarshalVT()
-	r.Propose(command, func(reply *wire.Reply) { require.Equal(r.t, api.Code_OK, reply.Response.Code, reply.Response.Detail) })
+	r.Propose(flow.Ticket{}, command, func(reply *wire.Reply) { require.Equal(r.t, api.Code_OK, reply.Response.Code, reply.Response.Detail) })
 }
 
 // store starts parcels in one commit, so that their timers are due at one instant.
@@ -88,9 +89,9 @@ func (r *rig) work(span time.Duration) (jobs int) {
 	return jobs
 }
 
-func (r *rig) timersLeft() bool { return r.host.shard.Backlog().NextTimer != shard.Never }
+func (r *rig) timersLeft() bool { return r.host.shard.FirstTimer() != shard.Never }
 
-func (r *rig) Propose(command []byte, reply replica.Reply) {
+func (r *rig) Propose(_ flow.Ticket, command []byte, reply replica.Reply) {
 	if r.commands == nil {
 		r.clock.After(r.latency, r.commit)
 	}

@@ -21,18 +21,31 @@ const (
 // for a burst.
 type timerForecast struct {
 	*leaderState
-	counted shard.TimerPlace
+	// counted has the place reached in the queue of each process whose timers are near.
+	counted map[uint64]shard.TimerPlace
 }
 
 func (f *timerForecast) tick() {
 	now := f.env.Now()
 	horizon := now + forecastHorizon.Milliseconds()
-	if f.shard.Backlog().NextTimer > horizon {
-		return
+	var reached map[uint64]shard.TimerPlace
+	left := timersPerCount
+	for _, q := range f.shard.TimerQueues() {
+		if q.Next > horizon {
+			continue
+		}
+		if reached == nil {
+			reached = map[uint64]shard.TimerPlace{}
+		}
+		reached[q.Process] = f.counted[q.Process]
+		if left > 0 {
+			count, place := f.shard.CountTimers(q.Process, f.counted[q.Process], now, horizon, left)
+			reached[q.Process] = place
+			left -= count
+		}
 	}
-	var count int
-	count, f.counted = f.shard.CountTimers(f.counted, now, horizon, timersPerCount)
-	if count == timersPerCount {
-		f.Node.Expect(count * bytesPerTimer)
+	f.counted = reached
+	if left == 0 {
+		f.Node.Expect(timersPerCount * bytesPerTimer)
 	}
 }

@@ -1,25 +1,27 @@
 package shardhost
 
 import (
+	"math"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
 )
 
 const (
-	// A batch is one Work command, and takes a few milliseconds.
+	// A batch is one Work command. It ends at these counts, or when it has cost a flow.Slice.
 	timersPerBatch, deliveriesPerBatch, sweepsPerBatch = 512, 256, 256
-	// A burst of timers is worked off in groups of batches that grow by at most maxGrowth at a time. Faster
-	// growth would hold up requests whenever a garbage collection falls into a large group.
-	maxGrowth, maxBatches = 3, 16
-	// A group of batches may run twice as long as it waited to be applied, within these bounds, since requests
-	// wait behind it. Both bounds rise to double as the timers fall urgentAfter behind.
-	shortestGroup, longestGroup = 30 * time.Millisecond, 70 * time.Millisecond
-	urgentAfter                 = 2 * time.Second
-	// Sweeps fall due a second's worth at a time, and can wait this many milliseconds.
-	maxSweepDelay = 2000
+	// A flow with a backlog keeps so many batches on their way, which is more than the scheduler's window holds.
+	backlogBatches = 10
+	// A backlog is a burst once so many batches in a row have left work behind. Fewer follow any hiccup.
+	burstAfter = 4
+)
+
+// These flows belong to no one process.
+var (
+	deliveryFlow = flow.ID{Class: flow.Due, Source: math.MaxUint64}
+	sweepFlow    = flow.ID{Class: flow.Background}
 )
 
 // A timerScheduler proposes the shard's own work: due timers, deliveries of signals, and sweeps.
@@ -28,81 +30,93 @@ const (
 // The leader proposes a Work command (a batch), which only says how much may be done. Each replica that
 // applies it fires the timers that are due by the entry's timestamp.
 //
-// Only one group of batches is in flight at a time, so that requests are logged between groups. A group is
-// sized by measured time, since a count that suits one machine or model starves another.
+// Each process's timers are a flow of their own. This type only keeps batches on their way for every
+// flow that has work. Package flow decides when each is logged.
 type timerScheduler struct {
 	*leaderState
-	// inFlight says that a group of batches has been proposed and not yet applied.
-	inFlight bool
+	// busy has the flows with batches on their way.
+	busy map[flow.ID]*batches
+	// rescheduling says that a change of timer start events is on its way.
+	rescheduling bool
 	// alarm is the time for which a wake-up is set, in Unix milliseconds, or shard.Never.
 	alarm int64
-	// restUntil is back-pressure: nothing is proposed before it.
+	// restUntil is back-pressure from the disk: nothing is proposed before it.
 	restUntil time.Duration
-	// batches is the size of the next group.
-	batches int
-
-	// These measure the group in flight: when it was proposed, how long it has run, and what it wrote.
-	proposed time.Duration
-	ran      time.Duration
-	cost     shard.Cost
-	// left is the work that remained after its latest batch.
-	left leftover
-
-	// behind is what the group before left. Groups have left urgent work since behindSince.
-	behind      leftover
-	behindSince time.Duration
-	// bursting is set when deliveries are left over or the timers fall further behind, and is cleared when all
-	// is done. Timers that a long queue has merely delayed are no burst.
-	bursting bool
+	// bursts counts the busy flows that are working off a burst.
+	bursts int
 }
 
-// leftover is the work that was still due after a batch.
-type leftover struct {
-	// lateness is that of the first timer, in milliseconds. An instance that has paused is
-	// due again at once, so it is not late and no reason to hurry.
-	lateness           int64
-	deliveries, sweeps bool
+// batches describes one flow's.
+type batches struct {
+	inFlight int
+	// behind counts the batches in a row that have left work, and cost is that of the last of them.
+	behind int
+	cost   flow.Work
 }
 
-func (l leftover) urgent() bool { return l.lateness > 0 || l.deliveries }
+func newTimerScheduler(l *leaderState) *timerScheduler {
+	return &timerScheduler{leaderState: l, busy: map[flow.ID]*batches{}, alarm: shard.Never}
+}
 
-// poll proposes the next group of batches if work is due, and otherwise sets an alarm.
+// poll proposes batches for the work that is due, and sets an alarm for the rest.
 func (t *timerScheduler) poll() {
-	if t.inFlight || t.Runtime.Now() < t.restUntil {
+	if t.rescheduling || t.Runtime.Now() < t.restUntil {
 		return
 	}
 	// Changes of timer start events go first, so that no timer starts a version that this node knows to be
 	// replaced.
 	if schedules := t.newSchedules(); schedules != nil {
-		t.proposeLast(&record.Command{Schedules: schedules}, func() {})
+		t.rescheduling = true
+		t.propose(&record.Command{Schedules: schedules}, func(bool) { t.rescheduling = false })
 		return
+	}
+	now := t.env.Now()
+	for _, q := range t.shard.TimerQueues() {
+		if q.Next > now {
+			t.setAlarm(q.Next, now)
+			continue
+		}
+		ticket := flow.Ticket{Flow: flow.ID{Class: flow.Due, Source: q.Process}, Late: now-q.Next > flow.MaxLateness.Milliseconds()}
+		t.topUp(ticket, &record.Work{
+			Timers: timersPerBatch, Process: q.Process, TimersFrom: min(q.Next, t.shard.Passed()), PostponeStarts: t.env.NearlyFull(),
+		})
 	}
 	backlog := t.shard.Backlog()
-	now := t.env.Now()
-	// A signal with large variables can fill memory faster than checkpoints empty it.
-	// A tick will look again.
-	delivering := backlog.Delivering && !t.env.BackedUp()
-	if due := min(backlog.NextTimer, backlog.NextSweep); !delivering && due > now {
-		t.behind = leftover{}
-		t.bursting = false
-		t.setAlarm(due, now)
-		return
+	// A signal with large variables can fill memory faster than checkpoints empty it. A tick will look again.
+	if backlog.Delivering && !t.env.BackedUp() {
+		t.topUp(flow.Ticket{Flow: deliveryFlow}, &record.Work{Deliveries: deliveriesPerBatch})
 	}
-	batch := &record.Work{Timers: timersPerBatch, PostponeStarts: t.env.NearlyFull()}
-	if delivering {
-		batch.Deliveries = deliveriesPerBatch
+	if backlog.NextSweep <= now {
+		t.topUp(flow.Ticket{Flow: sweepFlow}, &record.Work{Sweeps: sweepsPerBatch})
+	} else {
+		t.setAlarm(backlog.NextSweep, now)
 	}
-	if t.left.sweeps && !t.left.urgent() {
-		batch.Sweeps = sweepsPerBatch
+}
+
+// topUp keeps one batch on its way for a flow, or several if it has a backlog.
+func (t *timerScheduler) topUp(ticket flow.Ticket, batch *record.Work) {
+	state := t.busy[ticket.Flow]
+	if state == nil {
+		state = new(batches)
+		t.busy[ticket.Flow] = state
 	}
-	t.proposed = t.Runtime.Now()
-	t.ran = 0
-	t.cost = shard.Cost{}
-	for range t.batches - 1 {
-		t.propose(&record.Command{Work: batch}, func(bool) {})
+	wanted := min(1+state.behind*2, backlogBatches)
+	if state.behind > 0 {
+		ticket.Cost = state.cost
 	}
-	batch.Sweeps = sweepsPerBatch
-	t.proposeLast(&record.Command{Work: batch}, t.resize)
+	for state.inFlight < wanted {
+		state.inFlight++
+		t.proposeAs(ticket, &record.Command{Work: batch}, func(applied bool) {
+			state.inFlight--
+			if applied {
+				t.poll()
+			}
+			if state.inFlight == 0 {
+				t.setBehind(ticket.Flow, state, 0)
+				delete(t.busy, ticket.Flow)
+			}
+		})
+	}
 }
 
 // setAlarm calls poll at the due time. It does nothing if a later tick can still set the alarm.
@@ -116,63 +130,45 @@ func (t *timerScheduler) setAlarm(due, now int64) {
 	}
 }
 
-// proposeLast proposes the last command of a group, and polls again once that is applied.
-func (t *timerScheduler) proposeLast(cmd *record.Command, applied func()) {
-	t.inFlight = true
-	t.propose(cmd, func(ok bool) {
-		t.inFlight = false
-		if ok {
-			applied()
-			t.poll()
-		}
-	})
-}
-
-// apply runs one batch and measures it.
-func (t *timerScheduler) apply(at replica.Stamp, cmd *record.Command) shard.Result {
-	began := t.Runtime.Now()
-	result := t.shard.Apply(cmd)
-	t.ran += t.Runtime.Now() - began
-	t.cost = t.cost.Plus(result.Cost)
-	if t.cost.Written >= shard.Budget.Written && t.env.BackedUp() {
-		// Groups like this one would fill the memory faster than checkpoints empty it.
-		t.restUntil = began + tick
+// applied notes what a batch has cost, and whether it has left work behind.
+func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
+	if cost.Written >= shard.Budget.Written/burstAfter && t.env.BackedUp() {
+		// Batches like this one would fill the memory faster than checkpoints empty it.
+		t.restUntil = t.Runtime.Now() + tick
 	}
-	backlog := t.shard.Backlog()
-	t.left = leftover{
-		lateness:   max(0, at.Earliest-backlog.NextTimer),
-		deliveries: backlog.Delivering && cmd.Work.Deliveries > 0,
-		sweeps:     backlog.NextSweep < at.Earliest-maxSweepDelay,
+	id := sweepFlow
+	left := t.shard.Backlog().NextSweep < t.shard.Passed()
+	switch {
+	case batch.Timers > 0:
+		id = flow.ID{Class: flow.Due, Source: batch.Process}
+		// An instance that has paused is due again at once, so it is not late and no reason to hurry.
+		left = t.shard.NextTimer(batch.Process) < t.shard.Passed()
+	case batch.Deliveries > 0:
+		id = deliveryFlow
+		left = t.shard.Backlog().Delivering
 	}
-	return result
-}
-
-// resize chooses the size of the next group from how the last one went.
-func (t *timerScheduler) resize() {
-	now := t.Runtime.Now()
-	if !t.left.urgent() || !t.behind.urgent() {
-		t.bursting = false
-		t.behindSince = t.proposed
+	state := t.busy[id]
+	switch {
+	case state == nil: // An earlier leader proposed it.
+	case left:
+		t.setBehind(id, state, state.behind+1)
+		state.cost = max(1, flow.Work(cost.Work))
+	default:
+		t.setBehind(id, state, 0)
 	}
-	if t.left.deliveries || t.behind.urgent() && t.left.lateness > t.behind.lateness {
-		t.bursting = true
-	}
-	t.behind = t.left
-	if t.bursting {
+	if t.bursting() {
 		t.env.ReportBurst()
 	}
-	if t.left.urgent() || t.left.sweeps {
-		t.batches = nextBatchCount(t.batches, t.ran, now-t.proposed-t.ran, now-t.behindSince)
-	} else {
-		t.batches = max(1, t.batches*3/4)
+}
+
+func (t *timerScheduler) setBehind(id flow.ID, state *batches, behind int) {
+	if id.Class == flow.Due && state.behind >= burstAfter {
+		t.bursts--
+	}
+	state.behind = behind
+	if id.Class == flow.Due && state.behind >= burstAfter {
+		t.bursts++
 	}
 }
 
-// nextBatchCount returns the size of the next group, given the size of the last, how long that ran, how
-// long it waited to be applied, and how long the timers have been behind.
-func nextBatchCount(batches int, ran, waited, behind time.Duration) int {
-	allowed := min(max(2*waited, shortestGroup), longestGroup)
-	allowed += allowed * min(behind, urgentAfter) / urgentAfter
-	fitting := int(allowed * time.Duration(batches) / max(ran, 1))
-	return max(1, min(fitting, batches+maxGrowth, maxBatches))
-}
+func (t *timerScheduler) bursting() bool { return t.bursts > 0 }

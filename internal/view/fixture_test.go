@@ -146,7 +146,7 @@ func (f *fixture) fail(job uint64, message string) {
 // pass lets time go by, and does all the work that falls due.
 func (f *fixture) pass(millis int64) {
 	f.now += millis
-	for b := f.shard.Backlog(); min(b.NextTimer, b.NextSweep) <= f.now; b = f.shard.Backlog() {
+	for b := f.shard.Backlog(); min(f.shard.FirstTimer(), b.NextSweep) <= f.now; b = f.shard.Backlog() {
 		f.commit(&record.Command{Work: &record.Work{Timers: 512, Sweeps: 256}})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -85,7 +86,7 @@ func (r *rebalancer) advance(asked []uint64) {
 		return
 	}
 	command, _ := (&record.CatalogCommand{Arrange: &record.Arrangement{After: r.current.Version(), Change: change}}).MarshalVT()
-	r.env.Propose(command, func(*wire.Reply) { r.waiting = false })
+	r.env.Propose(flow.Ticket{Flow: flow.Own}, command, func(*wire.Reply) { r.waiting = false })
 }
 
 // plan returns nil if nothing is to be changed now.

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/handoff"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -135,11 +136,11 @@ func (a *applier) postToControl(f func(*Replica)) {
 	})
 }
 
-func (a *applier) Propose(command []byte, reply Reply) {
+func (a *applier) Propose(ticket flow.Ticket, command []byte, reply Reply) {
 	back := func(answer *wire.Reply) { a.Post(func() { reply(answer) }) }
 	a.postToControl(func(r *Replica) {
 		if r.serving() {
-			r.node.enqueue(command, back)
+			r.node.enqueue(ticket, command, back)
 		} else {
 			back(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 		}
@@ -203,9 +204,13 @@ func (a *applier) apply(entries []committedEntry, done func()) {
 	handedAt := a.host.Runtime.Now()
 	a.Post(func() {
 		for _, e := range entries {
+			began := a.host.Runtime.Now()
 			a.scheduler.run(handedAt, func() { a.applyCommitted(e) })
 			if a.closed {
 				return
+			}
+			if len(e.replies) > 0 {
+				a.reportCosts(e, a.host.Runtime.Now()-began)
 			}
 		}
 		a.postToControl(func(*Replica) { done() })

@@ -29,6 +29,7 @@ type diskWatch struct {
 	LogWrites
 	writeBegan, slowUntil time.Duration
 	wasSlow               bool
+	usualSync             time.Duration
 	// nearlyFull is shared with the other loops.
 	nearlyFull atomic.Bool
 }
@@ -38,6 +39,7 @@ func (d *diskWatch) wrote(took, now time.Duration) {
 		d.slowUntil = now + slowFor
 	}
 	d.wasSlow = took > slowSync
+	d.usualSync += (took - d.usualSync) / 8
 	d.Syncs++
 	d.SyncTime += took
 }

@@ -1,29 +1,24 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
-// The files named flow*.go hold all of this package's load heuristics. No guarantee of safety depends
-// on them. The rest of the package uses them only through the methods of three types:
-//
-//   - flowControl, one for each raftNode, measures the apply delay and admits or refuses calls.
-//   - applyScheduler, one for each applier, decides which apply loop gets the processor first.
-//   - nodeLoad, one for each Host, is what the apply loops know of each other.
+// The files named flow*.go connect a replica to package flow, which has the design. No guarantee of
+// safety depends on them.
 
-// Starts are refused at the first sign of overload, because every start brings several steps after it.
-// Other writes are refused only to keep the queue bounded.
 const (
-	// A storm makes timers late whatever else goes on, so this is half of their bound.
-	startLateness  = 2500 * time.Millisecond
+	// The disk is not keeping up with more sublevels than this, and then takes no starts. While checkpoints
+	// are behind, it takes no large writes either.
 	startSublevels = 20
-
-	writeDelay  = 2 * time.Second
-	writeQueued = 32 << 20
-	largeWrite  = 32 << 10
+	largeWrite     = 32 << 10
+	// urgentReadDelay is how far behind a leader may be and still look up what a refusal waits for.
+	urgentReadDelay = 400 * time.Millisecond
 
 	// currentDelay is how far behind a replica may be and still count as caught up, and unfitDelay as fit to lead.
 	currentDelay = time.Second
@@ -44,29 +39,16 @@ type flowControl struct {
 	// sample is the entry that is being followed since sampledAt, or zero.
 	sample    uint64
 	sampledAt time.Duration
-	// quickAt is when an entry last came through quickly.
-	quickAt time.Duration
 	// caughtUp says that the replica has been level with its leader at some time.
 	caughtUp bool
-	throttle throttle
 }
 
 // onNewTerm drops a sample that the new leader may never commit.
 func (f *flowControl) onNewTerm() { f.sample = 0 }
 
-// onLeadWon forgives the delay so far: the entries waited for write sets, not for the processor.
-func (f *flowControl) onLeadWon() { f.quickAt = f.node.host.Runtime.Now() }
-
-func (f *flowControl) onLeadLost() { f.throttle = throttle{} }
-
 func (f *flowControl) tick() {
 	f.measureDelay()
 	f.node.replica.applier.scheduler.priority.Store(f.applyPriority())
-}
-
-func (f *flowControl) tickLeader() {
-	busy := f.node.host.Runtime.Now()-f.quickAt > busyFor
-	f.throttle.tick(busy)
 }
 
 // measureDelay takes the next sample, once the last one has been applied.
@@ -75,9 +57,6 @@ func (f *flowControl) measureDelay() {
 	now := rn.host.Runtime.Now()
 	if f.sample != 0 && rn.applied < f.sample {
 		return
-	}
-	if f.sample == 0 || now-f.sampledAt < f.quickDelay() {
-		f.quickAt = now
 	}
 	if rn.leader != 0 && (rn.applied >= rn.committed || f.sample != 0 && now-f.sampledAt < currentDelay) {
 		f.caughtUp = true
@@ -90,13 +69,6 @@ func (f *flowControl) measureDelay() {
 	if rn.applied >= f.sample {
 		f.sample = 0
 	}
-}
-
-func (f *flowControl) quickDelay() time.Duration {
-	if f.node.host.load.bursting() {
-		return stormDelay
-	}
-	return busyDelay
 }
 
 // delay returns how long the sampled entry has waited.
@@ -112,28 +84,48 @@ func (f *flowControl) current() bool { return f.caughtUp && f.delay() < currentD
 func (f *flowControl) tooFarBehindToLead() bool { return f.delay() > unfitDelay && f.node.applying() }
 
 // admitsUrgentRead is for a read that a refusal waits for, which must be answered promptly or not at all.
-func (f *flowControl) admitsUrgentRead() bool { return f.delay() <= burstDelay }
+func (f *flowControl) admitsUrgentRead() bool { return f.delay() <= urgentReadDelay }
 
-// refusal says why a write cannot be taken now, or is empty.
-func (f *flowControl) refusal(call *wire.Call) string {
-	r := f.node.replica
-	delay := f.delay()
+// admit queues a write, or refuses it. The disk is shared by all processes, so it is judged here, and
+// the scheduler judges the processor.
+func (rn *raftNode) admit(call *wire.Call, reply Reply) {
+	r := rn.replica
+	isStart := call.Kind == wire.Call_START
 	switch {
-	case delay > writeDelay || f.node.leadership.proposals.bytes > writeQueued:
-		return "its queue is full"
-	case r.vitals.backedUp && len(call.Body) > largeWrite:
-		return "its disk is not keeping up"
-	case call.Kind != wire.Call_START:
-		return ""
-	case time.Duration(r.applier.lateness.Load()) > startLateness:
-		return "its timers are running late"
-	case r.vitals.backedUp || r.vitals.L0Sublevels > startSublevels:
-		return "its disk is not keeping up"
-	case r.host.disk.nearlyFull.Load():
-		return "its disk is nearly full"
-	case !f.throttle.admit(delay):
-		return "it has more work than it can do in time"
+	case r.vitals.backedUp && (isStart || len(call.Body) > largeWrite), isStart && r.vitals.L0Sublevels > startSublevels:
+		refuse(reply, "its disk is not keeping up")
+	case isStart && r.host.disk.nearlyFull.Load():
+		refuse(reply, "its disk is nearly full")
 	default:
-		return ""
+		ticket := flow.Ticket{InDoubt: !isStart}
+		if r.Classify != nil {
+			ticket.Flow = r.Classify(call.Body)
+		}
+		rn.enqueue(ticket, call.Body, reply)
 	}
 }
+
+// Metered is for a StateMachine that counts what its commands cost.
+type Metered interface {
+	// Costs describes the last call of Apply. It returns one cost for each command.
+	Costs() ([]flow.Work, []flow.Usage)
+}
+
+// reportCosts tells the leader's scheduler that one of its entries has been applied.
+func (a *applier) reportCosts(e committedEntry, took time.Duration) {
+	report := flow.Report{Took: took}
+	if metered, ok := a.machine.(Metered); ok && !a.decision.Sealed {
+		report.Costs, report.Usage = metered.Costs()
+	} else {
+		report.Costs = slices.Repeat([]flow.Work{1}, len(e.replies))
+	}
+	a.postToControl(func(r *Replica) {
+		if rn := r.node; rn != nil && rn.leading && rn.term == e.GetTerm() {
+			rn.leadership.proposals.scheduler.Applied(report, r.host.Runtime.Now())
+			r.host.wake()
+		}
+	})
+}
+
+// commitDiskDelay is how long a commit waits for disks: for the sync under way, and then for its own.
+func (h *Host) commitDiskDelay() time.Duration { return 2 * h.disk.usualSync }

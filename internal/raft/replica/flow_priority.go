@@ -15,7 +15,10 @@ const (
 	spareDelay = 1500 * time.Millisecond
 	// spareSilence is the ticks without a leader after which it had better get ready to lead.
 	spareSilence = 2
-	// A node is crowded for crowdedFor after an entry has been with an apply loop for crowdedDelay.
+	// burstFor is how long a report of a burst holds.
+	burstFor = time.Second
+	// A node is crowded for crowdedFor after a leader's window was full, or an entry has been with an
+	// apply loop for crowdedDelay.
 	crowdedDelay, crowdedFor = 50 * time.Millisecond, 50 * time.Millisecond
 )
 
@@ -50,6 +53,8 @@ type nodeLoad struct {
 func (l *nodeLoad) crowded() bool { return l.runtime.Now() < time.Duration(l.crowdedUntil.Load()) }
 
 func (l *nodeLoad) bursting() bool { return l.runtime.Now() < time.Duration(l.burstUntil.Load()) }
+
+func (l *nodeLoad) reportCrowded() { l.crowdedUntil.Store(int64(l.runtime.Now() + crowdedFor)) }
 
 func (l *nodeLoad) reportBurst() { l.burstUntil.Store(int64(l.runtime.Now() + burstFor)) }
 
@@ -90,8 +95,8 @@ func (s *applyScheduler) yield() {
 }
 
 func (s *applyScheduler) measureWait() {
-	if now := s.load.runtime.Now(); now-s.handedAt > crowdedDelay {
-		s.load.crowdedUntil.Store(int64(now + crowdedFor))
+	if s.load.runtime.Now()-s.handedAt > crowdedDelay {
+		s.load.reportCrowded()
 	}
 }
 

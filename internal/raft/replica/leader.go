@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
@@ -47,11 +48,7 @@ func (rn *raftNode) serve(call *wire.Call, reply Reply) {
 			reply(&wire.Reply{Status: wire.Reply_OVERLOADED})
 		}
 	default:
-		if reason := rn.flow.refusal(call); reason != "" {
-			reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: reason})
-		} else {
-			rn.enqueue(call.Body, reply)
-		}
+		rn.admit(call, reply)
 	}
 }
 
@@ -60,8 +57,11 @@ func (rn *raftNode) enqueueRead(call *wire.Call, reply Reply) {
 	rn.host.wake()
 }
 
-func (rn *raftNode) enqueue(command []byte, reply Reply) {
-	rn.leadership.proposals.add(command, reply)
+func (rn *raftNode) enqueue(ticket flow.Ticket, command []byte, reply Reply) {
+	if reason := rn.leadership.proposals.add(ticket, command, reply, rn.host.Runtime.Now()); reason != "" {
+		refuse(reply, reason)
+		return
+	}
 	rn.host.wake()
 }
 
@@ -69,7 +69,7 @@ func (rn *raftNode) enqueue(command []byte, reply Reply) {
 // per frame, and hardly per command. A group that has been quiet does not wait.
 func (rn *raftNode) flushBatchIfDue() {
 	l := &rn.leadership
-	if !rn.leading || l.flushScheduled || l.proposals.empty() && l.reads.empty() {
+	if !rn.leading || l.flushScheduled || !l.proposals.ready() && l.reads.empty() {
 		return
 	}
 	now := rn.host.Runtime.Now()
@@ -108,14 +108,16 @@ func (rn *raftNode) proposeBatch() {
 		}
 		l.preamble = nil
 	}
-	for l.proposals.batched > 0 {
-		commands, size := l.proposals.nextEntry()
-		if !rn.propose(encodeEntry(at, commands, size)) {
+	for len(l.proposals.batch) > 0 {
+		e := l.proposals.batch[0]
+		if !rn.propose(encodeEntry(at, e.commands, e.bytes)) {
 			return
 		}
-		l.proposals.onProposed(rn.appended, len(commands), size)
+		l.proposals.onProposed(rn.appended)
 	}
-	l.proposals.endBatch()
+	if l.proposals.scheduler.Len() > 0 && !l.proposals.ready() {
+		rn.host.load.reportCrowded()
+	}
 	rn.flow.measureDelay()
 }
 
@@ -141,10 +143,10 @@ func (rn *raftNode) propose(entry []byte) bool {
 func (rn *raftNode) awaitClockUncertainty() (Stamp, bool) {
 	l := &rn.leadership
 	now, ok := rn.readClock()
-	if !ok || l.proposals.empty() {
+	if !ok || !l.proposals.ready() {
 		return now, false
 	}
-	at, uncertainty := l.proposals.stampBatch(now)
+	at, uncertainty := l.proposals.stampBatch(now, rn.host.Runtime.Now())
 	if uncertainty > roundingUncertainty && !l.awaitingClock {
 		wait := time.Duration(uncertainty-roundingUncertainty) * time.Millisecond
 		l.awaitingClock = true
@@ -176,7 +178,6 @@ func (rn *raftNode) readClock() (Stamp, bool) {
 func (rn *raftNode) tickLeader() {
 	rn.updateReplicated()
 	rn.raft.Tick()
-	rn.flow.tickLeader()
 	if rn.serving {
 		rn.tickControlEntries()
 	}
@@ -185,7 +186,7 @@ func (rn *raftNode) tickLeader() {
 	} else {
 		rn.leadership.ticksWithoutTime++
 	}
-	rn.leadership.proposals.tick()
+	rn.leadership.proposals.tick(rn.host.Runtime.Now(), rn.host.commitDiskDelay())
 	rn.watchStall()
 	if rn.election.tickLeader() {
 		rn.transferLeadership()
@@ -213,5 +214,4 @@ func (rn *raftNode) stepDown() {
 	rn.leadership.proposals.onLeadLost()
 	rn.leadership.reads.onLeadLost()
 	rn.leadership = leadership{}
-	rn.flow.onLeadLost()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/store"
@@ -40,9 +41,9 @@ type Env interface {
 	// store.Failure that escapes from one has the replica reopened. For other panics, see halt.go.
 	Loop() loop.Loop
 	Store() *store.Store
-	// Propose logs a command of the state machine's own, if this replica still leads. It is never
-	// refused for load. reply is called on Loop.
-	Propose(command []byte, reply Reply)
+	// Propose logs a command of the state machine's own, if this replica still leads. Its flow
+	// must be of a class that is never refused. reply is called on Loop.
+	Propose(ticket flow.Ticket, command []byte, reply Reply)
 	// ClusterVersion is the latest that the group has switched to; see record.ClusterVersion.
 	ClusterVersion() uint32
 	// Now estimates the Earliest of a Stamp taken now. It is valid only on a leader.
@@ -55,8 +56,8 @@ type Env interface {
 	Yield()
 	// Crowded reports whether any of the node's replicas is short of time to apply its log.
 	Crowded() bool
-	// ReportBurst says that the machine is working off a storm or a fan-out, so that a somewhat
-	// longer queue is no sign of too many starts.
+	// ReportBurst says that the machine is working off a storm or a fan-out, so that the node's
+	// followers should give way to it.
 	ReportBurst()
 	// ReportLateness says how far the machine's own work has fallen behind.
 	ReportLateness(time.Duration)

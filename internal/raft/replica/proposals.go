@@ -2,7 +2,10 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
@@ -19,22 +22,37 @@ const (
 // A proposalQueue holds a leader's commands from their arrival until their entries are committed.
 // It lasts for one term.
 //
-// A command is first queued. Then it joins the batch, which fixes its time stamp. Then it is
-// proposed, and is in flight. The difference matters when the lead is lost: a command that was never
-// proposed can safely be sent to the next leader, while one in flight may or may not take effect.
+// A command first waits with the scheduler of package flow. Then it joins the batch, which fixes its entry and
+// its time stamp. Then it is proposed, and is in flight. The difference matters when the lead is lost: a command
+// that was never proposed can safely be sent to the next leader, while one in flight may or may not take effect.
 type proposalQueue struct {
-	// commands have not been proposed. replies has one for each, and bytes is their total size.
-	commands [][]byte
-	replies  []Reply
-	bytes    int
-	// The first batched commands had all been sent by the time sentBy, in milliseconds.
-	batched int
-	sentBy  int64
-	// stuck counts the ticks for which commands have waited without a batch getting through.
+	// scheduler is nil on a follower.
+	scheduler *flow.Scheduler[queuedCommand]
+	// batch has the entries that are about to be proposed. Their commands had all been sent by the time
+	// sentBy, in milliseconds.
+	batch  []batchedEntry
+	sentBy int64
+	// stuck counts the ticks for which commands were ready without a batch getting through.
 	stuck int
 
 	// inflight is in the order of the log.
 	inflight []proposal
+}
+
+type queuedCommand struct {
+	command []byte
+	reply   Reply
+}
+
+// A batchedEntry has one reply for each command, and bytes is the commands' total size.
+type batchedEntry struct {
+	commands [][]byte
+	replies  []Reply
+	bytes    int
+}
+
+func newProposalQueue(now time.Duration) proposalQueue {
+	return proposalQueue{scheduler: flow.NewScheduler[queuedCommand](now)}
 }
 
 // A proposal is an entry of this leader's, with the callers that wait for its commands.
@@ -43,51 +61,48 @@ type proposal struct {
 	replies []Reply
 }
 
-func (q *proposalQueue) empty() bool { return len(q.commands) == 0 }
+// ready reports whether there are commands that may be proposed now.
+func (q *proposalQueue) ready() bool { return len(q.batch) > 0 || q.scheduler.HasRoom() }
 
-func (q *proposalQueue) add(command []byte, reply Reply) {
-	q.commands = append(q.commands, command)
-	q.replies = append(q.replies, reply)
-	q.bytes += len(command)
+// add queues a command, or says why not.
+func (q *proposalQueue) add(ticket flow.Ticket, command []byte, reply Reply, now time.Duration) flow.Refusal {
+	ticket.Bytes = len(command)
+	return q.scheduler.Add(ticket, queuedCommand{command, reply}, now)
 }
 
-// stampBatch forms a batch of the queued commands, unless one is waiting already. Given the bounds
+// stampBatch forms a batch of the commands whose turn it is, unless one is waiting already. Given the bounds
 // of the time now, it returns the batch's stamp, and how many milliseconds of that may lie in the future.
-func (q *proposalQueue) stampBatch(now Stamp) (_ Stamp, uncertainty int64) {
-	if q.batched == 0 || now.Latest < q.sentBy {
-		q.batched = len(q.commands)
+func (q *proposalQueue) stampBatch(now Stamp, monotonic time.Duration) (_ Stamp, uncertainty int64) {
+	if len(q.batch) == 0 || now.Latest < q.sentBy {
+		for q.scheduler.HasRoom() {
+			q.batch = append(q.batch, q.takeEntry(monotonic))
+		}
 		q.sentBy = now.Latest
 	}
 	return Stamp{Earliest: now.Earliest, Latest: max(now.Earliest, q.sentBy)}, q.sentBy - now.Earliest
 }
 
-// nextEntry returns as many of the batch's commands as fit in one entry, and their size.
-func (q *proposalQueue) nextEntry() (commands [][]byte, size int) {
-	n := 1
-	size = len(q.commands[0])
-	for n < q.batched && size+len(q.commands[n]) <= maxEntryBytes {
-		size += len(q.commands[n])
-		n++
+func (q *proposalQueue) takeEntry(now time.Duration) batchedEntry {
+	s := q.scheduler
+	likely := min(s.Len(), 1024)
+	e := batchedEntry{commands: make([][]byte, 0, likely), replies: make([]Reply, 0, likely)}
+	for len(e.commands) == 0 || s.HasRoom() && !s.EntryIsFull() && e.bytes+len(s.Next().command) <= maxEntryBytes {
+		next := s.Take()
+		e.commands = append(e.commands, next.command)
+		e.replies = append(e.replies, next.reply)
+		e.bytes += len(next.command)
 	}
-	return q.commands[:n], size
+	s.Logged(now)
+	return e
 }
 
-// onProposed says that Raft has put the n commands from nextEntry at an index.
-func (q *proposalQueue) onProposed(index uint64, n, size int) {
+// onProposed says that Raft has put the batch's first entry at an index.
+func (q *proposalQueue) onProposed(index uint64) {
 	if last := len(q.inflight) - 1; last >= 0 && q.inflight[last].index >= index {
 		panic(fmt.Sprintf("replica: entry %d is proposed after entry %d", index, q.inflight[last].index))
 	}
-	q.inflight = append(q.inflight, proposal{index, q.replies[:n]})
-	q.commands = q.commands[n:]
-	q.replies = q.replies[n:]
-	q.batched -= n
-	q.bytes -= size
-}
-
-// endBatch moves the remaining commands to fresh arrays, so that the old ones can be collected.
-func (q *proposalQueue) endBatch() {
-	q.commands = append(make([][]byte, 0, 64), q.commands...)
-	q.replies = append(make([]Reply, 0, 64), q.replies...)
+	q.inflight = append(q.inflight, proposal{index, q.batch[0].replies})
+	q.batch = slices.Delete(q.batch, 0, 1)
 	q.stuck = 0
 }
 
@@ -106,9 +121,11 @@ func (q *proposalQueue) onCommitted(index uint64) []Reply {
 	return replies
 }
 
-// tick refuses commands that cannot be proposed, so that their callers look for another leader.
-func (q *proposalQueue) tick() {
-	if q.empty() {
+// tick refuses the commands that have waited too long. Those that cannot be proposed at all are
+// told to look for another leader.
+func (q *proposalQueue) tick(now, diskDelay time.Duration) {
+	q.scheduler.Tick(now, diskDelay, func(c queuedCommand) { refuse(c.reply, flow.QueueFull) })
+	if !q.ready() {
 		return
 	}
 	q.stuck++
@@ -118,8 +135,20 @@ func (q *proposalQueue) tick() {
 }
 
 func (q *proposalQueue) refuseQueued() {
-	replyAll(q.replies, wire.Reply_NOT_LEADER)
-	*q = proposalQueue{inflight: q.inflight}
+	if q.scheduler == nil {
+		return
+	}
+	for _, e := range q.batch {
+		replyAll(e.replies, wire.Reply_NOT_LEADER)
+	}
+	q.scheduler.Withdraw(len(q.batch))
+	q.scheduler.Drain(func(c queuedCommand) { c.reply(&wire.Reply{Status: wire.Reply_NOT_LEADER}) })
+	q.batch = nil
+	q.stuck = 0
+}
+
+func refuse(reply Reply, reason flow.Refusal) {
+	reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: string(reason)})
 }
 
 // onLeadLost answers every caller.

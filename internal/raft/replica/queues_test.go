@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
@@ -19,63 +20,65 @@ func (a answers) of(caller string) Reply {
 }
 
 func proposeNext(q *proposalQueue, index uint64) int {
-	commands, size := q.nextEntry()
-	q.onProposed(index, len(commands), size)
-	return len(commands)
+	commands := len(q.batch[0].commands)
+	q.onProposed(index)
+	return commands
 }
+
+var cheap = flow.Ticket{Flow: flow.Own, Cost: 1}
 
 func TestOnlyProposedCommandsAreInDoubtWhenTheLeadIsLost(t *testing.T) {
 	got := answers{}
-	var q proposalQueue
-	q.add([]byte("a"), got.of("proposed"))
-	q.stampBatch(Stamp{100, 100})
+	q := newProposalQueue(0)
+	q.add(cheap, []byte("a"), got.of("proposed"), 0)
+	q.stampBatch(Stamp{100, 100}, 0)
 	proposeNext(&q, 7)
-	q.add([]byte("b"), got.of("queued"))
+	q.add(cheap, []byte("b"), got.of("queued"), 0)
 	q.onLeadLost()
 	require.Equal(t, answers{"proposed": wire.Reply_IN_DOUBT, "queued": wire.Reply_NOT_LEADER}, got)
 }
 
 func TestStuckCommandsAreRefusedAndThoseInFlightAreKept(t *testing.T) {
 	got := answers{}
-	var q proposalQueue
-	q.add([]byte("a"), got.of("proposed"))
-	q.stampBatch(Stamp{100, 100})
+	q := newProposalQueue(0)
+	q.add(cheap, []byte("a"), got.of("proposed"), 0)
+	q.stampBatch(Stamp{100, 100}, 0)
 	proposeNext(&q, 7)
-	q.add([]byte("b"), got.of("queued"))
+	q.add(cheap, []byte("b"), got.of("queued"), 0)
 	for range stuckTicks {
-		q.tick()
+		q.tick(0, 0)
 	}
 	require.Empty(t, got)
-	q.tick()
+	q.tick(0, 0)
 	require.Equal(t, answers{"queued": wire.Reply_NOT_LEADER}, got)
 	require.Empty(t, q.onCommitted(6))
 	require.Len(t, q.onCommitted(7), 1)
 }
 
 func TestACommandThatArrivesDuringTheClockWaitGetsALaterStamp(t *testing.T) {
-	var q proposalQueue
-	q.add([]byte("early"), nil)
-	_, uncertainty := q.stampBatch(Stamp{100, 120})
+	q := newProposalQueue(0)
+	q.add(cheap, []byte("early"), nil, 0)
+	_, uncertainty := q.stampBatch(Stamp{100, 120}, 0)
 	require.EqualValues(t, 20, uncertainty)
 
-	q.add([]byte("late"), nil)
-	at, uncertainty := q.stampBatch(Stamp{120, 140})
+	q.add(cheap, []byte("late"), nil, 0)
+	at, uncertainty := q.stampBatch(Stamp{120, 140}, 0)
 	require.Equal(t, Stamp{120, 120}, at)
 	require.Zero(t, uncertainty)
 	require.Equal(t, 1, proposeNext(&q, 1), "the late command may have been sent after 120")
 
-	at, _ = q.stampBatch(Stamp{120, 140})
+	at, _ = q.stampBatch(Stamp{120, 140}, 0)
 	require.Equal(t, Stamp{120, 140}, at)
 }
 
 func TestALargeBatchBecomesSeveralEntries(t *testing.T) {
-	var q proposalQueue
+	q := newProposalQueue(0)
 	for _, size := range []int{maxEntryBytes / 2, maxEntryBytes / 2, maxEntryBytes + 1, 1} {
-		q.add(make([]byte, size), nil)
+		q.add(cheap, make([]byte, size), nil, 0)
 	}
-	q.stampBatch(Stamp{})
+	q.stampBatch(Stamp{}, 0)
 	require.Equal(t, []int{2, 1, 1}, []int{proposeNext(&q, 1), proposeNext(&q, 2), proposeNext(&q, 3)})
-	require.Zero(t, q.bytes)
+	require.False(t, q.ready())
 	require.Panics(t, func() { q.onCommitted(2) }, "entry 1 was passed over")
 }
 

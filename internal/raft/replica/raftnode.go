@@ -138,8 +138,7 @@ func (rn *raftNode) observe() {
 	if leading && !rn.leading {
 		rn.logger.Info("leading", "term", rn.term)
 		rn.leading = true
-		rn.leadership = leadership{preamble: rn.replica.Preamble}
-		rn.flow.onLeadWon()
+		rn.leadership = leadership{preamble: rn.replica.Preamble, proposals: newProposalQueue(rn.host.Runtime.Now())}
 	}
 }
 

@@ -705,8 +705,12 @@ type Work struct {
 	Sweeps     uint32                 `protobuf:"varint,3,opt,name=sweeps,proto3" json:"sweeps,omitempty"`
 	// Timer start events that are due wait a little longer.
 	PostponeStarts bool `protobuf:"varint,4,opt,name=postpone_starts,json=postponeStarts,proto3" json:"postpone_starts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The definition whose queue of timers is meant. Zero means all queues, one after another.
+	Process uint64 `protobuf:"varint,5,opt,name=process,proto3" json:"process,omitempty"`
+	// That queue has no timer before this time. It only spares a replica the search for the first.
+	TimersFrom    int64 `protobuf:"varint,6,opt,name=timers_from,json=timersFrom,proto3" json:"timers_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Work) Reset() {
@@ -765,6 +769,20 @@ func (x *Work) GetPostponeStarts() bool {
 		return x.PostponeStarts
 	}
 	return false
+}
+
+func (x *Work) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Work) GetTimersFrom() int64 {
+	if x != nil {
+		return x.TimersFrom
+	}
+	return 0
 }
 
 // Model is a definition, or a DMN file's decisions, with the source.
@@ -2912,9 +2930,7 @@ type Meta struct {
 	LastChange      uint64 `protobuf:"varint,7,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	TrimmedChange   uint64 `protobuf:"varint,8,opt,name=trimmed_change,json=trimmedChange,proto3" json:"trimmed_change,omitempty"`
 	TrimScheduledAt int64  `protobuf:"varint,9,opt,name=trim_scheduled_at,json=trimScheduledAt,proto3" json:"trim_scheduled_at,omitempty"`
-	// No timer or sweep is due before these.
-	TimerFloor int64 `protobuf:"varint,10,opt,name=timer_floor,json=timerFloor,proto3" json:"timer_floor,omitempty"`
-	SweepFloor int64 `protobuf:"varint,11,opt,name=sweep_floor,json=sweepFloor,proto3" json:"sweep_floor,omitempty"`
+	SweepFloor      int64  `protobuf:"varint,11,opt,name=sweep_floor,json=sweepFloor,proto3" json:"sweep_floor,omitempty"`
 	// Some row of the start table may name an instance that is no longer kept.
 	IdsOutliveJournals bool `protobuf:"varint,12,opt,name=ids_outlive_journals,json=idsOutliveJournals,proto3" json:"ids_outlive_journals,omitempty"`
 	// No wait whose closing came through an outbox had opened after this.
@@ -3029,13 +3045,6 @@ func (x *Meta) GetTrimmedChange() uint64 {
 func (x *Meta) GetTrimScheduledAt() int64 {
 	if x != nil {
 		return x.TrimScheduledAt
-	}
-	return 0
-}
-
-func (x *Meta) GetTimerFloor() int64 {
-	if x != nil {
-		return x.TimerFloor
 	}
 	return 0
 }
@@ -4193,14 +4202,17 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"\x7f\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"\xba\x01\n" +
 	"\x04Work\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\x02 \x01(\rR\n" +
 	"deliveries\x12\x16\n" +
 	"\x06sweeps\x18\x03 \x01(\rR\x06sweeps\x12'\n" +
-	"\x0fpostpone_starts\x18\x04 \x01(\bR\x0epostponeStarts\"\xc6\x01\n" +
+	"\x0fpostpone_starts\x18\x04 \x01(\bR\x0epostponeStarts\x12\x18\n" +
+	"\aprocess\x18\x05 \x01(\x04R\aprocess\x12\x1f\n" +
+	"\vtimers_from\x18\x06 \x01(\x03R\n" +
+	"timersFrom\"\xc6\x01\n" +
 	"\x05Model\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -4411,7 +4423,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"\x98\x05\n" +
+	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"\xfd\x04\n" +
 	"\x04Meta\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
@@ -4424,9 +4436,6 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"lastChange\x12%\n" +
 	"\x0etrimmed_change\x18\b \x01(\x04R\rtrimmedChange\x12*\n" +
 	"\x11trim_scheduled_at\x18\t \x01(\x03R\x0ftrimScheduledAt\x12\x1f\n" +
-	"\vtimer_floor\x18\n" +
-	" \x01(\x03R\n" +
-	"timerFloor\x12\x1f\n" +
 	"\vsweep_floor\x18\v \x01(\x03R\n" +
 	"sweepFloor\x120\n" +
 	"\x14ids_outlive_journals\x18\f \x01(\bR\x12idsOutliveJournals\x12%\n" +
@@ -4437,7 +4446,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05width\x18F \x01(\rR\x05width\x12#\n" +
 	"\rbarrier_paths\x18\x1e \x01(\rR\fbarrierPaths\x120\n" +
 	"\x14start_events_version\x18< \x01(\x04R\x12startEventsVersion\x12,\n" +
-	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegun\"{\n" +
+	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegunJ\x04\b\n" +
+	"\x10\v\"{\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +

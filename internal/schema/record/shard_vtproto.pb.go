@@ -630,6 +630,16 @@ func (m *Work) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimersFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimersFrom))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Process != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Process))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.PostponeStarts {
 		i--
 		if m.PostponeStarts {
@@ -2670,11 +2680,6 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.TimerFloor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimerFloor))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.TrimScheduledAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimScheduledAt))
 		i--
@@ -3890,6 +3895,12 @@ func (m *Work) SizeVT() (n int) {
 	if m.PostponeStarts {
 		n += 2
 	}
+	if m.Process != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Process))
+	}
+	if m.TimersFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimersFrom))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4681,9 +4692,6 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.TrimScheduledAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimScheduledAt))
-	}
-	if m.TimerFloor != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimerFloor))
 	}
 	if m.SweepFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SweepFloor))
@@ -6587,6 +6595,44 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PostponeStarts = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Process", wireType)
+			}
+			m.Process = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Process |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimersFrom", wireType)
+			}
+			m.TimersFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimersFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11688,25 +11734,6 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TrimScheduledAt |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimerFloor", wireType)
-			}
-			m.TimerFloor = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TimerFloor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -23,7 +23,7 @@ const module = "github.com/millrace-io/millrace/"
 // layers lists the packages from the bottom up, without "internal/". A package
 // may import those on earlier lines only.
 var layers = [][]string{
-	{"gateway/console", "storage/folder", "platform/nap", "platform/memory", "security/reload", "raft/recovery", "raft/handoff", "security/auth/authtest"},
+	{"gateway/console", "storage/folder", "platform/nap", "platform/memory", "security/reload", "raft/recovery", "flow", "raft/handoff", "security/auth/authtest"},
 	{"schema/api", "security/certs", "schema/keys", "model/variables", "model/feel", "platform/loop", "transport/tcp", "raft/wal", "storage/store", "examples/models", "model/bpmn/bpmntest", "model/dmn/dmntest"},
 	{"model/cycle", "gateway/tracing"},
 	{"schema/record", "security/auth", "model/bpmn", "model/dmn", "view/index", "view/search", "transport/mesh", "platform/loop/looptest", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
@@ -44,7 +44,7 @@ var layers = [][]string{
 
 var (
 	// Every replica must get the same result from these, so they have no way out.
-	pure        = []string{"model/variables", "model/feel", "model/cycle", "model/bpmn", "model/dmn", "process", "shard/rows", "shard", "view/index", "view/search", "view", "raft/recovery", "raft/handoff"}
+	pure        = []string{"model/variables", "model/feel", "model/cycle", "model/bpmn", "model/dmn", "process", "shard/rows", "shard", "view/index", "view/search", "view", "raft/recovery", "flow", "raft/handoff"}
 	impureRoots = []string{"os", "net", "syscall", "math/rand", "crypto/rand", "sync"}
 	// FEEL reuses machines and loads zones lazily, neither of which can change a result.
 	harmless = map[string][]string{"model/feel": {"sync.Pool", "sync.OnceValue", "sync.OnceValues"}}

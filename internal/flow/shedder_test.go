@@ -1,4 +1,4 @@
-package engine
+package flow
 
 import (
 	"testing"
@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func passed(s *shedder, shard uint64, now time.Duration) (n int) {
+func passed(s *Shedder, shard uint64, now time.Duration) (n int) {
 	for range 1000 {
-		if s.refusal(shard, now) == "" {
+		if s.Judge(shard, 7, now) == "" {
 			n++
 		}
 	}
@@ -17,18 +17,21 @@ func passed(s *shedder, shard uint64, now time.Duration) (n int) {
 }
 
 func TestShedderFollowsAShardsRefusals(t *testing.T) {
-	s := &shedder{shards: map[uint64]*shedding{}}
+	s := new(Shedder)
 	now := time.Minute
 	for range 500 {
-		s.refused(1, "busy", now)
+		s.Refused(1, 7, "busy", now)
 	}
 	require.Greater(t, passed(s, 1, now), 800, "one batch of refusals counts as one")
 
 	for range 100 {
-		now += 2 * cutEvery
-		s.refused(1, "busy", now)
+		now += Tick
+		s.Refused(1, 7, "busy", now)
 	}
-	require.InDelta(t, 1000*minShare, passed(s, 1, now), 2, "a few always get through, to find out")
+	require.InDelta(t, 1000*minShedShare, passed(s, 1, now), 2, "a few always get through, to find out")
 	require.Equal(t, 1000, passed(s, 2, now), "other shards are not affected")
+	for range 1000 {
+		require.Empty(t, s.Judge(1, 8, now), "nor are other processes")
+	}
 	require.Equal(t, 1000, passed(s, 1, now+shedFor), "silence ends it")
 }

@@ -1,0 +1,90 @@
+// Package flow decides what a shard's leader works on next, and which new work it refuses.
+//
+// # The problem
+//
+// A Raft log is applied in order. Whatever is logged therefore delays all that is logged after
+// it, and can no longer be refused. The size of a command says nothing about its cost, and most
+// of the cost of a start comes later, when its timers fire.
+//
+// # The design
+//
+//  1. Every command has a cost, which the shard's meter counts. The leader learns what the commands
+//     of each flow cost, and how fast its own machine works that off.
+//  2. The log holds only a short window of work that has not been applied. Everything else waits
+//     in front of the log, in one queue for each flow. A flow is one class of one source's
+//     commands, such as the timers of one process or the publications of one message name.
+//  3. The queues share the window by weighted fair queueing. So a flow that asks for little is served
+//     at once, however long the other queues are, and a backlog delays only the flow that has it.
+//  4. A start is charged for all the work that its process has been seen to cause for each start.
+//     Each process may take on work at the same rate, the level. The level falls while requests are
+//     delayed, and rises otherwise. So the heaviest processes are refused first, and alone.
+//  5. Other nodes hear of refusals, and shed the same process's starts before they send them.
+//
+// The package has no clock and no goroutine. All its constants are in limits.go.
+package flow
+
+// Work is processor time as the shard's meter counts it, in units of roughly 10 ns.
+type Work int64
+
+// A Class says how much of a contended window a flow gets, and whether its commands may be refused.
+type Class uint8
+
+const (
+	// Live is for requests to running instances, and for envelopes between shards. They are
+	// refused only to keep their own queue bounded.
+	Live Class = iota
+	// Start is for commands that may create an instance.
+	Start
+	// Due is for timers and owed deliveries. They are never refused.
+	Due
+	// Background is for sweeps and other upkeep. It is never refused either.
+	Background
+)
+
+func (c Class) weight() Work {
+	return [...]Work{Live: 2, Start: 1, Due: 4, Background: 1}[c]
+}
+
+func (c Class) refusable() bool { return c == Live || c == Start }
+
+// An ID names a flow. For Start, and for the timers of Due, the source is a process definition.
+type ID struct {
+	Class  Class
+	Source uint64
+}
+
+// Own is the flow of a leader's small commands of its own, such as confirmations.
+var Own = ID{Class: Due}
+
+// A Ticket describes a command to the Scheduler.
+type Ticket struct {
+	Flow  ID
+	Bytes int
+	// Cost is the command's cost if the sender knows it. Otherwise it is zero, and the cost is estimated.
+	Cost Work
+	// InDoubt says that the command repeats a start that may be stored already. Shedding it would refuse nothing.
+	InDoubt bool
+	// Late says that the source's timers are so far behind that it should take on no more instances.
+	Late bool
+}
+
+// Usage is what one process's instances did in one log entry.
+type Usage struct {
+	Process uint64
+	Work    Work
+	// TimerWork is the part of Work that was spent on the timers that fired.
+	TimerWork   Work
+	TimersFired int
+	// TimersAdded is the timers that were set, less those that fired or were cancelled.
+	TimersAdded int
+}
+
+// A Refusal says why a command is not taken. It completes a sentence about the shard, and is empty if it is taken.
+type Refusal string
+
+// The refusals.
+const (
+	QueueFull  Refusal = "its queue for such requests is full"
+	TimersLate Refusal = "the timers of this process are running late"
+	OverShare  Refusal = "this process brings more work than the shard can do in time"
+)

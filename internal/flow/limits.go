@@ -1,0 +1,52 @@
+package flow
+
+import "time"
+
+const (
+	// Tick is how often Scheduler.Tick must be called.
+	Tick = 100 * time.Millisecond
+
+	// window is how much unapplied work the log may hold, apart from what covers the disk's delay.
+	// It is about what a request waits behind another flow's backlog.
+	window, entriesPerWindow = 50 * time.Millisecond, 4
+	// overfill is how far beyond the window the flows with little in the log may fill it.
+	overfill = 200 * time.Millisecond
+	// Slice is what one command of the shard's own work should cost.
+	Slice Work = 1_000_000
+	// commandWork is added to each command, for the proposal and the reply.
+	commandWork Work = 300
+	// unknownWork is taken for a command's cost until one of its flow has been applied.
+	unknownWork Work = 30_000
+
+	// A request that has been queued for maxWait is refused, and none joins a queue that is half as old.
+	maxWait = 2 * time.Second
+	// No start joins a queue that is older than this.
+	maxStartWait = 200 * time.Millisecond
+	// These bound the bytes in one flow's queue, and in all of them.
+	maxFlowBytes, maxBytes = 16 << 20, 64 << 20
+	// MaxLateness is how late a process's timers may be before its starts are refused. It is half of their bound.
+	MaxLateness = 2500 * time.Millisecond
+
+	// A shard is saturated once no request has come through within targetDelay, apart from the
+	// disk's delay, for saturatedAfter. A passing hiccup does not bring that about.
+	targetDelay, saturatedAfter = 50 * time.Millisecond, 400 * time.Millisecond
+	// While the level is in force, a delay of congestedDelay holds every process to the floor.
+	congestedDelay = 120 * time.Millisecond
+	// The level is cut by this share in each saturated tick, and raised by this one in each
+	// other. It rises slowly because most of a start's work comes seconds later.
+	levelCut, levelRise = 0.07, 0.015
+	// The level stays between these shares of the machine's speed.
+	minLevel, maxLevel = 0.005, 0.8
+	// burstTicks is how much of its level a process can save up.
+	burstTicks = 5
+
+	// memory is the share of each average that survives a tick, so that it covers about ten seconds.
+	memory = 0.99
+	// What is known of a flow or a process is dropped once it has been idle for this long.
+	forgetAfter = time.Minute
+
+	// A node sheds a flow for shedFor after a refusal. The share that it passes on falls by shedCut
+	// at most twice a tick while refusals come, and creeps up by shedRise with each start passed.
+	shedFor                         = time.Second
+	shedCut, shedRise, minShedShare = 0.85, 1.0003, 0.01
+)

@@ -1,0 +1,365 @@
+package flow
+
+import (
+	"cmp"
+	"container/heap"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A Scheduler holds the commands that one leader has yet to propose. T is what the caller keeps for each.
+//
+// The commands of one flow leave in the order in which they came. Callers rely on that, because a
+// repeated attempt must not overtake the one that it replaces.
+type Scheduler[T any] struct {
+	flows map[ID]*queue[T]
+	// all has the flows in the order in which they were first seen, since a map's order would spoil a replay.
+	all []*queue[T]
+	// waiting has the flows with commands, ordered by the virtual time at which each is next served.
+	waiting     queueHeap[T]
+	virtualTime Work
+	commands    int
+	bytes       int
+
+	// taking is the entry being filled, and logged has those that are not yet applied, oldest first.
+	taking    entry[T]
+	logged    []entry[T]
+	unapplied Work
+
+	speed     speed
+	diskDelay time.Duration
+	// promptAt is when a request last came through within the target, or none was under way.
+	promptAt  time.Duration
+	admission admission
+}
+
+type queue[T any] struct {
+	id    ID
+	items []item[T]
+	head  int
+	bytes int
+	// estimate is the recent cost of one of its commands.
+	estimate Work
+	learned  bool
+	// nextServed is in virtual time, which advances by cost over weight.
+	nextServed Work
+	usedAt     time.Duration
+	// served is the cost of what it has been given since the last tick.
+	served Work
+	// unapplied is the cost of its commands in the log.
+	unapplied Work
+}
+
+type item[T any] struct {
+	value    T
+	bytes    int
+	cost     Work
+	queuedAt time.Duration
+}
+
+// An entry is the scheduler's record of one log entry.
+type entry[T any] struct {
+	commands []taken[T]
+	estimate Work
+	// queuedAt is when its oldest request was queued, or else when it was logged.
+	queuedAt   time.Duration
+	hasRequest bool
+}
+
+type taken[T any] struct {
+	flow     *queue[T]
+	estimate Work
+}
+
+// NewScheduler returns the scheduler for a term of leadership that begins now.
+func NewScheduler[T any](now time.Duration) *Scheduler[T] {
+	return &Scheduler[T]{flows: map[ID]*queue[T]{}, promptAt: now, admission: newAdmission()}
+}
+
+// Len returns how many commands are queued.
+func (s *Scheduler[T]) Len() int { return s.commands }
+
+// Add queues a command, or says why not.
+func (s *Scheduler[T]) Add(ticket Ticket, value T, now time.Duration) Refusal {
+	q := s.queue(ticket.Flow, now)
+	if refusal := s.judge(q, ticket, now); refusal != "" {
+		return refusal
+	}
+	if ticket.Late {
+		s.admission.noteLate(ticket.Flow.Source, now)
+	}
+	if q.empty() {
+		// A flow earns no credit by being idle, and keeps its debt.
+		q.nextServed = max(q.nextServed, s.virtualTime)
+		heap.Push(&s.waiting, q)
+	}
+	q.items = append(q.items, item[T]{value, ticket.Bytes, ticket.Cost, now})
+	q.bytes += ticket.Bytes
+	s.bytes += ticket.Bytes
+	s.commands++
+	return ""
+}
+
+func (s *Scheduler[T]) judge(q *queue[T], ticket Ticket, now time.Duration) Refusal {
+	class := ticket.Flow.Class
+	switch {
+	case !class.refusable():
+		return ""
+	case q.age(now) > maxWait/2 || q.bytes > maxFlowBytes || s.bytes > maxBytes:
+		return QueueFull
+	case class != Start || ticket.InDoubt:
+		return ""
+	case q.age(now) > maxStartWait+s.diskDelay:
+		return OverShare
+	default:
+		return s.admission.admit(ticket.Flow.Source, s.speed.perTick(), s.delay(now), now)
+	}
+}
+
+// delay returns how long the oldest entry's requests have waited, apart from the disk's delay.
+func (s *Scheduler[T]) delay(now time.Duration) time.Duration {
+	if len(s.logged) == 0 {
+		return 0
+	}
+	return now - s.logged[0].queuedAt - s.diskDelay
+}
+
+func (s *Scheduler[T]) queue(id ID, now time.Duration) *queue[T] {
+	q := s.flows[id]
+	if q == nil {
+		q = &queue[T]{id: id, estimate: unknownWork}
+		s.flows[id] = q
+		s.all = append(s.all, q)
+	}
+	q.usedAt = now
+	return q
+}
+
+// HasRoom reports whether Take may be called. A flow with next to nothing in the log may overfill
+// the window somewhat, so that it does not first have to wait for another flow's costly command to end.
+func (s *Scheduler[T]) HasRoom() bool {
+	if s.commands == 0 {
+		return false
+	}
+	room := window + s.diskDelay - s.speed.timeFor(s.unapplied)
+	if room > 0 {
+		return true
+	}
+	q := s.waiting[0]
+	return room > -overfill && s.speed.timeFor(q.unapplied+q.nextCost()) < window/entriesPerWindow
+}
+
+// Next returns the command that Take would.
+func (s *Scheduler[T]) Next() T {
+	q := s.waiting[0]
+	return q.items[q.head].value
+}
+
+// Take returns the command that is next in turn. HasRoom must hold. The caller calls Logged
+// once for each log entry that it makes of the commands taken, in their order.
+func (s *Scheduler[T]) Take() T {
+	q := s.waiting[0]
+	cost := q.nextCost()
+	next := s.pop(q)
+	s.virtualTime = q.nextServed
+	q.nextServed += cost / q.id.Class.weight()
+	q.served += cost
+	if q.empty() {
+		heap.Pop(&s.waiting)
+	} else {
+		heap.Fix(&s.waiting, 0)
+	}
+	s.unapplied += cost
+	s.taking.estimate += cost
+	q.unapplied += cost
+	s.taking.commands = append(s.taking.commands, taken[T]{q, cost})
+	if q.id.Class.refusable() && (!s.taking.hasRequest || next.queuedAt < s.taking.queuedAt) {
+		s.taking.hasRequest = true
+		s.taking.queuedAt = next.queuedAt
+	}
+	return next.value
+}
+
+func (s *Scheduler[T]) pop(q *queue[T]) item[T] {
+	next := q.items[q.head]
+	q.items[q.head] = item[T]{}
+	q.head++
+	if q.head*2 >= len(q.items) {
+		kept := copy(q.items, q.items[q.head:])
+		clear(q.items[kept:])
+		q.items = q.items[:kept]
+		q.head = 0
+	}
+	q.bytes -= next.bytes
+	s.bytes -= next.bytes
+	s.commands--
+	return next
+}
+
+// EntryIsFull reports whether the commands taken so far should end an entry. An entry is applied and
+// answered as a whole, so the window has room again sooner if it holds several.
+func (s *Scheduler[T]) EntryIsFull() bool {
+	return s.speed.timeFor(s.taking.estimate) >= window/entriesPerWindow
+}
+
+// Logged says that the commands taken since the last call now form one entry.
+func (s *Scheduler[T]) Logged(now time.Duration) {
+	if !s.taking.hasRequest {
+		s.taking.queuedAt = now
+	}
+	s.logged = append(s.logged, s.taking)
+	s.taking = entry[T]{commands: make([]taken[T], 0, len(s.taking.commands))}
+}
+
+// Withdraw takes back the last few entries that were Logged, because they could not be proposed after all.
+func (s *Scheduler[T]) Withdraw(entries int) {
+	kept := len(s.logged) - entries
+	for _, e := range s.logged[kept:] {
+		s.release(e)
+	}
+	s.logged = s.logged[:kept]
+}
+
+func (s *Scheduler[T]) release(e entry[T]) {
+	s.unapplied -= e.estimate
+	for _, c := range e.commands {
+		c.flow.unapplied -= c.estimate
+	}
+}
+
+// A Report says what a log entry took.
+type Report struct {
+	// Costs has one for each command. It is zero for one that was put off.
+	Costs []Work
+	Usage []Usage
+	// Took is the time on the clock, and so includes what other work on the machine took meanwhile.
+	Took time.Duration
+}
+
+// Applied takes the report of the oldest entry that was Logged.
+func (s *Scheduler[T]) Applied(report Report, now time.Duration) {
+	e := s.logged[0]
+	s.logged = slices.Delete(s.logged, 0, 1)
+	if len(report.Costs) != len(e.commands) {
+		panic(fmt.Sprintf("flow: an entry of %d commands is reported with %d costs", len(e.commands), len(report.Costs)))
+	}
+	s.release(e)
+	var total Work
+	for i, cost := range report.Costs {
+		total += cost + commandWork
+		if cost > 0 {
+			e.commands[i].flow.learn(cost + commandWork)
+		}
+	}
+	s.speed.observe(total, report.Took)
+	for _, usage := range report.Usage {
+		s.admission.observe(usage, now)
+	}
+	if now-e.queuedAt < targetDelay+s.diskDelay {
+		s.promptAt = now
+	}
+}
+
+func (q *queue[T]) learn(cost Work) {
+	if q.learned {
+		q.estimate += (cost - q.estimate) / 8
+	} else {
+		q.estimate = cost
+	}
+	q.learned = true
+}
+
+// Tick moves the level, and hands the requests that have waited too long to refuse. diskDelay is
+// how long a commit spends on disks, which no refusal would shorten.
+func (s *Scheduler[T]) Tick(now, diskDelay time.Duration, refuse func(T)) {
+	s.diskDelay = diskDelay
+	if s.commands == 0 && len(s.logged) == 0 {
+		s.promptAt = now
+	}
+	var mostServed Work
+	for _, q := range s.all {
+		if !q.empty() {
+			mostServed = max(mostServed, q.served)
+		}
+		q.served = 0
+		for q.id.Class.refusable() && q.age(now) > maxWait {
+			refuse(s.pop(q).value)
+		}
+	}
+	s.waiting = slices.DeleteFunc(s.waiting, (*queue[T]).empty)
+	heap.Init(&s.waiting)
+	s.all = slices.DeleteFunc(s.all, func(q *queue[T]) bool {
+		idle := q.empty() && now-q.usedAt > forgetAfter
+		if idle {
+			delete(s.flows, q.id)
+		}
+		return idle
+	})
+	s.speed.decay()
+	s.admission.tick(s.Saturated(now), s.speed.perTick(), mostServed, now)
+}
+
+// Saturated reports whether the shard has had more work than it can do promptly for some time.
+func (s *Scheduler[T]) Saturated(now time.Duration) bool { return now-s.promptAt > saturatedAfter }
+
+// Drain hands over every queued command.
+func (s *Scheduler[T]) Drain(take func(T)) {
+	for _, q := range s.waiting {
+		for !q.empty() {
+			take(s.pop(q).value)
+		}
+	}
+	s.waiting = nil
+}
+
+func (q *queue[T]) nextCost() Work { return cmp.Or(q.items[q.head].cost, q.estimate) }
+
+func (q *queue[T]) empty() bool { return q.head == len(q.items) }
+
+// age returns how long the oldest command has waited.
+func (q *queue[T]) age(now time.Duration) time.Duration {
+	if q.empty() {
+		return 0
+	}
+	return now - q.items[q.head].queuedAt
+}
+
+type queueHeap[T any] []*queue[T]
+
+func (h queueHeap[T]) Len() int           { return len(h) }
+func (h queueHeap[T]) Less(i, j int) bool { return h[i].nextServed < h[j].nextServed }
+func (h queueHeap[T]) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *queueHeap[T]) Push(q any)        { *h = append(*h, q.(*queue[T])) }
+
+func (h *queueHeap[T]) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// speed is how fast this machine has lately applied work.
+type speed struct{ work, nanoseconds float64 }
+
+func (s *speed) observe(work Work, took time.Duration) {
+	s.work += float64(work)
+	s.nanoseconds += float64(took)
+}
+
+// decay forgets faster than the other averages, since the speed changes as soon as the core is shared.
+func (s *speed) decay() {
+	s.work *= 0.8
+	s.nanoseconds *= 0.8
+}
+
+// nanosecondsPerUnit leans towards the meter's nominal 10 ns while there is little to go by.
+func (s *speed) nanosecondsPerUnit() float64 {
+	const nominal = 10
+	return (s.nanoseconds + nominal*float64(Slice)) / (s.work + float64(Slice))
+}
+
+func (s *speed) timeFor(work Work) time.Duration {
+	return time.Duration(float64(work) * s.nanosecondsPerUnit())
+}
+
+func (s *speed) perTick() float64 { return float64(Tick) / s.nanosecondsPerUnit() }

@@ -1,0 +1,192 @@
+package flow
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const ms = time.Millisecond
+
+// A job is a command in the model of a leader.
+type job struct {
+	flow     ID
+	cost     time.Duration
+	queuedAt time.Duration
+	// later is the cost of a timer that it sets, which is due a second later.
+	later time.Duration
+}
+
+// A leader is a Scheduler in front of a log with a fixed commit delay and one core that applies it.
+type leader struct {
+	*Scheduler[job]
+	now, commitDelay time.Duration
+	log              []loggedEntry
+	coreFreeAt       time.Duration
+	timers           []job
+
+	refused, done map[ID]int
+	longestWait   map[ID]time.Duration
+}
+
+type loggedEntry struct {
+	jobs            []job
+	took, appliedAt time.Duration
+}
+
+func newLeader() *leader {
+	l := &leader{Scheduler: NewScheduler[job](0), commitDelay: 5 * ms}
+	l.forget()
+	return l
+}
+
+func (l *leader) forget() {
+	l.refused = map[ID]int{}
+	l.done = map[ID]int{}
+	l.longestWait = map[ID]time.Duration{}
+}
+
+func (l *leader) offer(count int, j job) {
+	j.queuedAt = l.now
+	for range count {
+		if l.Add(Ticket{Flow: j.flow}, j, l.now) != "" {
+			l.refused[j.flow]++
+		}
+	}
+}
+
+// run calls load every 10 ms.
+func (l *leader) run(length time.Duration, load func()) {
+	for end := l.now + length; l.now < end; l.now += ms {
+		if l.now%Tick == 0 {
+			l.Tick(l.now, l.commitDelay, func(j job) { l.refused[j.flow]++ })
+		}
+		for len(l.log) > 0 && l.log[0].appliedAt <= l.now {
+			l.finish(l.log[0])
+			l.log = l.log[1:]
+		}
+		for len(l.timers) > 0 && l.timers[0].queuedAt <= l.now {
+			l.offer(1, l.timers[0])
+			l.timers = l.timers[1:]
+		}
+		if l.now%(10*ms) == 0 {
+			load()
+			l.propose()
+		}
+	}
+}
+
+func (l *leader) propose() {
+	for l.HasRoom() {
+		var e loggedEntry
+		for l.HasRoom() && !l.EntryIsFull() {
+			j := l.Take()
+			e.jobs = append(e.jobs, j)
+			e.took += j.cost
+		}
+		l.Logged(l.now)
+		l.coreFreeAt = max(l.coreFreeAt, l.now+l.commitDelay) + e.took
+		e.appliedAt = l.coreFreeAt
+		l.log = append(l.log, e)
+	}
+}
+
+func (l *leader) finish(e loggedEntry) {
+	report := Report{Took: e.took}
+	for _, j := range e.jobs {
+		usage := Usage{Process: j.flow.Source, Work: Work(j.cost / 10)}
+		if j.later > 0 {
+			usage.TimersAdded = 1
+			l.timers = append(l.timers, job{flow: ID{Due, j.flow.Source}, cost: j.later, queuedAt: l.now + time.Second})
+		}
+		if j.flow.Class == Due {
+			usage.TimersAdded = -1
+			usage.TimersFired = 1
+			usage.TimerWork = usage.Work
+		}
+		report.Costs = append(report.Costs, usage.Work)
+		report.Usage = append(report.Usage, usage)
+		l.done[j.flow]++
+		l.longestWait[j.flow] = max(l.longestWait[j.flow], l.now-j.queuedAt)
+	}
+	l.Applied(report, l.now)
+}
+
+var (
+	heavyStarts, heavyTimers = ID{Start, 1}, ID{Due, 1}
+	lightStarts, lightTimers = ID{Start, 2}, ID{Due, 2}
+	light                    = job{flow: lightStarts, cost: 50 * time.Microsecond, later: 50 * time.Microsecond}
+)
+
+func (l *leader) requireLightIsUnharmed(t *testing.T) {
+	t.Helper()
+	require.Zero(t, l.refused[lightStarts])
+	require.Positive(t, l.done[lightTimers])
+	require.Less(t, max(l.longestWait[lightStarts], l.longestWait[lightTimers]), 100*ms)
+}
+
+func TestABacklogOfTimersDelaysOnlyItsOwnProcess(t *testing.T) {
+	l := newLeader()
+	l.offer(1, job{flow: heavyTimers, cost: 2 * ms})
+	l.run(time.Second, func() {})
+	l.offer(10_000, job{flow: heavyTimers, cost: 2 * ms})
+	l.run(10*time.Second, func() { l.offer(10, light) })
+	l.requireLightIsUnharmed(t)
+	require.Greater(t, l.done[heavyTimers], 4000, "the core should stay busy")
+}
+
+func TestABurstOfCostlyStartsIsRefusedAlone(t *testing.T) {
+	l := newLeader()
+	l.offer(20_000, job{flow: heavyStarts, cost: 2 * ms})
+	l.run(time.Second, func() {})
+	l.run(5*time.Second, func() { l.offer(1, light) })
+	l.requireLightIsUnharmed(t)
+	require.Equal(t, 20_000, l.done[heavyStarts]+l.refused[heavyStarts])
+	require.Less(t, l.longestWait[heavyStarts], maxWait+2*Tick)
+}
+
+func TestAStartIsChargedForItsTimers(t *testing.T) {
+	l := newLeader()
+	load := func() {
+		l.offer(15, job{flow: heavyStarts, cost: 20 * time.Microsecond, later: 2 * ms})
+		l.offer(1, light)
+	}
+	l.run(20*time.Second, load)
+	l.forget()
+	l.run(20*time.Second, load)
+	l.requireLightIsUnharmed(t)
+	require.Less(t, l.longestWait[heavyTimers], time.Second)
+	require.InDelta(t, 0.8, float64(l.done[heavyTimers])*2/20_000, 0.15, "the share of the core that its timers take")
+}
+
+func TestASlowDiskIsNoOverload(t *testing.T) {
+	l := newLeader()
+	l.commitDelay = 120 * ms
+	l.run(10*time.Second, func() { l.offer(15, light) })
+	require.Zero(t, l.refused[lightStarts])
+}
+
+func TestAFlowKeepsItsOrder(t *testing.T) {
+	s := NewScheduler[int](0)
+	for n := range 100 {
+		require.Empty(t, s.Add(Ticket{Flow: ID{Live, uint64(n % 3)}, Cost: 1}, n, 0))
+	}
+	last := map[int]int{0: -1, 1: -1, 2: -1}
+	for s.HasRoom() {
+		n := s.Take()
+		require.Greater(t, n, last[n%3])
+		last[n%3] = n
+	}
+	require.Equal(t, map[int]int{0: 99, 1: 97, 2: 98}, last)
+}
+
+func TestLateTimersStopTheStartsOfTheirProcess(t *testing.T) {
+	s := NewScheduler[int](0)
+	s.Add(Ticket{Flow: heavyTimers, Late: true}, 0, 0)
+	require.Equal(t, TimersLate, s.Add(Ticket{Flow: heavyStarts}, 0, 0))
+	require.Empty(t, s.Add(Ticket{Flow: heavyStarts, InDoubt: true}, 0, 0))
+	require.Empty(t, s.Add(Ticket{Flow: lightStarts}, 0, 0))
+	s.Drain(func(int) {})
+	require.Empty(t, s.Add(Ticket{Flow: heavyStarts}, 0, maxWait))
+}

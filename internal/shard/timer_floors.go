@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// A TimerQueue is the timers of the instances that were started with one process definition.
+type TimerQueue struct {
+	Process uint64
+	// Next is a time before which none of them is due, or Never.
+	Next int64
+}
+
+// timerFloors remembers where each queue of timers begins, so that no scan passes over the
+// deleted rows of those that have fired. It is only a cache, and never changes a result.
+type timerFloors struct {
+	// queues is ordered by process. It has all that hold timers if complete is set.
+	queues   []TimerQueue
+	complete bool
+}
+
+func (f *timerFloors) find(process uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(f.queues, process, func(q TimerQueue, process uint64) int { return cmp.Compare(q.Process, process) })
+}
+
+// get returns a time before which a queue has no timers.
+func (f *timerFloors) get(process uint64) int64 {
+	if at, found := f.find(process); found {
+		return f.queues[at].Next
+	}
+	if f.complete {
+		return Never
+	}
+	return 0
+}
+
+func (f *timerFloors) set(process uint64, next int64) {
+	switch at, found := f.find(process); {
+	case found && next == Never && f.complete:
+		f.queues = slices.Delete(f.queues, at, at+1)
+	case found:
+		f.queues[at].Next = next
+	case next != Never:
+		f.queues = slices.Insert(f.queues, at, TimerQueue{process, next})
+	}
+}
+
+// lower takes a new timer into account.
+func (f *timerFloors) lower(process uint64, due int64) {
+	if due < f.get(process) {
+		f.set(process, due)
+	}
+}
+
+// TimerQueues returns the queues that hold timers. The result is valid until the next command.
+func (s *Shard) TimerQueues() []TimerQueue { return s.timers.allQueues() }
+
+func (tq *timerQueue) allQueues() []TimerQueue {
+	f := &tq.floors
+	if f.complete {
+		return f.queues
+	}
+	*f = timerFloors{complete: true}
+	for from := rows.In(tableTimer); from != nil; {
+		var next rows.Key
+		tq.rows.Unmetered.Scan(from, rows.In(tableTimer).End(), func(key, _ []byte) bool {
+			f.queues = append(f.queues, TimerQueue{timerProcess(key), timerDue(key)})
+			next = timersOf(timerProcess(key) + 1)
+			return false
+		})
+		from = next
+	}
+	return f.queues
+}
+
+func timersOf(process uint64) rows.Key { return rows.In(tableTimer).Number(process) }
+
+func timerProcess(key []byte) uint64 { return rows.Number(key[1:]) }
+
+func timerDue(key []byte) int64 { return int64(rows.Number(key[9:])) }
