@@ -103,18 +103,28 @@ func (s *Scheduler[T]) Add(ticket Ticket, value T, now time.Duration) Refusal {
 
 func (s *Scheduler[T]) judge(q *queue[T], ticket Ticket, now time.Duration) Refusal {
 	class := ticket.Flow.Class
+	// A leader also holds its queue for reasons that no refusal helps, as while the clocks are compared.
+	var backlog time.Duration
+	if s.isBusy() {
+		backlog = q.age(now)
+	}
 	switch {
 	case !class.refusable():
 		return ""
-	case q.age(now) > maxWait/2 || q.bytes > maxFlowBytes || s.bytes > maxBytes:
+	case backlog > maxWait/2 || q.bytes > maxFlowBytes || s.bytes > maxBytes:
 		return QueueFull
 	case class != Start || ticket.InDoubt:
 		return ""
-	case q.age(now) > maxStartWait+s.diskDelay:
+	case backlog > maxStartWait+s.diskDelay:
 		return OverShare
 	default:
 		return s.admission.admit(ticket.Flow.Source, s.speed.perTick(), s.delay(now), now)
 	}
+}
+
+// isBusy reports whether the log holds enough unapplied work to be the reason for a queue.
+func (s *Scheduler[T]) isBusy() bool {
+	return s.speed.timeFor(s.unapplied) >= window/entriesPerWindow
 }
 
 // delay returns how long the oldest entry's requests have waited, apart from the disk's delay.
