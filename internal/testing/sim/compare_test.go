@@ -111,6 +111,8 @@ func TestAFollowerDoesNotExtendARowThatDiffersFromItsLeaders(t *testing.T) {
 			restart := w.plant(g.nodes[1], g.id, w.alterJournal(start))
 			// The leader sends only the new step of a journal that it has in memory.
 			w.send(start.Key, false)
+			// That first write set has the whole row, which would mend the follower's. So it must miss it.
+			w.sleep(2 * p.sizes.WriteSetEvery)
 			restart()
 			for range 8 {
 				w.sleep(300 * time.Millisecond)
