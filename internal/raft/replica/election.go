@@ -224,6 +224,9 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 			rn.replica.onLogFoundShort()
 			return false
 		}
+		if rn.noticesFork(m) {
+			return false
+		}
 		rn.election.onLeaderHeard()
 		rn.replica.fetcher.reportPosition(m)
 	case raftpb.MsgSnap:

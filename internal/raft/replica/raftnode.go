@@ -44,6 +44,8 @@ type raftNode struct {
 	serving bool
 	// appended is the last index given to the log. On a follower that is behind, committed is greater.
 	appended, committed, applied uint64
+	// forkedAt is an applied entry in whose place a leader has another, or zero; see noticesFork.
+	forkedAt uint64
 	// peerTraits has what each of the others last said about itself.
 	peerTraits map[uint64]traits
 

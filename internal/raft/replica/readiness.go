@@ -48,6 +48,9 @@ func (s *readiness) excuses(now time.Duration, electing bool) bool {
 
 // readinessProblem says why the replica keeps its node from being ready, or is empty.
 func (r *Replica) readinessProblem() string {
+	if r.node != nil && r.node.forkedAt > 0 {
+		return "it holds confirmed writes that the other replicas have lost"
+	}
 	// A new leader's first entry is part of the election.
 	electing := r.node != nil && (r.node.leader == 0 || r.node.leading && !r.node.serving)
 	if r.log.Verified() && !r.logOnly && !r.breaker.stopped() && r.readiness.excuses(r.host.Runtime.Now(), electing) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/millrace-io/millrace/internal/raft/recovery"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/store"
@@ -113,6 +115,35 @@ func (r *Replica) onLogFoundShort() {
 	r.logger.Error("this replica's log lacks entries that it acknowledged; asking the others")
 	r.open(nil)
 	r.loseLog()
+}
+
+// ForkMessage is logged by a replica whose leader contradicts an entry that it has applied.
+const ForkMessage = "the other replicas have lost entries that this one has applied; copy its data folder, and then empty it"
+
+// noticesFork reports whether a leader's append contradicts an entry that this replica has applied.
+//
+// That means that the others have forgotten committed entries, which takes two bad disks that
+// nobody could notice. Raft would acknowledge such an append and then reject the next, without end.
+// This replica has the only copy of what was lost, so it keeps that, and tells the operator.
+func (rn *raftNode) noticesFork(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgApp || m.GetIndex() > rn.applied {
+		return false
+	}
+	index := m.GetIndex()
+	leadersTerm := m.GetLogTerm()
+	if shared := min(rn.applied-index, uint64(len(m.Entries))); shared > 0 {
+		index += shared
+		leadersTerm = m.Entries[shared-1].GetTerm()
+	}
+	ownTerm, err := rn.log.Term(index)
+	if err != nil || ownTerm == leadersTerm {
+		return false
+	}
+	if rn.forkedAt == 0 {
+		rn.logger.Error(ForkMessage, "index", index, "term", ownTerm, "leadersTerm", leadersTerm)
+	}
+	rn.forkedAt = index
+	return true
 }
 
 func (r *Replica) tickRecovery() {

@@ -63,6 +63,10 @@ func (h electionWatch) Handle(ctx context.Context, r slog.Record) error {
 			h.elected(m)
 		case "sealed for a move":
 			h.sealed(m)
+		case replica.ForkMessage:
+			if !h.world.expectsFork {
+				h.world.failf("%s finds that group %d has lost committed entries", h.at, h.group)
+			}
 		case replica.DifferenceMessage:
 			if !h.world.plantsRows {
 				h.world.failf("%s finds that the replicas of group %d differ", h.at, h.group)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -62,6 +64,26 @@ func TestASecondWipeAfterTheProbesMakesTheShardWait(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No node can notice that B's disk is an older copy, so B and C go on without what A and B had.
+// The run loses writes, and so is not judged. A has to say so when it returns.
+func TestAReplicaSaysThatTheOthersHaveLostWhatItApplied(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		p.trustDisks = true
+		w := simulate(t, p, logs(), func(w *world) {
+			w.expectsFork = true
+			w.open()
+			w.awaitReady()
+			_, restartA := lostWrites{stop: record.Reboot, disk: record.Rollback}.inject(w)
+			w.startWaiters()
+			restartA()
+			w.mustSay(w.nodes[0], "that the other replicas have lost")
+		})
+		require.Empty(t, w.failures)
+	})
 }
 
 // A's store is damaged while B is wiped. A's log is all that says how far the shard had got.

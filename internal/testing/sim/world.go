@@ -44,6 +44,8 @@ type world struct {
 	wellConnected bool
 	// expectsPanics is set by a script that plants a bug.
 	expectsPanics bool
+	// expectsFork is set by a script that makes a group lose committed entries.
+	expectsFork bool
 	// uncancelled are the nodes whose drains have yet to be called off.
 	uncancelled []*node
 
