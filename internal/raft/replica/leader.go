@@ -159,11 +159,15 @@ func (rn *raftNode) awaitClockUncertainty() (Stamp, bool) {
 func (rn *raftNode) onClockAwaited() {
 	rn.leadership.awaitingClock = false
 	rn.leadership.readsAwaitClock = false
-	if rn.leading {
-		rn.drain()
-		rn.flushBatch()
-		rn.host.wake()
+	if !rn.leading {
+		return
 	}
+	rn.drain()
+	// What Raft had ready may have ended the lead.
+	if rn.leading {
+		rn.flushBatch()
+	}
+	rn.host.wake()
 }
 
 // readClock returns the bounds of the time, if a quorum of clocks agrees. It also sets the state machine's clock.
