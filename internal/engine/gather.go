@@ -29,6 +29,8 @@ type gathering struct {
 	// absorb takes one shard's answer and returns what that reflects.
 	absorb func(*api.Response) *api.Coverage
 	done   func()
+	// refusal is set if a shard has found the read itself too costly. Asking again would not help.
+	refusal *api.Response
 }
 
 func (r *caller) gather(req *api.Request, slots keys.Range, g *gathering) {
@@ -52,6 +54,9 @@ func (g *gathering) ask(slots keys.Range) {
 
 func (g *gathering) answered(part keys.Range, response *api.Response) {
 	defer g.close()
+	if response.Code == api.Code_TOO_LARGE {
+		g.refusal = response
+	}
 	if response.Code != api.Code_OK {
 		for first := part.First; first <= part.Last; {
 			owner := g.caller.catalog.Map().Owner(first)

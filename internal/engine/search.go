@@ -37,7 +37,8 @@ func (f *frontend) searchShards(op *api.Search, slots keys.Range, share uint32, 
 	asked.Limit = share
 	all := &api.Found{Exact: true, Coverage: new(api.Coverage)}
 	shortOfShare := false
-	f.calls.gather(&api.Request{Op: &api.Request_Search{Search: asked}}, slots, &gathering{
+	var g *gathering
+	g = &gathering{
 		coverage: all.Coverage,
 		absorb: func(response *api.Response) *api.Coverage {
 			part := response.GetFound()
@@ -49,6 +50,10 @@ func (f *frontend) searchShards(op *api.Search, slots keys.Range, share uint32, 
 			return part.Coverage
 		},
 		done: func() {
+			if g.refusal != nil {
+				done(g.refusal)
+				return
+			}
 			whole := len(all.Coverage.MissingShards) == 0
 			if whole && shortOfShare && len(all.Items) < int(op.Limit) {
 				f.searchShards(op, slots, op.Limit, done)
@@ -57,7 +62,8 @@ func (f *frontend) searchShards(op *api.Search, slots keys.Range, share uint32, 
 			all.Exact = all.Exact && whole
 			done(found(all))
 		},
-	})
+	}
+	f.calls.gather(&api.Request{Op: &api.Request_Search{Search: asked}}, slots, g)
 }
 
 func found(f *api.Found) *api.Response { return &api.Response{Result: &api.Response_Found{Found: f}} }

@@ -25,7 +25,7 @@ func refuseEnded(kind api.Search_Kind) *api.Response {
 func (f *frontend) refuseIfOnlyEndedMatch(op *api.Search, slots keys.Range, done func(*api.Response)) func(*api.Response) {
 	return func(response *api.Response) {
 		page := response.GetFound()
-		if len(page.Items) > 0 || page.Next != nil || len(page.Coverage.MissingShards) > 0 {
+		if page == nil || len(page.Items) > 0 || page.Next != nil || len(page.Coverage.MissingShards) > 0 {
 			done(response)
 			return
 		}
@@ -35,6 +35,8 @@ func (f *frontend) refuseIfOnlyEndedMatch(op *api.Search, slots keys.Range, done
 		f.searchShards(probe, slots, probe.Limit, func(answer *api.Response) {
 			ended := answer.GetFound()
 			switch {
+			case ended == nil:
+				done(answer)
 			case len(ended.Items) > 0 || ended.Next != nil:
 				done(refuseEnded(op.Kind))
 			case len(ended.Coverage.MissingShards) > 0:

@@ -2,8 +2,10 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
@@ -57,6 +59,27 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 		return api.Failure(api.Code_NOT_FOUND, "%s", notFound(noun, key).Detail)
 	}
 	return &res
+}
+
+// IsSmallRead reports whether a read of one object is sure to be cheap. It looks at one row at most.
+func (s *Shard) IsSmallRead(req *api.Request) bool {
+	if req.GetGetMessage() != nil || req.GetGetSignal() != nil {
+		return true
+	}
+	key, _ := req.Target()
+	row := s.rows.Get(rows.In(tableInstance).Key(keys.Head(key)))
+	if row == nil {
+		// A user task may belong to any instance, by an alias. Any other read will find nothing.
+		return req.GetGetUserTask() == nil
+	}
+	var h head
+	for _, field := range h.fields() {
+		value, n := binary.Uvarint(row)
+		*field = value
+		row = row[max(0, n):]
+	}
+	// A journal gets its first snapshot at minSnapshotSpan bytes.
+	return h.snapshot == 0
 }
 
 // describe answers a GetInstance request.

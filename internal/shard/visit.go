@@ -55,6 +55,10 @@ func (s *Shard) Owner(member uint64) uint64 {
 	return key
 }
 
+// LoadedBytes counts the bytes that have been read from the store. Only the difference between two
+// readings means anything, and only if no entry was applied between them.
+func (s *Shard) LoadedBytes() int { return s.meter.Reading().Loaded }
+
 // LastKey returns a key that no instance is younger than.
 func (s *Shard) LastKey() uint64 { return keys.New(s.Slots.Last, s.meta.Block) }
 

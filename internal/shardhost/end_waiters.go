@@ -27,23 +27,24 @@ type endWaiter struct {
 	until time.Duration
 }
 
-func (e *endWaiters) await(req *api.Request, reply replica.Reply) {
+// await returns the answer if the instance has ended. Otherwise it returns nil, and replies later.
+func (e *endWaiters) await(req *api.Request, reply replica.Reply) *api.Response {
 	op := req.GetGetInstance()
 	one := endWaiter{req, reply, e.Runtime.Now() + min(readerWait, time.Duration(op.Await.Timeout)*time.Millisecond)}
 	switch {
 	case !e.shard.Active(op.InstanceKey):
-		e.answer(one)
+		return e.shard.Read(req, e.env.Now())
 	case e.count < maxReaders:
 		e.waiting[op.InstanceKey] = append(e.waiting[op.InstanceKey], one)
 		e.count++
 	default:
 		reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many callers wait for its instances to end"})
 	}
+	return nil
 }
 
-func (e *endWaiters) answer(one endWaiter) {
-	one.reply(&wire.Reply{Response: e.shard.Read(one.req, e.env.Now())})
-}
+// answer goes through the queues again, because thousands may wait for one large instance.
+func (e *endWaiters) answer(one endWaiter) { e.reads.readNow(one.req, one.reply) }
 
 func (e *endWaiters) committed() {
 	if e.count == 0 {

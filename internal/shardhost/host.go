@@ -165,16 +165,8 @@ func (h *Host) Query(call *wire.Call, reply replica.Reply) {
 		reply(h.firstAnswer(call.Body))
 	case req.UnmarshalVT(call.Body) != nil:
 		reply(&wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")})
-	case req.GetGetInstance().GetAwait() != nil:
-		h.leader.endWaiters.await(&req, reply)
-	case req.GetSearch() != nil || req.GetCount() != nil:
-		h.leader.searches.ask(&req, reply)
-	case req.GetReadFeed() != nil:
-		reply(&wire.Reply{Response: h.view.Feed(req.GetReadFeed())})
-	case req.GetGetView() != nil:
-		h.leader.versionWaiters.read(req.GetGetView(), reply)
 	default:
-		reply(&wire.Reply{Response: h.shard.Read(&req, h.env.Now())})
+		h.leader.reads.ask(&req, reply)
 	}
 }
 

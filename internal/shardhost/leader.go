@@ -30,7 +30,7 @@ type leaderState struct {
 	outbox         *outboxSender
 	jobs           *jobLeaser
 	versionWaiters *versionWaiters
-	searches       *searchQueue
+	reads          *readScheduler
 	endWaiters     *endWaiters
 
 	startEvents *startEventSync
@@ -43,7 +43,7 @@ func newLeaderState(s *Host) *leaderState {
 	l.outbox = newOutboxSender(l)
 	l.jobs = newJobLeaser(l)
 	l.versionWaiters = &versionWaiters{leaderState: l}
-	l.searches = &searchQueue{leaderState: l}
+	l.reads = newReadScheduler(l)
 	l.endWaiters = &endWaiters{leaderState: l, waiting: map[uint64][]endWaiter{}}
 	l.startEvents = &startEventSync{leader: l}
 	l.tick()
@@ -56,7 +56,7 @@ func (l *leaderState) end() {
 	l.barriers.dropAll()
 	l.jobs.end()
 	l.versionWaiters.end()
-	l.searches.end()
+	l.reads.end()
 	l.endWaiters.end()
 }
 

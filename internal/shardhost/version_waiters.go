@@ -26,37 +26,29 @@ type versionWaiters struct {
 }
 
 type versionWaiter struct {
-	*api.GetView
+	req   *api.Request
 	reply replica.Reply
 	since time.Duration
 }
 
-func (r *versionWaiters) read(req *api.GetView, reply replica.Reply) {
-	switch one := (versionWaiter{req, reply, r.Runtime.Now()}); {
-	case r.answer(one):
+// read returns the answer if there is one yet. Otherwise it returns nil, and replies later.
+func (r *versionWaiters) read(req *api.Request, reply replica.Reply) *api.Response {
+	op := req.GetGetView()
+	var summary *api.View
+	switch kept := r.shard.Visit(op.InstanceKey, func(kept shard.Kept) { summary = kept.View() }); {
+	case !kept:
+		return api.Failure(api.Code_NOT_FOUND, "there is no process instance with key %d: it never existed, or is no longer kept", op.InstanceKey)
+	case summary.JournalVersion >= op.MinVersion:
+		return &api.Response{Result: &api.Response_View{View: summary}}
 	case len(r.waiting) < maxReaders:
-		r.waiting = append(r.waiting, one)
+		r.waiting = append(r.waiting, versionWaiter{req, reply, r.Runtime.Now()})
 	default:
 		reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many readers wait for a version"})
 	}
+	return nil
 }
 
-// answer replies to a read if it can, and reports whether it did.
-func (r *versionWaiters) answer(one versionWaiter) bool {
-	var summary *api.View
-	switch kept := r.shard.Visit(one.InstanceKey, func(kept shard.Kept) { summary = kept.View() }); {
-	case !kept:
-		one.reply(&wire.Reply{Response: api.Failure(api.Code_NOT_FOUND,
-			"there is no process instance with key %d: it never existed, or is no longer kept", one.InstanceKey)})
-	case summary.JournalVersion >= one.MinVersion:
-		one.reply(&wire.Reply{Response: &api.Response{Result: &api.Response_View{View: summary}}})
-	default:
-		return false
-	}
-	return true
-}
-
-// committed answers the reads whose instances the last commit advanced far enough.
+// committed schedules the reads whose instances the last commit advanced far enough.
 func (r *versionWaiters) committed() {
 	if len(r.waiting) == 0 {
 		return
@@ -66,7 +58,18 @@ func (r *versionWaiters) committed() {
 	for _, c := range r.changes {
 		reached[c.Instance] = c.Version
 	}
-	r.waiting = slices.DeleteFunc(r.waiting, func(one versionWaiter) bool { return reached[one.InstanceKey] >= one.MinVersion && r.answer(one) })
+	var ready []versionWaiter
+	r.waiting = slices.DeleteFunc(r.waiting, func(one versionWaiter) bool {
+		op := one.req.GetGetView()
+		if reached[op.InstanceKey] < op.MinVersion {
+			return false
+		}
+		ready = append(ready, one)
+		return true
+	})
+	for _, one := range ready {
+		r.reads.ask(one.req, one.reply)
+	}
 }
 
 func (r *versionWaiters) expire(now time.Duration) {

@@ -2,6 +2,7 @@ package view
 
 import (
 	"slices"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -14,8 +15,8 @@ import (
 // search/history.go says why. The index does not cover ended items, so this reads journals. The
 // reading is bounded, and what it cannot rule out counts as a match.
 const (
-	// maxEndedSteps bounds such a search on one shard, to some tens of milliseconds.
-	maxEndedSteps = 16
+	// maxEndedCost bounds such a search on one shard.
+	maxEndedCost = 32 * time.Millisecond
 	// maxEndedEvents bounds what it reads of one journal.
 	maxEndedEvents = 2048
 )
@@ -55,8 +56,9 @@ func (s *Search) hasEndedMatch(kept shard.Kept) bool {
 			openIncidents[active.Describe().Incident.Key] = true
 		}
 	}
-	events := kept.Events(1, maxEndedEvents)
-	s.work += len(events)
+	var events []*api.Event
+	s.chargeReads(s.view.shard, func() { events = kept.Events(1, maxEndedEvents) })
+	s.Charge(costOfEvent * time.Duration(len(events)))
 	return uint64(len(events)) < kept.Version || slices.ContainsFunc(events, func(e *api.Event) bool {
 		switch s.req.Kind {
 		case api.Search_INCIDENTS:

@@ -1,6 +1,8 @@
 package view
 
 import (
+	"time"
+
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -11,66 +13,112 @@ import (
 // no rows of its own and does not track its readers, so a stalled reader costs nothing. Both halves
 // of a split keep the commit order, so an older cursor means the same in each.
 
-// A page ends after this many folds or rows, so that it does not delay the shard's writes for long.
+// A page ends after this many folds or rows.
 const foldsPerPage, changesPerPage = 400, 2000
 
-type feedPage struct {
-	*api.Feed
-	req                  *api.ReadFeed
-	slots                keys.Range
+// A FeedRead gathers a page of the feed in steps, between which the shard may change.
+type FeedRead struct {
+	stepMeter
+	view  *View
+	req   *api.ReadFeed
+	slots keys.Range
+	// page is nil until the first step, and end is the last change that it may reach.
+	page                 *api.Feed
+	end                  uint64
 	folds, events, bytes int
 }
 
-// Feed returns a page for the cursor's slots that this shard holds. It must hold the first of them.
-func (v *View) Feed(req *api.ReadFeed) *api.Response {
-	from := req.Cursor.Progress
-	steps := req.Cursor.Steps
-	if from.Change > v.shard.LastChange() {
+// ReadFeed prepares to read a page for the cursor's slots that this shard holds. It must hold the first of them.
+func (v *View) ReadFeed(req *api.ReadFeed) *FeedRead { return &FeedRead{view: v, req: req} }
+
+// Step does a slice of the read. It returns the answer once there is one, and until then nil.
+func (r *FeedRead) Step() *api.Response {
+	r.beginStep()
+	if r.req.Cursor.Progress.Change > r.view.shard.LastChange() {
 		return api.Failure(api.Code_INVALID_ARGUMENT, "the cursor is ahead of its shard: it is from another cluster, or from after the backup that this one was restored from")
 	}
-	p := &feedPage{Feed: new(api.Feed), req: req, slots: keys.Range{First: from.FirstSlot, Last: min(from.LastSlot, v.shard.Slots.Last)}}
-	p.Next = &api.FeedCursor{Progress: &api.Progress{FirstSlot: p.slots.First, LastSlot: p.slots.Last, Change: from.Change}, Steps: steps}
-	if p.slots.Last < from.LastSlot {
-		p.Rest = &api.FeedCursor{Progress: &api.Progress{FirstSlot: p.slots.Last + 1, LastSlot: from.LastSlot, Change: from.Change}, Steps: steps}
+	if !r.Begun() {
+		r.begin()
 	}
-	p.Lost = from.Change < v.shard.TrimmedChange()
-	if p.Lost {
-		p.Next.Progress.Change = v.shard.TrimmedChange()
-		p.Next.Steps = 0
+	// If retention has overtaken the page between two steps, the page ends, and the next one reports the loss.
+	if r.page.Next.Progress.Change < r.view.shard.TrimmedChange() || r.fill() {
+		return r.Answer()
 	}
-	v.fill(p)
-	if p.Lost && !req.AcceptLoss {
+	return nil
+}
+
+// Begun reports whether the read has a page, even if an empty one.
+func (r *FeedRead) Begun() bool { return r.page != nil }
+
+// Answer returns the page. It may be called as soon as the read has Begun, to cut it short.
+func (r *FeedRead) Answer() *api.Response {
+	if r.page.Lost && !r.req.AcceptLoss {
 		return api.Failure(api.Code_INVALID_STATE,
 			"retention has passed this cursor, and events after it are gone: send acceptLoss=true to go on from what is left, and raise --retention or read sooner")
 	}
-	p.CaughtUp = p.Next.Progress.Change == v.shard.LastChange()
-	return &api.Response{Result: &api.Response_Feed{Feed: p.Feed}}
+	r.page.CaughtUp = r.page.Next.Progress.Change == r.view.shard.LastChange()
+	return &api.Response{Result: &api.Response_Feed{Feed: r.page}}
 }
 
-func (v *View) fill(p *feedPage) {
-	at := p.Next
-	for end := min(v.shard.LastChange(), at.Progress.Change+changesPerPage); at.Progress.Change < end; {
+func (r *FeedRead) begin() {
+	state := r.view.shard
+	from := r.req.Cursor.Progress
+	steps := r.req.Cursor.Steps
+	r.slots = keys.Range{First: from.FirstSlot, Last: min(from.LastSlot, state.Slots.Last)}
+	r.page = new(api.Feed)
+	r.page.Next = &api.FeedCursor{Progress: &api.Progress{FirstSlot: r.slots.First, LastSlot: r.slots.Last, Change: from.Change}, Steps: steps}
+	if r.slots.Last < from.LastSlot {
+		r.page.Rest = &api.FeedCursor{Progress: &api.Progress{FirstSlot: r.slots.Last + 1, LastSlot: from.LastSlot, Change: from.Change}, Steps: steps}
+	}
+	r.page.Lost = from.Change < state.TrimmedChange()
+	if r.page.Lost {
+		r.page.Next.Progress.Change = state.TrimmedChange()
+		r.page.Next.Steps = 0
+	}
+	r.end = r.page.Next.Progress.Change + changesPerPage
+}
+
+// fill adds to the page until the step is over, and reports whether the page is complete.
+func (r *FeedRead) fill() (complete bool) {
+	v := r.view
+	at := r.page.Next
+	for at.Progress.Change < min(r.end, v.shard.LastChange()) {
 		v.changes = v.shard.AppendChanges(v.changes[:0], at.Progress.Change+1)
-		for ; int(at.Steps) < len(v.changes); at.Steps++ {
-			if p.folds >= foldsPerPage || p.events >= int(p.req.Limit) || p.bytes >= search.PageBytes {
-				return
+		r.Charge(costOfRow)
+		for int(at.Steps) < len(v.changes) {
+			if r.folds >= foldsPerPage || r.events >= int(r.req.Limit) || r.bytes >= search.PageBytes {
+				return true
 			}
-			if c := v.changes[at.Steps]; c.Events > 0 && p.slots.Contains(keys.Slot(c.Instance)) {
-				p.folds++
-				p.Lost = !v.shard.Visit(c.Instance, func(kept shard.Kept) { p.add(kept, c) }) || p.Lost
+			c := v.changes[at.Steps]
+			at.Steps++
+			if c.Events == 0 || !r.slots.Contains(keys.Slot(c.Instance)) {
+				continue
+			}
+			r.folds++
+			if !v.shard.Visit(c.Instance, func(kept shard.Kept) { r.add(kept, c) }) {
+				r.page.Lost = true
+			}
+			if int(at.Steps) < len(v.changes) && r.stepIsOver() {
+				return false
 			}
 		}
-		at.Progress.Change = at.Progress.Change + 1
+		at.Progress.Change++
 		at.Steps = 0
+		if r.stepIsOver() {
+			return false
+		}
 	}
+	return true
 }
 
-func (p *feedPage) add(kept shard.Kept, c shard.Change) {
+func (r *FeedRead) add(kept shard.Kept, c shard.Change) {
 	step := &api.FeedStep{InstanceKey: kept.Key, Definition: kept.Definition(), BusinessId: kept.BusinessID}
 	for left := c.Events; left > 0; left = c.Events - uint64(len(step.Events)) {
 		step.Events = append(step.Events, kept.Events(c.Version-left+1, int(left))...)
 	}
-	p.Steps = append(p.Steps, step)
-	p.events = p.events + len(step.Events)
-	p.bytes = p.bytes + step.SizeVT()
+	r.page.Steps = append(r.page.Steps, step)
+	r.events += len(step.Events)
+	r.bytes += step.SizeVT()
+	r.chargeLoad(kept.Size())
+	r.Charge(costOfEvent * time.Duration(len(step.Events)))
 }

@@ -10,6 +10,13 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
+func (f *fixture) feed(req *api.ReadFeed) (response *api.Response) {
+	for read := f.ReadFeed(req); response == nil; {
+		response = read.Step()
+	}
+	return response
+}
+
 func beginning() *api.FeedCursor {
 	return &api.FeedCursor{Progress: &api.Progress{LastSlot: keys.Slots - 1}}
 }
@@ -18,7 +25,7 @@ func beginning() *api.FeedCursor {
 type consumer map[uint64][]*api.Event
 
 func (c consumer) read(f *fixture, cursor *api.FeedCursor, limit uint32) *api.Feed {
-	response := f.Feed(&api.ReadFeed{Cursor: cursor, Limit: limit})
+	response := f.feed(&api.ReadFeed{Cursor: cursor, Limit: limit})
 	require.Equal(f.t, api.Code_OK, response.Code, response.Detail)
 	for _, step := range response.GetFeed().Steps {
 		c[step.InstanceKey] = append(c[step.InstanceKey], step.Events...)
@@ -109,8 +116,8 @@ func TestAConsumerIsToldOfWhatRetentionTook(t *testing.T) {
 			require.Equal(t, name == "a journal", f.shard.TrimmedChange() <= behind.Progress.Change)
 			latest := f.startOrders(1)[0]
 
-			require.Equal(t, api.Code_INVALID_STATE, f.Feed(&api.ReadFeed{Cursor: behind, Limit: 100}).Code)
-			page := f.Feed(&api.ReadFeed{Cursor: behind, Limit: 100, AcceptLoss: true}).GetFeed()
+			require.Equal(t, api.Code_INVALID_STATE, f.feed(&api.ReadFeed{Cursor: behind, Limit: 100}).Code)
+			page := f.feed(&api.ReadFeed{Cursor: behind, Limit: 100, AcceptLoss: true}).GetFeed()
 			require.True(t, page.Lost && page.CaughtUp)
 			require.Equal(t, latest, page.Steps[len(page.Steps)-1].InstanceKey)
 
@@ -124,5 +131,5 @@ func TestAConsumerIsToldOfWhatRetentionTook(t *testing.T) {
 func TestACursorFromElsewhereIsRefused(t *testing.T) {
 	cursor := beginning()
 	cursor.Progress.Change = 5
-	require.Equal(t, api.Code_INVALID_ARGUMENT, newFixture(t).Feed(&api.ReadFeed{Cursor: cursor}).Code)
+	require.Equal(t, api.Code_INVALID_ARGUMENT, newFixture(t).feed(&api.ReadFeed{Cursor: cursor}).Code)
 }

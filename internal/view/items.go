@@ -70,13 +70,15 @@ func (s *Search) elements(kept shard.Kept, emit emitter) {
 		if s.passed(kept, active.Version()) || s.req.Kind == api.Search_INCIDENTS && !active.HasIncident() {
 			continue
 		}
+		if s.pauseBefore(kept, active.Version()) {
+			return
+		}
 		shown := active.Describe()
 		if !s.admits(ofElement(active.Element()), ofElementInstance(shown)) {
 			continue
 		}
 		if s.req.Kind == api.Search_ELEMENTS {
-			s.work += workOfFold
-			shown.StartedAt = kept.Events(active.Version(), 1)[0].Time
+			s.chargeReads(s.view.shard, func() { shown.StartedAt = kept.Events(active.Version(), 1)[0].Time })
 		}
 		if s.admits(ofTimes(shown.StartedAt, 0)) && !emit(&api.Item{Element: shown}, active.Version(), "") {
 			return
@@ -88,6 +90,9 @@ func (s *Search) userTasks(kept shard.Kept, emit emitter) {
 	for w := range kept.Waits() {
 		if w.Kind != process.UserTaskWait || s.passed(kept, w.ID) {
 			continue
+		}
+		if s.pauseBefore(kept, w.ID) {
+			return
 		}
 		task := kept.UserTask(w.Holder().Key())
 		task.Definition = kept.Definition()
@@ -102,14 +107,10 @@ func (s *Search) variables(kept shard.Kept, emit emitter) {
 		if s.passed(kept, scope.Version()) {
 			continue
 		}
-		var found []*api.Variable
-		for name, value := range scope.Variables() {
-			if v := (&api.Variable{Name: string(name), Value: value, ScopeKey: scope.Key()}); s.admits(ofVariable(v)) {
-				found = append(found, v)
-			}
+		if s.pauseBefore(kept, scope.Version()) {
+			return
 		}
-		slices.SortFunc(found, func(a, b *api.Variable) int { return cmp.Compare(a.Name, b.Name) })
-		for _, v := range found {
+		for _, v := range s.firstVariables(kept, scope) {
 			v.Truncated = s.req.Truncate && len(v.Value) > maxShownValue
 			if v.Truncated {
 				v.Value = v.Value[:maxShownValue]
@@ -120,4 +121,35 @@ func (s *Search) variables(kept shard.Kept, emit emitter) {
 			}
 		}
 	}
+}
+
+// firstVariables returns the matching variables of a scope in the order of their names: enough to fill the page,
+// and one more. A scope may have hundreds of thousands, which would take too long to sort.
+func (s *Search) firstVariables(kept shard.Kept, scope process.ActiveElement) (found []*api.Variable) {
+	wanted := int(s.req.Limit) + 1
+	cut := func() {
+		slices.SortFunc(found, func(a, b *api.Variable) int { return cmp.Compare(a.Name, b.Name) })
+		found = found[:min(len(found), wanted)]
+	}
+	// Only names from first to last are of use. While last is empty there is no upper bound.
+	var first, last string
+	if from := s.req.From; from.GetKey() == kept.Key && from.Rank == scope.Version() {
+		first = from.Name
+	}
+	for name, value := range scope.Variables() {
+		if string(name) < first || last != "" && string(name) > last {
+			continue
+		}
+		v := &api.Variable{Name: string(name), Value: value, ScopeKey: scope.Key()}
+		if !s.admits(ofVariable(v)) {
+			continue
+		}
+		found = append(found, v)
+		if len(found) == 2*wanted {
+			cut()
+			last = found[wanted-1].Name
+		}
+	}
+	cut()
+	return found
 }

@@ -174,7 +174,7 @@ func (w *walk) compare() {
 func (w *walk) turnPages(req *api.Search, total int) (instances []uint64) {
 	for {
 		s := w.Search(req)
-		for !s.Step() && w.rand.IntN(2) == 0 {
+		for !s.Step() && (!s.Begun() || w.rand.IntN(2) == 0) {
 		}
 		found := s.Found()
 		require.LessOrEqual(w.t, len(found.Items), int(req.Limit))

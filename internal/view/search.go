@@ -4,20 +4,15 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/view/index"
 	"github.com/millrace-io/millrace/internal/view/search"
-)
-
-// The work of a search is counted in units of about a microsecond.
-const (
-	workPerStep  = 2000
-	workOfRow    = 4
-	workOfFold   = 15
-	bytesPerWork = 256
 )
 
 // maxSameBusinessID is the most instances with one business id that a look-up handles. Beyond that
@@ -27,68 +22,142 @@ const maxSameBusinessID = 1000
 // A Search gathers a page in steps, between which the shard and the index may change. It examines
 // each instance once, so an item that matches throughout the search is found exactly once.
 type Search struct {
-	view   *View
-	req    *api.Search
-	filter search.Filter
+	stepMeter
+	view *View
+	// req is a copy of the request. Its From moves on when a step ends in the middle of an instance.
+	req       *api.Search
+	firstPage bool
+	filter    search.Filter
 
-	// A look-up by key or business id lists the instances that it has yet to examine, in order. Any
-	// other search has a range of pages instead.
-	lookUp    bool
+	// A look-up names its instances by key or business id. unresolved has the keys that have yet to be
+	// traced to their instances.
+	lookUp     bool
+	unresolved []uint64
+	// instances are the next to be examined, in order. Unless the search is a look-up, they come from one
+	// page of the index, and pages are those that follow.
 	instances []uint64
 	pages     index.PageRange
 
-	found       *api.Found
-	counted     bool
-	bytes, work int
-	steps       int
+	// loadedAt is what the step had cost when the current instance was loaded, and paused says that the step
+	// has ended inside that instance.
+	loadedAt time.Duration
+	paused   bool
+
+	found     *api.Found
+	counted   bool
+	bytes     int
+	totalCost time.Duration
 }
 
 // Search prepares a search.
 func (v *View) Search(req *api.Search) *Search {
-	s := &Search{view: v, req: req, filter: search.NewFilter(req.Conditions)}
-	s.instances, s.lookUp = s.named()
-	if s.lookUp {
-		slices.SortFunc(s.instances, func(a, b uint64) int { return cmp.Compare(keys.Age(a), keys.Age(b)) })
-		s.instances = slices.Compact(s.instances)
-		if req.NewestFirst {
-			slices.Reverse(s.instances)
-		}
-	}
+	s := &Search{view: v, req: proto.CloneOf(req), firstPage: req.From == nil}
+	s.filter = search.NewMeteredFilter(s.req.Conditions, &s.Meter)
+	s.lookUp = s.findNamed()
+	s.sortInstances()
 	return s
 }
 
-// named returns the instances that the filter names by key or by business id, if it does.
-func (s *Search) named() (instances []uint64, ok bool) {
+// findNamed reports whether the filter names its instances by key or by business id, and notes them.
+func (s *Search) findNamed() bool {
 	state := s.view.shard
 	if c, ok := s.filter.Listed(search.KeyFields...); ok {
 		for _, operand := range c.Operands {
 			if key := uint64(operand.Number); keys.Valid(key) && state.Slots.Contains(keys.Slot(key)) {
-				instances = append(instances, state.Owner(key))
+				s.unresolved = append(s.unresolved, key)
 			}
 		}
-		return instances, true
+		return true
 	}
 	c, ok := s.filter.Listed(api.FieldBusinessID)
 	if !ok || len(c.Operands) != 1 {
-		return nil, false
+		return false
 	}
 	processID := ""
 	if process, ok := s.filter.Listed(api.FieldProcessID); ok && len(process.Operands) == 1 {
 		processID = process.Operands[0].Text
 	}
-	instances = state.StartedAs(processID, c.Operands[0].Text, maxSameBusinessID)
-	return instances, len(instances) < maxSameBusinessID
+	instances := state.StartedAs(processID, c.Operands[0].Text, maxSameBusinessID)
+	if len(instances) >= maxSameBusinessID {
+		return false
+	}
+	s.instances = instances
+	return true
+}
+
+func (s *Search) sortInstances() {
+	slices.SortFunc(s.instances, func(a, b uint64) int { return cmp.Compare(keys.Age(a), keys.Age(b)) })
+	s.instances = slices.Compact(s.instances)
+	if s.req.NewestFirst {
+		slices.Reverse(s.instances)
+	}
 }
 
 // NeedsIndex reports whether the search reads the index. If so, the caller must make sure before
 // each step that the view Reflects the changes that the answer has to include.
 func (s *Search) NeedsIndex() bool { return !s.lookUp }
 
-// Step does a slice of the search, and reports whether the page is complete.
+// Step does a slice of the search, and reports whether the search is over. The caller must then
+// refuse it if it is TooCostly.
 func (s *Search) Step() (done bool) {
-	s.work = 0
-	s.steps++
-	return s.step() || s.req.Ended && s.steps >= maxEndedSteps
+	s.beginStep()
+	if s.lookUp {
+		s.stepThroughNamed()
+	} else {
+		s.stepThroughIndex()
+	}
+	s.totalCost += s.Spent
+	return s.TooCostly() || s.Begun() && (s.over() || s.req.Ended && s.totalCost >= maxEndedCost)
+}
+
+// TooCostly reports whether the last step gave up trying the filter. The search then has no page.
+func (s *Search) TooCostly() bool { return s.Exceeded() }
+
+// Begun reports whether the search has come far enough to have a page, even if an empty one.
+func (s *Search) Begun() bool { return s.found != nil }
+
+func (s *Search) over() bool {
+	return s.found.Next != nil || len(s.instances) == 0 && s.pages.First >= s.pages.End
+}
+
+func (s *Search) stepThroughNamed() {
+	for len(s.unresolved) > 0 {
+		s.chargeReads(s.view.shard, func() { s.instances = append(s.instances, s.view.shard.Owner(s.unresolved[0])) })
+		s.unresolved = s.unresolved[1:]
+		if s.stepIsOver() {
+			return
+		}
+	}
+	if !s.Begun() {
+		s.sortInstances()
+		s.found = &api.Found{Coverage: s.view.coverage(s.view.shard.LastChange())}
+	}
+	s.examineInstances()
+}
+
+func (s *Search) stepThroughIndex() {
+	if len(s.instances) > 0 && !s.examineInstances() {
+		return
+	}
+	// Terms appear and disappear between steps, so the clauses are computed again.
+	clauses := s.clauses()
+	if s.TooCostly() {
+		return
+	}
+	if !s.Begun() {
+		s.begin(clauses)
+	}
+	for !s.over() {
+		part, rest := s.pages.Split(s.req.NewestFirst)
+		s.Charge(costOfRow + costOfTerm*time.Duration(len(clauses[0].terms)))
+		if !s.walk(part, clauses) {
+			return
+		}
+		s.pages = rest
+		if s.stepIsOver() {
+			return
+		}
+	}
 }
 
 func (s *Search) clauses() []clause {
@@ -96,39 +165,6 @@ func (s *Search) clauses() []clause {
 		return []clause{s.view.endedClause(s.req.Kind, s.filter)}
 	}
 	return s.view.clauses(s.req.Kind, s.filter)
-}
-
-func (s *Search) step() (done bool) {
-	if s.lookUp {
-		return s.stepThroughInstances()
-	}
-	// Terms appear and disappear between steps, so the clauses are computed again.
-	clauses := s.clauses()
-	if s.found == nil {
-		s.begin(clauses)
-	}
-	for !s.over() && s.work < workPerStep {
-		part, rest := s.pages.Split(s.req.NewestFirst)
-		s.work += workOfRow * (1 + len(clauses[0].terms))
-		if s.walk(part, clauses) {
-			s.pages = rest
-		}
-	}
-	return s.over()
-}
-
-func (s *Search) over() bool {
-	return s.found.Next != nil || len(s.instances) == 0 && s.lookUp || !s.lookUp && s.pages.First >= s.pages.End
-}
-
-func (s *Search) stepThroughInstances() (done bool) {
-	if s.found == nil {
-		s.found = &api.Found{Coverage: s.view.coverage(s.view.shard.LastChange())}
-	}
-	for ; !s.over() && s.work < workPerStep; s.instances = s.instances[1:] {
-		s.examine(s.instances[0])
-	}
-	return s.over()
 }
 
 func (s *Search) begin(clauses []clause) {
@@ -166,22 +202,22 @@ func (s *Search) walk(part index.PageRange, clauses []clause) bool {
 		slices.Reverse(numbers)
 	}
 	for _, number := range numbers {
-		s.read(s.view.serving.Page(number), clauses)
+		s.instances = s.candidates(s.view.serving.Page(number), clauses)
 		if s.req.NewestFirst {
 			s.pages.End = number
 		} else {
 			s.pages.First = number + 1
 		}
-		if s.found.Next != nil || s.work >= workPerStep {
+		if !s.examineInstances() || s.stepIsOver() {
 			return false
 		}
 	}
 	return true
 }
 
-func (s *Search) read(page index.Page, clauses []clause) {
-	s.work += 2 * workOfRow
-	var candidates []uint64
+// candidates returns, in the search's order, the instances of a page that the index does not rule out.
+func (s *Search) candidates(page index.Page, clauses []clause) (candidates []uint64) {
+	s.Charge(2 * costOfRow)
 	for key, entry := range page.Entries() {
 		if !slices.ContainsFunc(clauses, func(c clause) bool { return !entry.HasAny(c.terms) }) && s.promising(key, entry) {
 			candidates = append(candidates, key)
@@ -190,11 +226,22 @@ func (s *Search) read(page index.Page, clauses []clause) {
 	if s.req.NewestFirst {
 		slices.Reverse(candidates)
 	}
-	for _, key := range candidates {
-		if s.found.Next == nil {
-			s.examine(key)
+	return candidates
+}
+
+// examineInstances works through the listed instances, and reports whether the step may go on.
+func (s *Search) examineInstances() (goOn bool) {
+	for len(s.instances) > 0 {
+		s.examine(s.instances[0])
+		if s.paused {
+			return false
+		}
+		s.instances = s.instances[1:]
+		if s.found.Next != nil || s.stepIsOver() {
+			return false
 		}
 	}
+	return true
 }
 
 // promising judges an instance by the times in its entry.
@@ -207,9 +254,10 @@ func (s *Search) promising(key uint64, entry index.Entry) bool {
 }
 
 func (s *Search) examine(key uint64) {
-	s.work += workOfFold
+	s.paused = false
 	s.view.shard.Visit(key, func(kept shard.Kept) {
-		s.work += kept.Size() / bytesPerWork
+		s.chargeLoad(kept.Size())
+		s.loadedAt = s.Spent
 		for item := range s.items(kept) {
 			// The first item that does not fit marks where the next page begins.
 			if len(s.found.Items) == int(s.req.Limit) || s.bytes >= search.PageBytes {
@@ -217,12 +265,24 @@ func (s *Search) examine(key uint64) {
 				return
 			}
 			s.found.Items = append(s.found.Items, item)
-			s.bytes = s.bytes + item.SizeVT()
+			s.bytes += item.SizeVT()
 		}
 	})
 }
 
-// Found returns the page. It may be called after any step, to cut the search short.
+// pauseBefore is called before the items of each rank. It reports whether the step has done enough inside
+// this instance. If so, the caller must stop, and the next step goes on at this rank.
+func (s *Search) pauseBefore(kept shard.Kept, rank uint64) bool {
+	advanced := s.req.From.GetKey() != kept.Key || rank > s.req.From.Rank
+	if advanced && s.Spent-s.loadedAt >= costPerStep {
+		s.req.From = &api.Place{StartedAt: kept.StartedAt, Key: kept.Key, Rank: rank}
+		s.paused = true
+	}
+	s.Charge(costOfItem)
+	return s.paused
+}
+
+// Found returns the page. It may be called as soon as the search has Begun, to cut the search short.
 func (s *Search) Found() *api.Found {
 	if !s.over() {
 		s.found.Next = s.frontier()
@@ -230,7 +290,7 @@ func (s *Search) Found() *api.Found {
 	s.found.Exact = s.counted
 	if !s.counted {
 		s.found.Total = uint64(len(s.found.Items))
-		s.found.Exact = s.req.From == nil && s.found.Next == nil
+		s.found.Exact = s.firstPage && s.found.Next == nil
 	}
 	return s.found
 }
@@ -245,11 +305,11 @@ func (s *Search) frontier() *api.Place {
 }
 
 func (s *Search) boundary() (place *api.Place) {
+	for ; place == nil && len(s.instances) > 0; s.instances = s.instances[1:] {
+		s.view.shard.Visit(s.instances[0], func(kept shard.Kept) { place = &api.Place{StartedAt: kept.StartedAt, Key: kept.Key} })
+	}
 	switch {
-	case s.lookUp:
-		for ; place == nil && len(s.instances) > 0; s.instances = s.instances[1:] {
-			s.view.shard.Visit(s.instances[0], func(kept shard.Kept) { place = &api.Place{StartedAt: kept.StartedAt, Key: kept.Key} })
-		}
+	case place != nil || s.pages.First >= s.pages.End:
 		return place
 	case s.req.NewestFirst:
 		// The oldest instance that has been passed.

@@ -61,7 +61,7 @@ func TestARareInstanceIsFoundInOneStep(t *testing.T) {
 	f.Follow()
 	s := f.Search(&api.Search{Conditions: []*api.Condition{is(api.FieldState, "ACTIVE"), is(api.FieldHasIncident, true)}, Limit: 10})
 	require.True(t, s.Step())
-	require.Less(t, s.work, 3*workOfFold)
+	require.Less(t, s.Cost(), 3*costOfFold)
 	require.Equal(t, []uint64{stuck}, instancesOf(s.Found().Items))
 }
 

@@ -4,9 +4,8 @@ package search
 
 import (
 	"math"
-	"regexp"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -17,39 +16,33 @@ const maxPatternText = 10_000
 // A Filter is conditions that must all hold.
 type Filter []Condition
 
-// A Condition is ready to be tried.
+// A Condition is ready to be tried. It belongs to one goroutine.
 type Condition struct {
 	*api.Condition
-	pattern *regexp.Regexp
+	meter   *Meter
+	matcher *textMatcher
 }
 
-// NewFilter takes conditions that the gateway has checked.
+// A textMatcher is a condition's operands in the form in which texts are compared with them. That is
+// made on first use, because most users of a filter only look at its conditions.
+type textMatcher struct {
+	pattern *pattern
+	texts   map[string]bool
+}
+
+// NewFilter takes conditions that the gateway has checked. Nothing limits the filter's cost, so it is
+// for looking at conditions, and not for trying them on stored data.
 func NewFilter(conditions []*api.Condition) Filter {
+	return NewMeteredFilter(conditions, &Meter{Limit: math.MaxInt64})
+}
+
+// NewMeteredFilter returns a filter that charges a meter for all that it compares.
+func NewMeteredFilter(conditions []*api.Condition, meter *Meter) Filter {
 	f := make(Filter, len(conditions))
 	for i, c := range conditions {
-		f[i].Condition = c
-		if c.Operator == api.Condition_LIKE {
-			f[i].pattern = compile(c.Operands[0].Text)
-		}
+		f[i] = Condition{c, meter, new(textMatcher)}
 	}
 	return f
-}
-
-func compile(pattern string) *regexp.Regexp {
-	var expression strings.Builder
-	escaped := false
-	for _, r := range pattern {
-		switch {
-		case !escaped && r == '*':
-			expression.WriteString(".*")
-		case !escaped && r == '?':
-			expression.WriteString(".")
-		case escaped || r != '\\':
-			expression.WriteString(regexp.QuoteMeta(string(r)))
-		}
-		escaped = !escaped && r == '\\'
-	}
-	return regexp.MustCompile("(?s)^" + expression.String() + "$")
 }
 
 // A Verdict is what some facts say about a condition or a filter.
@@ -70,6 +63,10 @@ type Facts func(Condition) Verdict
 func (f Filter) Judge(facts ...Facts) Verdict {
 	all := Passes
 	for _, c := range f {
+		c.meter.Charge(costOfCondition)
+		if c.meter.Exceeded() {
+			return Fails
+		}
 		verdict := Unknown
 		for i := 0; i < len(facts) && verdict == Unknown; i++ {
 			verdict = facts[i](c)
@@ -89,19 +86,44 @@ func (c Condition) Negative() bool {
 
 // Texts judges a field by its values. An empty string counts as no value.
 func (c Condition) Texts(values ...string) Verdict {
+	for _, text := range values {
+		c.meter.Charge(costOfValue + time.Duration(len(text)/bytesPerNanosecond))
+	}
 	return c.verdict(slices.ContainsFunc(values, func(text string) bool {
 		switch {
-		case text == "":
+		case text == "" || c.meter.Exceeded():
 			return false
-		case c.pattern != nil:
-			return c.pattern.MatchString(text[:min(len(text), maxPatternText)])
+		case c.Operator == api.Condition_LIKE:
+			return c.isLike(text)
 		}
-		return c.existential() || slices.ContainsFunc(c.Operands, func(o *api.Operand) bool { return o.Text == text })
+		return c.existential() || c.isOperand(text)
 	}))
+}
+
+func (c Condition) isLike(text string) bool {
+	if c.matcher.pattern == nil {
+		c.matcher.pattern = compile(c.Operands[0].Text)
+		c.meter.Charge(costOfCompiling)
+	}
+	matches, read := c.matcher.pattern.match(text[:min(len(text), maxPatternText)])
+	c.meter.Charge(costOfPatternWord * time.Duration(read*(len(c.matcher.pattern.state)+3)))
+	return matches
+}
+
+func (c Condition) isOperand(text string) bool {
+	if c.matcher.texts == nil {
+		c.matcher.texts = make(map[string]bool, len(c.Operands))
+		for _, o := range c.Operands {
+			c.matcher.texts[o.Text] = true
+			c.meter.Charge(costOfValue + time.Duration(len(o.Text)/bytesPerNanosecond))
+		}
+	}
+	return c.matcher.texts[text]
 }
 
 // Number judges a field that always has a value.
 func (c Condition) Number(n int64) Verdict {
+	c.meter.Charge(costOfOperand * time.Duration(len(c.Operands)))
 	from, to := c.span()
 	listed := c.Operator == api.Condition_IN || c.Operator == api.Condition_NOT_IN
 	return c.verdict(from <= n && n <= to && (!listed || slices.ContainsFunc(c.Operands, func(o *api.Operand) bool { return o.Number == n })))

@@ -1,0 +1,175 @@
+// Package fair runs work that clients ask for on a loop that has more urgent things to do.
+//
+// The problem: a read is a few bytes to send, and may take a thousand times longer to answer. If reads ran
+// as they came, anyone who may read could take all of a loop's time.
+//
+// The invariant: over any period, a Queue takes at most a quarter of its loop's time, plus its burst and one
+// slice. The tasks that wait in it are bounded in number, in bytes and in time.
+//
+// The steps:
+//
+//  1. A task joins the queue of its flow, or is refused if that is full. The caller chooses flows so that tasks
+//     which are alike share one.
+//  2. The flow that has had the least time goes next. Its first task runs for one slice, and goes to the
+//     back if it needs more. So a flow that asks for little is served at once, however long the others are.
+//  3. A slice is charged the time that it took, or the cost that it reports if that is more. A token bucket
+//     turns the charges into pauses.
+package fair
+
+import (
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+)
+
+const (
+	// Each nanosecond of work uses up this many nanoseconds of the loop's time.
+	timePerWork = 4
+	// burst is how much work may run at once after a quiet time.
+	burst = 2 * time.Millisecond
+)
+
+// A Task is work that is done in slices.
+type Task struct {
+	// Bytes is the memory that the task holds while it waits.
+	Bytes int
+	// Slice does about a millisecond of the work, or one part that cannot be divided.
+	Slice func() (cost time.Duration, done bool)
+	// Drop is called instead of any further Slice if the task is not finished.
+	Drop func(Reason)
+
+	deadline time.Duration
+}
+
+// A Reason says why a task was dropped.
+type Reason int
+
+// The reasons.
+const (
+	Full Reason = iota
+	TimedOut
+	Closed
+)
+
+// Limits bound a Queue. Tasks and Bytes are for each flow, and an empty flow takes a task of any size.
+type Limits struct {
+	Flows, Tasks, Bytes int
+	Timeout             time.Duration
+}
+
+// A Queue belongs to its loop.
+type Queue struct {
+	runtime loop.Runtime
+	loop    loop.Loop
+	limits  Limits
+	flows   []flow
+	// served is what the flow that ran last had been served before it ran. A flow that was idle begins
+	// there, so it cannot save time up.
+	served time.Duration
+	// paidAt is when the work so far will have been paid for.
+	paidAt time.Duration
+	// awake says that run is running or will be called.
+	awake  bool
+	closed bool
+}
+
+type flow struct {
+	tasks  []*Task
+	bytes  int
+	served time.Duration
+}
+
+// NewQueue returns an empty queue.
+func NewQueue(runtime loop.Runtime, l loop.Loop, limits Limits) *Queue {
+	return &Queue{runtime: runtime, loop: l, limits: limits, flows: make([]flow, limits.Flows)}
+}
+
+// Add queues a task. If the queue has time to spare, the task's first slice runs before Add returns.
+func (q *Queue) Add(flowIndex int, task *Task) {
+	f := &q.flows[flowIndex]
+	switch {
+	case q.closed:
+		task.Drop(Closed)
+		return
+	case len(f.tasks) == 0:
+		f.served = max(f.served, q.served)
+	case len(f.tasks) >= q.limits.Tasks || f.bytes+task.Bytes > q.limits.Bytes:
+		task.Drop(Full)
+		return
+	}
+	task.deadline = q.runtime.Now() + q.limits.Timeout
+	f.push(task)
+	if !q.awake {
+		q.run()
+	}
+}
+
+// Close drops all tasks, and any that are added later.
+func (q *Queue) Close() {
+	q.closed = true
+	for i := range q.flows {
+		for f := &q.flows[i]; len(f.tasks) > 0; {
+			f.pop().Drop(Closed)
+		}
+	}
+}
+
+// run runs slices until none is left or the bucket is empty.
+func (q *Queue) run() {
+	q.awake = true
+	// The clock is read once, so time that passes in slices does not pay for more of them.
+	now := q.runtime.Now()
+	q.paidAt = max(q.paidAt, now-burst*timePerWork)
+	for f := q.next(); f != nil; f = q.next() {
+		if q.paidAt > now {
+			q.loop.After(q.paidAt-q.runtime.Now(), q.run)
+			return
+		}
+		q.runSlice(f)
+	}
+	q.awake = false
+}
+
+// next returns the waiting flow that has been served least, or nil.
+func (q *Queue) next() (least *flow) {
+	for i := range q.flows {
+		if f := &q.flows[i]; len(f.tasks) > 0 && (least == nil || f.served < least.served) {
+			least = f
+		}
+	}
+	return least
+}
+
+func (q *Queue) runSlice(f *flow) {
+	began := q.runtime.Now()
+	// The task stays in its flow meanwhile, so that Close finds it if the slice panics.
+	task := f.tasks[0]
+	var cost time.Duration
+	done := true
+	if began > task.deadline {
+		task.Drop(TimedOut)
+	} else {
+		cost, done = task.Slice()
+	}
+	f.pop()
+	if !done {
+		f.push(task)
+	}
+	cost = max(cost, q.runtime.Now()-began)
+	q.served = f.served
+	f.served += cost
+	q.paidAt += cost * timePerWork
+}
+
+func (f *flow) push(task *Task) {
+	f.tasks = append(f.tasks, task)
+	f.bytes += task.Bytes
+}
+
+func (f *flow) pop() *Task {
+	task := f.tasks[0]
+	f.tasks[0] = nil
+	f.tasks = f.tasks[1:]
+	f.bytes -= task.Bytes
+	return task
+}

@@ -1,0 +1,80 @@
+package fair_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/platform/fair"
+	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
+)
+
+// A counter makes tasks, and counts what becomes of them.
+type counter struct {
+	spent    time.Duration
+	finished int
+	dropped  [fair.Closed + 1]int
+}
+
+func (c *counter) task(slices int, cost time.Duration) *fair.Task {
+	return &fair.Task{
+		Bytes: 10,
+		Slice: func() (time.Duration, bool) {
+			c.spent += cost
+			slices--
+			if slices == 0 {
+				c.finished++
+			}
+			return cost, slices == 0
+		},
+		Drop: func(why fair.Reason) { c.dropped[why]++ },
+	}
+}
+
+func newQueue(tasks, bytes int) (*fair.Queue, *looptest.Manual) {
+	clock := new(looptest.Manual)
+	return fair.NewQueue(clock, clock, fair.Limits{Flows: 3, Tasks: tasks, Bytes: bytes, Timeout: 2 * time.Second}), clock
+}
+
+func TestFlowsShareAQuarterOfTheTimeEqually(t *testing.T) {
+	q, clock := newQueue(100, 1000)
+	clock.Advance(time.Hour) // Idle time is not saved up.
+	var many, costly counter
+	for range 100 {
+		q.Add(0, many.task(1000, time.Millisecond))
+	}
+	q.Add(1, costly.task(1000, 5*time.Millisecond))
+	clock.Advance(time.Second)
+	require.InDelta(t, 250*time.Millisecond, many.spent+costly.spent, float64(8*time.Millisecond))
+	require.InDelta(t, many.spent, costly.spent, float64(8*time.Millisecond))
+}
+
+func TestAFloodDelaysAndFillsOnlyItsOwnFlow(t *testing.T) {
+	for name, limits := range map[string][2]int{"tasks": {50, 1 << 20}, "bytes": {1 << 20, 500}} {
+		q, clock := newQueue(limits[0], limits[1])
+		var flood, modest counter
+		for range 80 {
+			q.Add(0, flood.task(1000, time.Millisecond))
+		}
+		require.Equal(t, 30, flood.dropped[fair.Full], name)
+		clock.Advance(time.Second)
+		q.Add(1, modest.task(1, time.Millisecond))
+		clock.Advance(10 * time.Millisecond)
+		require.Equal(t, 1, modest.finished, name)
+
+		clock.Advance(time.Second)
+		require.Equal(t, 50, flood.dropped[fair.TimedOut], name)
+	}
+}
+
+func TestAClosedQueueRunsNothing(t *testing.T) {
+	q, clock := newQueue(10, 1000)
+	var c counter
+	q.Add(0, c.task(1000, time.Millisecond))
+	before := c.spent
+	q.Close()
+	q.Add(0, c.task(1, time.Millisecond))
+	clock.Advance(time.Second)
+	require.Equal(t, counter{spent: before, dropped: [...]int{fair.Closed: 2}}, c)
+}

@@ -1,0 +1,257 @@
+package shardhost
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/internal/platform/fair"
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/view"
+	"github.com/millrace-io/millrace/internal/view/search"
+)
+
+const (
+	// readTimeout is how long a read may run or wait. It is shorter than the time after which the router takes
+	// a call for lost.
+	readTimeout = 1500 * time.Millisecond
+	// sliceTime ends a slice that waits for the disk, and so takes longer than its counted cost.
+	sliceTime = 2 * time.Millisecond
+	// costOfWaiting is charged for finding the index behind. It spaces the attempts.
+	costOfWaiting = 500 * time.Microsecond
+	// costOfReplyByte is what the nodes will spend to send a byte of a reply and to encode it for the client.
+	costOfReplyByte = 5 * time.Nanosecond
+)
+
+// The flows of large reads. Searches are spread over several by their filter, and reads of one instance by its key.
+const (
+	flowsPerKind = 8
+
+	firstSearchFlow   = 0
+	firstInstanceFlow = flowsPerKind
+	countFlow         = 2 * flowsPerKind
+	feedFlow          = countFlow + 1
+	listingFlow       = countFlow + 2
+)
+
+var (
+	smallReadLimits = fair.Limits{Flows: flowsPerKind, Tasks: 4096, Bytes: 2 << 20, Timeout: readTimeout}
+	largeReadLimits = fair.Limits{Flows: listingFlow + 1, Tasks: 256, Bytes: 2 << 20, Timeout: readTimeout}
+)
+
+// A readScheduler keeps a leader's reads from delaying its writes.
+//
+// Only the apply loop may use the shard's store, so every read needs some of that loop's time. It gets it
+// through one of two fair queues, each of which takes at most a quarter of the loop. One has the reads of one
+// small object, and the other all the rest. So searches and reads of huge instances never delay a small read.
+//
+// Leadership was confirmed when a read arrived, and the shard only moves forward. So the read is linearizable
+// however long it waits.
+type readScheduler struct {
+	*leaderState
+	small, large *fair.Queue
+}
+
+func newReadScheduler(l *leaderState) *readScheduler {
+	return &readScheduler{l, fair.NewQueue(l.Runtime, l.loop, smallReadLimits), fair.NewQueue(l.Runtime, l.loop, largeReadLimits)}
+}
+
+func (r *readScheduler) end() {
+	r.small.Close()
+	r.large.Close()
+}
+
+// ask schedules any read.
+func (r *readScheduler) ask(req *api.Request, reply replica.Reply) {
+	switch op := req.Op.(type) {
+	case *api.Request_Search:
+		r.search(op.Search, reply)
+	case *api.Request_Count:
+		r.count(op.Count, reply)
+	case *api.Request_ReadFeed:
+		r.readFeed(op.ReadFeed, reply)
+	case *api.Request_GetView:
+		r.readObject(req, reply, func() *api.Response { return r.versionWaiters.read(req, reply) })
+	default:
+		if req.GetGetInstance().GetAwait() != nil {
+			r.readObject(req, reply, func() *api.Response { return r.endWaiters.await(req, reply) })
+		} else {
+			r.readNow(req, reply)
+		}
+	}
+}
+
+// readNow schedules a read that does not wait for its object to change.
+func (r *readScheduler) readNow(req *api.Request, reply replica.Reply) {
+	r.readObject(req, reply, func() *api.Response { return r.shard.Read(req, r.env.Now()) })
+}
+
+// readObject schedules a read that takes one slice. answer returns nil if it has taken over the reply.
+func (r *readScheduler) readObject(req *api.Request, reply replica.Reply, answer func() *api.Response) {
+	drop := func(why fair.Reason) { reply(replyToDropped(why)) }
+	slice := func() (time.Duration, bool) { return sendAnswer(reply, answer()), true }
+	if req.GetListInstances() != nil {
+		r.large.Add(listingFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: drop})
+		return
+	}
+	key, _ := req.Target()
+	flow := int((key * 0x9e3779b97f4a7c15 >> 32) % flowsPerKind) // Fibonacci hashing: keys differ in few bits.
+	// Finding out the size is a small read itself.
+	smallSlice := func() (time.Duration, bool) {
+		if r.shard.IsSmallRead(req) {
+			return slice()
+		}
+		r.loop.Post(func() { r.large.Add(firstInstanceFlow+flow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: drop}) })
+		return 0, true
+	}
+	r.small.Add(flow, &fair.Task{Bytes: req.SizeVT(), Slice: smallSlice, Drop: drop})
+}
+
+// sendAnswer replies, unless the response is nil, and returns the cost of the reply.
+func sendAnswer(reply replica.Reply, response *api.Response) time.Duration {
+	if response == nil {
+		return 0
+	}
+	cost := costOfReplyByte * time.Duration(response.SizeVT())
+	reply(&wire.Reply{Response: response})
+	return cost
+}
+
+func replyToDropped(why fair.Reason) *wire.Reply {
+	if why == fair.Closed {
+		return &wire.Reply{Status: wire.Reply_NOT_LEADER}
+	}
+	return &wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many reads like this one are under way"}
+}
+
+// overdue returns a function that reports whether a slice that begins now has taken long enough.
+func (r *readScheduler) overdue() func() bool {
+	end := r.Runtime.Now() + sliceTime
+	return func() bool { return r.Runtime.Now() > end }
+}
+
+func (r *readScheduler) readFeed(req *api.ReadFeed, reply replica.Reply) {
+	read := r.view.ReadFeed(req)
+	r.large.Add(feedFlow, &fair.Task{
+		Bytes: req.SizeVT(),
+		Slice: func() (time.Duration, bool) {
+			read.Overdue = r.overdue()
+			response := read.Step()
+			return read.Cost() + sendAnswer(reply, response), response != nil
+		},
+		Drop: func(why fair.Reason) {
+			if why == fair.TimedOut && read.Begun() {
+				sendAnswer(reply, read.Answer())
+			} else {
+				reply(replyToDropped(why))
+			}
+		},
+	})
+}
+
+// An indexRead is a search or a count. It waits until the index reflects all that was committed when it
+// arrived, so no answer is older than an earlier one, whichever replica gave that.
+type indexRead struct {
+	*readScheduler
+	reply replica.Reply
+	// change is the commit that the answer must reflect, and behind says that the last slice had to wait for it.
+	change uint64
+	behind bool
+}
+
+func (r *readScheduler) newIndexRead(minPosition []*api.Progress, reply replica.Reply) indexRead {
+	read := indexRead{readScheduler: r, reply: reply, change: r.shard.LastChange()}
+	for _, p := range minPosition {
+		if p.FirstSlot <= r.shard.Slots.Last && r.shard.Slots.First <= p.LastSlot {
+			read.change = max(read.change, p.Change)
+		}
+	}
+	return read
+}
+
+// indexIsReady first lets the view catch up.
+func (r *indexRead) indexIsReady() bool {
+	if !r.viewPaused && !r.view.Reflects(r.change) {
+		r.view.Follow()
+	}
+	return r.view.Reflects(r.change)
+}
+
+func (r *indexRead) drop(why fair.Reason) {
+	if why == fair.TimedOut && r.behind {
+		r.reply(&wire.Reply{Status: wire.Reply_NOT_YET})
+	} else {
+		r.reply(replyToDropped(why))
+	}
+}
+
+func (r *readScheduler) count(req *api.Count, reply replica.Reply) {
+	read := r.newIndexRead(req.MinPosition, reply)
+	slice := func() (time.Duration, bool) {
+		read.behind = !read.indexIsReady() || !r.view.Countable()
+		if read.behind {
+			return costOfWaiting, false
+		}
+		return sendAnswer(reply, &api.Response{Result: &api.Response_Counts{Counts: r.view.Count(req, r.env.Now())}}), true
+	}
+	r.large.Add(countFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: read.drop})
+}
+
+type searchRead struct {
+	indexRead
+	req *api.Search
+	// search is nil until the first slice, because preparing it is work too.
+	search *view.Search
+}
+
+func (r *readScheduler) search(req *api.Search, reply replica.Reply) {
+	read := &searchRead{indexRead: r.newIndexRead(req.MinPosition, reply), req: req}
+	r.large.Add(firstSearchFlow+flowOfSearch(req), &fair.Task{Bytes: req.SizeVT(), Slice: read.slice, Drop: read.drop})
+}
+
+// flowOfSearch gives the same flow to searches of the same form, whatever values they look for. They tend to cost
+// the same, and to come from the same program.
+func flowOfSearch(req *api.Search) int {
+	form := []byte{byte(req.Kind)}
+	for _, c := range req.Conditions {
+		form = append(append(form, c.Field...), byte(c.Operator))
+	}
+	return int(xxhash.Sum64(form) % flowsPerKind)
+}
+
+func (r *searchRead) slice() (cost time.Duration, done bool) {
+	if r.search == nil {
+		r.search = r.view.Search(r.req)
+	}
+	if r.search.NeedsIndex() {
+		r.behind = !r.indexIsReady()
+	} else {
+		r.behind = r.shard.LastChange() < r.change
+	}
+	if r.behind {
+		return costOfWaiting, false
+	}
+	r.search.Overdue = r.overdue()
+	if !r.search.Step() {
+		return r.search.Cost(), false
+	}
+	return r.search.Cost() + sendAnswer(r.reply, r.answer()), true
+}
+
+func (r *searchRead) answer() *api.Response {
+	if r.search.TooCostly() {
+		return search.TooCostly()
+	}
+	return &api.Response{Result: &api.Response_Found{Found: r.search.Found()}}
+}
+
+// drop answers a search that has run out of time with what it has found, and where to go on.
+func (r *searchRead) drop(why fair.Reason) {
+	if why == fair.TimedOut && r.search != nil && r.search.Begun() && (!r.search.NeedsIndex() || r.view.Reflects(r.change)) {
+		sendAnswer(r.reply, r.answer())
+	} else {
+		r.indexRead.drop(why)
+	}
+}
