@@ -3,7 +3,9 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -o /out/millrace ./cmd/millrace && mkdir /out/data
+ARG VERSION
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/millrace-io/millrace/internal/platform/version.release=${VERSION}" \
+    -o /out/millrace ./cmd/millrace && mkdir /out/data
 
 # The binary is static and has its own time zones. The authorities are for OIDC and traces.
 FROM scratch

@@ -13,14 +13,25 @@ RACE_E2E      := KillingEachNode|Drained|Snapshot|EveryRoute
 # The binary under test is built by the tests, so Go's cache cannot tell when it changes.
 TEST_NODES    := go test -count 1 -timeout 40m
 
+VERSION     ?= $(shell git describe --tags --always --dirty)
+PLATFORMS   ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
-.PHONY: build demo test test-unit test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-console
+.PHONY: build release demo test test-unit test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-console
 .PHONY: console lint lint-console generate soak test-feel test-alerts fuzz bench
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/millrace ./cmd/millrace
+
+# Writes a binary for each platform, and their checksums, to bin/release.
+release:
+	rm -rf bin/release
+	for platform in $(PLATFORMS); do \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath \
+			-ldflags "-X $(MODULE)/internal/platform/version.release=$(VERSION)" -o bin/release/$(VERSION)-$$platform/ ./cmd/millrace || exit 1; \
+	done
+	cd bin/release && shasum -a 256 */* > SHA256SUMS
 
 include e2e/tools.mk
 

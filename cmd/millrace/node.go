@@ -1,7 +1,6 @@
 package main
 
 import (
-	"log/slog"
 	"os"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 
 func init() {
 	var c node.Config
+	var logLevel, logFormat string
 	cmd := &cobra.Command{
 		Use:   "node --data DIR",
 		Short: "Run one node",
@@ -24,7 +24,11 @@ The same command line bootstraps the cluster, joins it, and restarts a node, eve
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node.ShareCores()
-			c.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+			logger, err := newLogger(os.Stderr, logLevel, logFormat)
+			if err != nil {
+				return err
+			}
+			c.Logger = logger
 			return node.Run(cmd.Context(), c)
 		},
 	}
@@ -55,6 +59,8 @@ The same command line bootstraps the cluster, joins it, and restarts a node, eve
 	f.IntVar(&c.MaxConnections, "max-connections", 10_000, "how many connections each of --listen and --grpc-listen holds at once")
 	f.StringVar(&c.Tracing.Endpoint, "trace-endpoint", "", "the URL of an OpenTelemetry collector (OTLP over HTTP): turns on traces")
 	f.Float64Var(&c.Tracing.Ratio, "trace-ratio", 0.001, "the share of requests to trace, where the caller's traceparent does not decide")
+	f.StringVar(&logLevel, "log-level", "info", "the least severe lines to log: debug, info, warn or error")
+	f.StringVar(&logFormat, "log-format", "text", "text, or json for one object a line")
 	f.BoolVar(&c.Insecure, "insecure", false, "allow listening on addresses other than loopback without credentials")
 	f.StringSliceVar(&c.AllowedHosts, "allowed-hosts", nil, "answer HTTP only under these host names, besides IP addresses, localhost and the node's own name (default: any name, if the node has credentials or --insecure)")
 	f.BoolVar(&c.TrustDisks, "trust-disks", false, "declare that disks are never restored from older copies, so that a rebooted node need not hear from all the others")

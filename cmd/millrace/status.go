@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -47,9 +48,9 @@ func describeCluster(w io.Writer, c rest.Cluster) {
 		}
 	}
 	fmt.Fprintf(w, "Cluster %s, as node %d sees it: %d of %d shards have a leader\n\n", c.ID, c.Self, len(c.Shards)-len(leaderless), len(c.Shards))
-	tableRow(w, "NODE", "HTTP", "GRPC", "LEADS", "OF KEYS", "HOLDS", "STATE")
+	tableRow(w, "NODE", "HTTP", "GRPC", "LEADS", "OF KEYS", "HOLDS", "VERSION", "STATE")
 	for _, n := range c.Nodes {
-		tableRow(w, n.ID, n.Address, n.GRPCAddress, leads[n.ID], fmt.Sprintf("%.1f%%", 100*slots[n.ID]), holds[n.ID], describeMember(c, n))
+		tableRow(w, n.ID, n.Address, n.GRPCAddress, leads[n.ID], fmt.Sprintf("%.1f%%", 100*slots[n.ID]), holds[n.ID], cmp.Or(n.Version, "-"), describeMember(c, n))
 	}
 	describeBalance(w, c, slots)
 	for _, shard := range leaderless {

@@ -35,6 +35,18 @@ spec:
   selector:
     matchLabels: {app.kubernetes.io/name: millrace}
 ---
+# All nodes write their parts of a backup here, and a restore reads them from one folder. So this
+# needs a storage class that several machines can mount, such as NFS, EFS, Filestore or Azure Files.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: millrace-backups
+  namespace: millrace
+spec:
+  accessModes: [ReadWriteMany]
+  resources:
+    requests: {storage: 200Gi}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -80,6 +92,8 @@ spec:
             - node
             - --data=/data/node
             - --mark-dir=/marks
+            - --backup-dir=/backups
+            - --log-format=json
             - --listen=:8080
             - --grpc-listen=:26500
             - --peer-listen=:7400
@@ -122,12 +136,15 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: marks, mountPath: /marks}
+            - {name: backups, mountPath: /backups}
             - {name: certs, mountPath: /etc/millrace/certs, readOnly: true}
             - {name: tokens, mountPath: /etc/millrace/tokens, readOnly: true}
       volumes:
         # The high-water mark must outlive the container but not the pod, and must not be in a snapshot of the data volume.
         - name: marks
           emptyDir: {medium: Memory, sizeLimit: 1Mi}
+        - name: backups
+          persistentVolumeClaim: {claimName: millrace-backups}
         - name: certs
           secret: {secretName: millrace-certs, defaultMode: 0440}
         - name: tokens

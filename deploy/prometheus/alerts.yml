@@ -2,6 +2,37 @@
 groups:
   - name: millrace
     rules:
+      # Dead nodes report nothing, and service discovery may drop their targets. So this looks for a
+      # cluster that has had targets in the last day, and has none that answers now.
+      - alert: MillraceClusterDown
+        expr: count by (job) (count_over_time(up{job=~"millrace.*"}[1d])) unless count by (job) (up == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No node of {{ $labels.job }} answers."
+
+      # A shard whose nodes are all dead has no series, so it is missing from the count.
+      - alert: MillraceShardDown
+        expr: max by (job) (millrace_groups) - count by (job) (count by (job, group) (millrace_replica_leading)) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} of the groups of {{ $labels.job }} have no replica that answers."
+
+      - alert: MillraceCertificateExpires
+        expr: millrace_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within a week, or cannot be read."
+
+      - alert: MillraceCertificateNeedsRenewal
+        expr: millrace_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 30 days."
+
       - alert: MillraceShardHasNoLeader
         expr: max by (job, group) (millrace_replica_leading) == 0
         for: 30s

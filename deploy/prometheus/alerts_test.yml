@@ -107,3 +107,61 @@ tests:
         exp_alerts:
           - exp_labels: {instance: b, severity: page}
             exp_annotations: {summary: "The disk of b is nearly full, or will be within a day."}
+
+  - name: a cluster pages when its last node dies, and when its targets vanish
+    interval: 15s
+    input_series:
+      - {series: 'up{job="millrace", instance="a"}', values: "1x8 0x40"}
+      - {series: 'up{job="millrace", instance="b"}', values: "1x16 0x32"}
+      - {series: 'up{job="millrace-test", instance="c"}', values: "1x32 stale"}
+      - {series: 'up{job="postgres", instance="d"}', values: "0x48"}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MillraceClusterDown}
+      - eval_time: 6m
+        alertname: MillraceClusterDown
+        exp_alerts:
+          - exp_labels: {job: millrace, severity: page}
+            exp_annotations: {summary: No node of millrace answers.}
+      - eval_time: 10m
+        alertname: MillraceClusterDown
+        exp_alerts:
+          - exp_labels: {job: millrace, severity: page}
+            exp_annotations: {summary: No node of millrace answers.}
+          - exp_labels: {job: millrace-test, severity: page}
+            exp_annotations: {summary: No node of millrace-test answers.}
+
+  - name: a shard pages when its last replica stops reporting
+    interval: 15s
+    input_series:
+      - {series: 'millrace_groups{job="millrace", instance="a"}', values: "2x40"}
+      - {series: 'millrace_replica_leading{job="millrace", instance="a", group="0"}', values: "1x40"}
+      - {series: 'millrace_replica_leading{job="millrace", instance="b", group="1"}', values: "0x8 stale"}
+      - {series: 'millrace_replica_leading{job="millrace", instance="c", group="1"}', values: "1x16 stale"}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MillraceShardDown}
+      - {eval_time: 6m, alertname: MillraceShardHasNoLeader}
+      - eval_time: 6m
+        alertname: MillraceShardDown
+        exp_alerts:
+          - exp_labels: {job: millrace, severity: page}
+            exp_annotations: {summary: 1 of the groups of millrace have no replica that answers.}
+
+  - name: certificates that have 3, 20 and 300 days left
+    interval: 1m
+    input_series:
+      - {series: 'millrace_certificate_expiry_timestamp_seconds{instance="a"}', values: "259200x10"}
+      - {series: 'millrace_certificate_expiry_timestamp_seconds{instance="b"}', values: "1728000x10"}
+      - {series: 'millrace_certificate_expiry_timestamp_seconds{instance="c"}', values: "25920000x10"}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: MillraceCertificateExpires
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations: {summary: "A certificate of a expires within a week, or cannot be read."}
+      - eval_time: 8m
+        alertname: MillraceCertificateNeedsRenewal
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: A certificate of a expires within 30 days.}
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations: {summary: A certificate of b expires within 30 days.}

@@ -66,6 +66,8 @@ type Config struct {
 	BackupFS           vfs.FS
 	BackupDir, Restore string
 
+	// Version names the build, for the cluster's status.
+	Version string
 	// Self describes the node, without an id.
 	Self   *record.Member
 	Join   []string
@@ -355,7 +357,7 @@ func (e *Engine) join(m *catalog.Map) error {
 func (e *Engine) makeParts() {
 	calls := newCaller(&e.core)
 	backups := &backups{core: &e.core, fs: e.BackupFS, dir: e.BackupDir, archive: e.host.Archive}
-	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures}
+	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures, version: e.Version}
 	e.frontend = &frontend{
 		core: &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
 		broadcaster: &broadcaster{core: &e.core, calls: calls, fallback: fallbackSender{core: &e.core}},

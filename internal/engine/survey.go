@@ -28,6 +28,7 @@ type surveyor struct {
 	rand     *rand.Rand
 	counters *shardhost.Counters
 	failures *Failures
+	version  string
 
 	surveyID uint64
 	// reports is nil between surveys.
@@ -70,7 +71,7 @@ func (s *surveyor) beginSurvey() {
 
 func (s *surveyor) report(survey uint64) *wire.Report {
 	replicas := s.host.Status()
-	report := &wire.Report{Survey: survey, Answer: true, Trouble: s.whyNotReady(replicas), Activity: s.activity()}
+	report := &wire.Report{Survey: survey, Answer: true, Trouble: s.whyNotReady(replicas), Activity: s.activity(), Version: s.version}
 	for _, r := range replicas {
 		if r.Leading {
 			report.Leads = append(report.Leads, &wire.Leadership{Group: r.Group, Term: r.Term, TimerLateness: r.Lateness.Milliseconds()})
@@ -133,7 +134,7 @@ func (s *surveyor) describeCluster(m *catalog.Map) *api.Cluster {
 			state = "RECOVERING"
 		}
 		cluster.Nodes = append(cluster.Nodes, &api.Node{
-			Id: member.Id, Address: member.HttpAddress, GrpcAddress: member.GrpcAddress, PeerAddress: member.PeerAddress,
+			Id: member.Id, Address: member.HttpAddress, GrpcAddress: member.GrpcAddress, PeerAddress: member.PeerAddress, Version: report.GetVersion(),
 			ClusterVersion: member.ClusterVersion, Machine: member.Machine, Zone: member.Zone, State: state, Detail: report.GetTrouble(), Draining: member.Draining, Gone: member.Gone,
 		})
 		for _, lead := range report.GetLeads() {

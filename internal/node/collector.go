@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,18 +10,21 @@ import (
 
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/platform/memory"
+	"github.com/millrace-io/millrace/internal/platform/version"
 	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/security/certs"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
 )
 
 // A collector asks the engine, the network and the disk how they are at each scrape.
 type collector struct {
-	engine  *engine.Engine
-	network *tcp.Network
-	data    string
-	budget  memory.Bytes
-	clients *memory.Pool
+	engine   *engine.Engine
+	network  *tcp.Network
+	data     string
+	budget   memory.Bytes
+	clients  *memory.Pool
+	security Security
 }
 
 // Describe implements prometheus.Collector. Describing nothing leaves it unchecked.
@@ -31,6 +35,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s := scrape{out: out}
 	h := health(context.Background(), c.engine)
 	s.gauge("ready", "Whether every replica on this node is caught up and voting.", oneIf(h.Trouble == ""))
+	s.with("version", version.Current()).gauge("build_info", "Always 1. The label is the node's version.", 1)
+	s.gauge("groups", "Raft groups that the cluster should have, by this node's catalog: the shards and the catalog itself.", c.groups())
+	s.gauge("certificate_expiry_timestamp_seconds", "When the first of this node's certificates expires. It is infinite without TLS.", c.certificateExpiry())
 	s.gauge("log_bytes", "Size of the Raft log on disk.", float64(h.LogBytes))
 	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsync.", float64(h.Syncs))
 	s.counter("log_sync_seconds_total", "Time spent writing and syncing the Raft log.", h.SyncTime.Seconds())
@@ -53,6 +60,31 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	for _, r := range h.Replicas {
 		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r, c.engine.Counters.ViewLag(r.Group))
 	}
+}
+
+// groups lets an alert notice a shard of which no replica is left to report.
+func (c collector) groups() float64 {
+	shards := len(c.engine.Catalog().Shards)
+	if shards == 0 {
+		return 0
+	}
+	return float64(shards + 1)
+}
+
+// certificateExpiry counts an unreadable certificate as expired, because the node could not start with it.
+func (c collector) certificateExpiry() float64 {
+	first := math.Inf(1)
+	for _, dir := range []string{c.security.Certs, c.security.PublicCerts} {
+		if dir == "" {
+			continue
+		}
+		end, err := certs.Expiry(dir)
+		if err != nil {
+			return 0
+		}
+		first = min(first, float64(end.Unix()))
+	}
+	return first
 }
 
 // A scrape sends metrics that share their labels.

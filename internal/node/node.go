@@ -23,6 +23,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/tracing"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/platform/memory"
+	"github.com/millrace-io/millrace/internal/platform/version"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
 )
@@ -56,7 +57,7 @@ type Config struct {
 // Run runs a node until ctx ends or the node cannot go on.
 func Run(ctx context.Context, c Config) error {
 	return run(ctx, c, func(l *listeners) {
-		c.Logger.Info("listening", "http", l.httpListener.Addr(), "grpc", l.grpcListener.Addr(), "peers", c.PeerListen)
+		c.Logger.Info("listening", "http", l.httpListener.Addr(), "grpc", l.grpcListener.Addr(), "peers", c.PeerListen, "version", version.Current())
 	})
 }
 
@@ -116,7 +117,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	}
 	inbox.open(e)
 
-	clients.open(e, newMetrics(collector{e, network, c.Data, shares.budget, rules.Memory}, &e.Failures), tracer, rules, stop)
+	clients.open(e, newMetrics(collector{e, network, c.Data, shares.budget, rules.Memory, c.Security}, &e.Failures), tracer, rules, stop)
 	opened(clients)
 
 	<-ctx.Done()
@@ -170,7 +171,7 @@ func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
 		Pacer: loop.NewPacer(system), FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
 		BackupFS: vfs.Default, BackupDir: c.BackupDir, Restore: c.Restore,
-		Self: self, Join: c.Join, Expect: c.Expect,
+		Version: version.Current(), Self: self, Join: c.Join, Expect: c.Expect,
 		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, FenceAfter: c.FenceAfter, Sizes: sizes,
 	}
 	config.Sizes.LogSpare = c.LogSpare

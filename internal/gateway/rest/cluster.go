@@ -47,6 +47,7 @@ type Node struct {
 	Draining       bool   `json:"draining,omitempty" doc:"An operator has said that it is to hold no replicas."`
 	Gone           bool   `json:"gone,omitempty" doc:"It has been silent for so long that its replicas are rebuilt on other nodes."`
 	ClusterVersion uint32 `json:"clusterVersion,omitempty" doc:"The newest cluster version that the node knows and is allowed to run."`
+	Version        string `json:"version,omitempty" doc:"The version of its program. Left out while it is unreachable."`
 
 	Activity Activity `json:"activity,omitzero" doc:"Left out while it is unreachable."`
 }
@@ -85,7 +86,7 @@ func clusterOf(resp *api.Response) Cluster {
 	return Cluster{
 		ID: c.GetId(), Self: c.GetSelf(), CatalogReplicas: ids(c.GetCatalogReplicas()), Shards: list(c.GetShards(), shardOf),
 		Nodes: list(c.GetNodes(), func(n *api.Node) Node {
-			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.ClusterVersion, activityOf(n.Activity)}
+			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.ClusterVersion, n.Version, activityOf(n.Activity)}
 		}),
 		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), ClusterVersion: c.GetClusterVersion(),
 		Moves: list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),

@@ -6271,7 +6271,9 @@ type Node struct {
 	Draining bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
 	Gone     bool `protobuf:"varint,10,opt,name=gone,proto3" json:"gone,omitempty"`
 	// Not set while it is unreachable.
-	Activity      *Activity `protobuf:"bytes,90,opt,name=activity,proto3" json:"activity,omitempty"`
+	Activity *Activity `protobuf:"bytes,90,opt,name=activity,proto3" json:"activity,omitempty"`
+	// The version of its program. Not set while it is unreachable.
+	Version       string `protobuf:"bytes,170,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6388,6 +6390,13 @@ func (x *Node) GetActivity() *Activity {
 		return x.Activity
 	}
 	return nil
+}
+
+func (x *Node) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 // Activity counts from a node's start. The activities of all nodes add up to the cluster's.
@@ -7081,7 +7090,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x04Move\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.millrace.v1.ShardR\x04from\x12\"\n" +
 	"\x02to\x18\x02 \x03(\v2\x12.millrace.v1.ShardR\x02to\x12\x18\n" +
-	"\acatalog\x18\x03 \x01(\bR\acatalog\"\xde\x02\n" +
+	"\acatalog\x18\x03 \x01(\bR\acatalog\"\xf9\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -7095,7 +7104,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\n" +
 	" \x01(\bR\x04gone\x121\n" +
-	"\bactivity\x18Z \x01(\v2\x15.millrace.v1.ActivityR\bactivity\"\xd8\x01\n" +
+	"\bactivity\x18Z \x01(\v2\x15.millrace.v1.ActivityR\bactivity\x12\x19\n" +
+	"\aversion\x18\xaa\x01 \x01(\tR\aversion\"\xd8\x01\n" +
 	"\bActivity\x12\x16\n" +
 	"\x06uptime\x18\x01 \x01(\x03R\x06uptime\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x04R\astarted\x12\x1c\n" +

@@ -1547,9 +1547,11 @@ type Report struct {
 	Survey uint64                 `protobuf:"varint,1,opt,name=survey,proto3" json:"survey,omitempty"`
 	Answer bool                   `protobuf:"varint,2,opt,name=answer,proto3" json:"answer,omitempty"`
 	// Why the node is not ready. It is empty if the node is ready.
-	Trouble       string        `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	Leads         []*Leadership `protobuf:"bytes,4,rep,name=leads,proto3" json:"leads,omitempty"`
-	Activity      *api.Activity `protobuf:"bytes,90,opt,name=activity,proto3" json:"activity,omitempty"`
+	Trouble  string        `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Leads    []*Leadership `protobuf:"bytes,4,rep,name=leads,proto3" json:"leads,omitempty"`
+	Activity *api.Activity `protobuf:"bytes,90,opt,name=activity,proto3" json:"activity,omitempty"`
+	// As in millrace.v1.Node.
+	Version       string `protobuf:"bytes,170,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1617,6 +1619,13 @@ func (x *Report) GetActivity() *api.Activity {
 		return x.Activity
 	}
 	return nil
+}
+
+func (x *Report) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type Leadership struct {
@@ -1822,13 +1831,14 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06Supply\x12\x19\n" +
 	"\bjob_type\x18\x01 \x01(\tR\ajobType\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\x04R\x05shard\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\x04R\x04node\"\xb9\x01\n" +
+	"\x04node\x18\x03 \x01(\x04R\x04node\"\xd4\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x122\n" +
 	"\x05leads\x18\x04 \x03(\v2\x1c.millrace.wire.v1.LeadershipR\x05leads\x121\n" +
-	"\bactivity\x18Z \x01(\v2\x15.millrace.v1.ActivityR\bactivity\"]\n" +
+	"\bactivity\x18Z \x01(\v2\x15.millrace.v1.ActivityR\bactivity\x12\x19\n" +
+	"\aversion\x18\xaa\x01 \x01(\tR\aversion\"]\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
