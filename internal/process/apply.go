@@ -46,7 +46,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		}
 		return inst.applyTrigger(e, e.variables)
 	case callReceived:
-		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries), HasDeadline: e.dueAt != 0}
+		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries), HasDeadline: e.dueAt != 0, Top: parseCallID(e.text)}
 		return inst.startedBy(e)
 	case signalWaitConfirmed, timerSkipped, waitClosed, childStarted, throwReturned:
 		return inst.applyToWait(inst.Wait(e.subject), e)

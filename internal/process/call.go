@@ -18,6 +18,36 @@ type Caller struct {
 	Depth uint32
 	// HasDeadline says that a timer of the parent, or of an instance above it, would end the call.
 	HasDeadline bool
+	// Top is the call at the top of the tree. It is zero if that is this call itself.
+	Top CallID
+}
+
+// A CallID names a call by the parent's key and wait.
+type CallID struct{ Instance, Wait uint64 }
+
+// TopCall returns the call at the top of the tree of calls, which an instance without a parent made.
+// It is zero for the zero Caller.
+func (c Caller) TopCall() CallID {
+	if c.Top.Instance != 0 {
+		return c.Top
+	}
+	return CallID{c.Instance, c.Wait}
+}
+
+// text encodes an ID for the text of an event. The zero ID takes no room.
+func (id CallID) text() string {
+	if id.Instance == 0 {
+		return ""
+	}
+	return string(appendNumbers(nil, id.Instance, id.Wait))
+}
+
+func parseCallID(text string) CallID {
+	if text == "" {
+		return CallID{}
+	}
+	r := reader{data: []byte(text)}
+	return CallID{r.uint(), r.uint()}
 }
 
 func (r *Runner) enterCall(t *token) *failure {
@@ -55,7 +85,7 @@ func (r *Runner) Call(inst *Instance, w *Wait) (_ Caller, process bpmn.Binding, 
 	if !opened {
 		panic(fmt.Sprintf("instance %d: the latest step has not opened the call %d", inst.Key, w.ID))
 	}
-	return Caller{inst.Key, w.ID, w.token.key, inst.Caller.Depth + 1, inst.HasDeadline(w)}, w.element.Call.Process, variables
+	return Caller{inst.Key, w.ID, w.token.key, inst.Caller.Depth + 1, inst.HasDeadline(w), inst.Caller.TopCall()}, w.element.Call.Process, variables
 }
 
 // StartByCall runs an instance without history from its none start event, which it must have.
@@ -65,7 +95,7 @@ func (r *Runner) StartByCall(inst *Instance, definitionKey uint64, c Cause, call
 	r.emit(&event{kind: instanceStarted, element: start, number: definitionKey, text: businessID, variables: variables})
 	r.emit(&event{
 		kind: callReceived, element: start, key: caller.Instance, number: caller.Wait, tokenKey: caller.Element,
-		retries: int32(caller.Depth), dueAt: int64(bit(caller.HasDeadline)),
+		retries: int32(caller.Depth), dueAt: int64(bit(caller.HasDeadline)), text: caller.Top.text(),
 	})
 	r.complete(inst.newestToken())
 	return r.finish()

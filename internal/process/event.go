@@ -177,7 +177,7 @@ type event struct {
 	retries              int32
 	name, correlationKey string
 	// text is a start's business id, an error message, an inclusive gateway's flows,
-	// or a user task, encoded.
+	// or a user task or the top of a tree of calls, encoded.
 	text        string
 	variables   []byte
 	destination destination

@@ -47,7 +47,7 @@ func (inst *Instance) Snapshot() []byte {
 		b = t.appendRest(b, nil)
 	}
 	if c := inst.Caller; c.Instance != 0 {
-		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), bit(c.HasDeadline))
+		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), bit(c.HasDeadline), c.Top.Instance, c.Top.Wait)
 	}
 	return b
 }
@@ -129,7 +129,7 @@ func Restore(key uint64, model *bpmn.Process, snapshot []byte) (*Instance, error
 	r.repeat(r.inbox)
 	for r.more() {
 		if id := r.uint(); id == callerMark {
-			inst.Caller = Caller{r.uint(), r.uint(), r.uint(), uint32(r.uint()), r.uint() != 0}
+			inst.Caller = Caller{r.uint(), r.uint(), r.uint(), uint32(r.uint()), r.uint() != 0, CallID{r.uint(), r.uint()}}
 		} else {
 			r.rest(r.tokenWithID(id))
 		}

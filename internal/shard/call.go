@@ -38,6 +38,7 @@ type callTable struct {
 	outbox    *outbox
 	barriers  *ackBarriers
 	sweeps    *sweepQueue
+	trees     *cancelledTrees
 
 	// timingOut is set while a step runs that a deadline has caused.
 	timingOut bool
@@ -55,7 +56,17 @@ func callKey(slot uint32, c *record.Caller) rows.Key {
 }
 
 func callerRecord(c process.Caller) *record.Caller {
-	return &record.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline}
+	return &record.Caller{
+		Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline,
+		TopInstance: c.Top.Instance, TopWait: c.Top.Wait,
+	}
+}
+
+func callerOf(c *record.Caller) process.Caller {
+	return process.Caller{
+		Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline,
+		Top: process.CallID{Instance: c.TopInstance, Wait: c.TopWait},
+	}
 }
 
 func (ct *callTable) callEnvelope(call *record.Call) *record.Envelope {
@@ -81,27 +92,36 @@ func bindingOf(inst *process.Instance, kind record.Binding_Kind, id string, b bp
 // The envelope goes through the outbox even to this shard, so that it replaces a Call that is still
 // there.
 func (ct *callTable) cancel(inst *process.Instance, w *process.Wait) {
-	if c := ct.returning; c.GetInstance() != inst.Key || c.Wait != w.ID {
-		ct.outbox.persist(ct.callEnvelope(&record.Call{Caller: &record.Caller{Instance: inst.Key, Wait: w.ID}, Cancelled: true, TimedOut: ct.timingOut}))
+	if c := ct.returning; c.GetInstance() == inst.Key && c.Wait == w.ID {
+		return
 	}
+	caller := process.Caller{Instance: inst.Key, Wait: w.ID, Top: inst.Caller.TopCall()}
+	ct.outbox.persist(ct.callEnvelope(&record.Call{
+		Caller: callerRecord(caller), Cancelled: true, TimedOut: ct.timingOut,
+		TopCancelled: caller.Top.Instance == 0 || ct.trees.isCancelled(caller.Top),
+	}))
 }
 
 // onCall starts or terminates the child of a call. definitions holds the definition to start, and is
 // empty if none is deployed. It returns the child's key, or zero.
 func (ct *callTable) onCall(slot uint32, call *record.Call, definitions []uint64) (child uint64) {
 	key := callKey(slot, call.Caller)
+	top := callerOf(call.Caller).Top
+	if call.TopCancelled && top.Instance != 0 {
+		ct.trees.markCancelled(top)
+	}
 	switch row := ct.rows.Get(key); {
 	case row == nil && call.Cancelled:
 		ct.rows.Insert(key, rows.NumberValue(0))
 		ct.forgetCallLater(key)
+	case row == nil && ct.trees.isCancelled(top):
+		// The parent needs no answer, because it is about to be terminated.
 	case row == nil:
 		child = ct.startChild(slot, call, definitions)
 		ct.rows.Insert(key, rows.NumberValue(child))
 	case call.Cancelled:
-		if i := ct.instances.activeAndCaughtUp(rows.Number(row)); i != nil && call.TimedOut {
-			ct.timeOut(i)
-		} else if i != nil {
-			ct.instances.record(i, ct.runner.Terminate(i.Instance, process.Cause{Time: ct.meta.Now}))
+		if i := ct.instances.activeAndCaughtUp(rows.Number(row)); i != nil {
+			ct.terminateChild(i, call)
 		}
 	default:
 		child = rows.Number(row)
@@ -125,7 +145,7 @@ func (ct *callTable) startChild(slot uint32, call *record.Call, definitions []ui
 	c := call.Caller
 	child := ct.instances.blank(slot, m)
 	ct.starts.createWithoutRequest(child, ct.runner.StartByCall(child.Instance, m.definition.Key, process.Cause{Time: ct.meta.Now},
-		process.Caller{Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline}, call.BusinessId, call.Variables))
+		callerOf(c), call.BusinessId, call.Variables))
 	if child.State == api.State_ACTIVE {
 		ct.tellParent(&record.ChildUpdate{Caller: c, Child: child.Key}, 0)
 	}
@@ -207,8 +227,15 @@ func (ct *callTable) forgetCall(key rows.Key) {
 	}
 }
 
-// timeOut terminates a child whose call was ended by a deadline.
-func (ct *callTable) timeOut(child *instance) {
+// terminateChild terminates the child of a cancelled call, which cancels the child's own calls in turn.
+func (ct *callTable) terminateChild(child *instance, call *record.Call) {
+	if call.TopCancelled && child.Awaits(process.ChildWait) {
+		ct.trees.markCancelled(child.Caller.TopCall())
+	}
+	if !call.TimedOut {
+		ct.instances.record(child, ct.runner.Terminate(child.Instance, process.Cause{Time: ct.meta.Now}))
+		return
+	}
 	ct.timingOut = true
 	ct.instances.record(child, ct.runner.TimeOut(child.Instance, process.Cause{Time: ct.meta.Now}))
 	ct.timingOut = false

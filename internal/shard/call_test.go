@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 func TestChildrenSpreadOverTheShards(t *testing.T) {
@@ -42,4 +43,81 @@ func TestEndlessRecursionEndsInAnIncident(t *testing.T) {
 	}
 	require.Equal(t, []int{1001, 1}, []int{instances, incidents})
 	c.mustLeaveNothing()
+}
+
+// Each round delivers all envelopes once, so calls and cancellations travel equally fast.
+func TestCancellationOvertakesAProcessThatCallsItselfTwice(t *testing.T) {
+	const tree = "call: callActivity; call tree; each item =[1, 2]\nstart -> call -> end"
+	for name, stop := range map[string]func(*cluster, uint64){
+		"by a request": func(c *cluster, top uint64) { c.must("stop", "", cancel(top)) },
+		"by a deadline": func(c *cluster, _ uint64) {
+			c.now += minute
+			c.workOff()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const levels = 7
+			c := newDayLongCluster(t)
+			c.deploy("tree", tree)
+			c.deploy("top", "call: callActivity; call tree\nlate: boundaryEvent; on call; duration PT1M\nstart -> call -> end\nlate -> end")
+			top := c.must("r", "k1", start("top", "", nil))
+			for range levels {
+				c.deliverOnce()
+			}
+			stop(c, top)
+			for range 4 {
+				c.deliverOnce()
+			}
+			grown := len(c.allInstances())
+			c.deliverOnce()
+			require.Len(t, c.allInstances(), grown, "the tree still grows")
+			c.settle()
+			for _, key := range c.allInstances() {
+				require.NotEqual(t, api.State_ACTIVE, c.describe(key).Summary.State)
+			}
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+func TestACancelledCallDoesNotStopTheTreesBesideIt(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("leaf", "nap: intermediateCatchEvent; duration PT2M\nstart -> nap -> end")
+	c.deploy("middle", "first: callActivity; call leaf\nsecond: callActivity; call leaf; each item =[1, 2, 3, 4, 5, 6]\nstart -> first -> second -> end")
+	c.deploy("top", `
+hasty: callActivity; call middle
+late: boundaryEvent; on hasty; duration PT1M
+patient: callActivity; call middle
+start -> hasty
+start -> patient
+late -> end`)
+	top := c.must("r", "k1", start("top", "", nil))
+	for range 5 {
+		c.settle()
+		c.now += minute
+	}
+	require.Equal(t, api.State_COMPLETED, c.describe(top).Summary.State)
+	c.mustLeaveNothing()
+}
+
+// deliverOnce delivers the envelopes that are in the outboxes now, and none that those cause.
+func (c *cluster) deliverOnce() {
+	var outboxes [][]*record.Envelope
+	for _, r := range c.shards {
+		outboxes = append(outboxes, r.outbox())
+	}
+	for n, envelopes := range outboxes {
+		for _, m := range envelopes {
+			if confirmation := c.deliver(m); confirmation != nil {
+				c.commit(c.shards[n], confirmation)
+			}
+		}
+	}
+}
+
+func (c *cluster) allInstances() (all []uint64) {
+	for _, r := range c.shards {
+		all = append(all, r.listAll()...)
+	}
+	return all
 }

@@ -15,6 +15,7 @@ type parts struct {
 	jobs         jobQueues
 	decisions    decisionTasks
 	calls        callTable
+	trees        cancelledTrees
 	mailboxes    mailboxTable
 	messageWaits messageWaits
 	directory    signalDirectory
@@ -57,8 +58,9 @@ func (s *Shard) connectParts() {
 	s.decisions = decisionTasks{state: &s.state, models: &s.models, instances: &s.instances, outbox: &s.outbox}
 	s.calls = callTable{
 		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
-		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
+		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps, trees: &s.trees,
 	}
+	s.trees = cancelledTrees{state: &s.state, sweeps: &s.sweeps}
 	s.mailboxes = mailboxTable{
 		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
 		startEvents: &s.startEvents, outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,

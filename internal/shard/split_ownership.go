@@ -53,6 +53,8 @@ var tableOwners = map[byte]owner{
 	tableMessageStart: copied,
 	tableSignalStart:  leadingName,
 
+	tableCancelledTree: copied,
+
 	tableOutbox: sender,
 }
 
@@ -77,6 +79,7 @@ var sweepOwners = map[byte]owner{
 
 	sweepMessageStarts: argumentKey,
 	sweepSignalStarts:  argumentKey,
+	sweepCancelledTree: copied,
 }
 
 // sender returns the slot on whose behalf an envelope in the outbox is sent.

@@ -39,6 +39,7 @@ const (
 
 	sweepMessageStarts = 'M' // a message of the mailbox; see start_many.go
 	sweepSignalStarts  = 'B' // signal
+	sweepCancelledTree = 'T' // its row
 )
 
 const (

@@ -88,6 +88,8 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 		sp.mailboxes.reviewSubscription(argument)
 	case sweepCall:
 		sp.calls.forgetCall(argument)
+	case sweepCancelledTree:
+		sp.rows.Delete(argument)
 	case sweepReferral:
 		sp.mailboxes.forgetReferral(argument)
 	case sweepChanges:

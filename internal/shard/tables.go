@@ -26,6 +26,8 @@ const (
 	tableCall        = 30 // slot, parent, wait
 	tableSchedule    = 31 // slot, process
 
+	tableCancelledTree = 32 // the instance and the wait of its top call
+
 	tableChange              = store.Ordered | 1  // number
 	tableSweep               = store.Ordered | 2  // due time, serial
 	tableAnnex               = store.Ordered | 3  // instance, kind, ...

@@ -124,12 +124,21 @@ func (s *outboxSender) destination(slot uint32) *destination {
 // send takes the envelopes of a commit. It leaves half of the window to the outbox's backlog.
 func (s *outboxSender) send(envelopes []*record.Envelope) {
 	for _, envelope := range envelopes {
-		if dest := s.destination(envelope.Slot); dest.load >= window/2 {
+		if dest := s.destination(envelope.Slot); dest.load >= roomFor(envelope) {
 			dest.backlog = true
 		} else if !dest.postpones(envelope) {
 			s.dispatch(dest, envelope)
 		}
 	}
+}
+
+// roomFor returns the load from which a new envelope joins the backlog. The cancellation of a call has
+// room beyond the window, because the window may be full of the calls that it is to stop.
+func roomFor(envelope *record.Envelope) int {
+	if envelope.Call.GetCancelled() {
+		return window + window/4
+	}
+	return window / 2
 }
 
 // dispatch makes one attempt to deliver an envelope.

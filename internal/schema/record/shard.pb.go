@@ -1237,7 +1237,10 @@ type Caller struct {
 	Element uint64 `protobuf:"fixed64,3,opt,name=element,proto3" json:"element,omitempty"`
 	Depth   uint32 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
 	// A timer of the parent, or of an instance above it, would end the call.
-	HasDeadline   bool `protobuf:"varint,5,opt,name=has_deadline,json=hasDeadline,proto3" json:"has_deadline,omitempty"`
+	HasDeadline bool `protobuf:"varint,5,opt,name=has_deadline,json=hasDeadline,proto3" json:"has_deadline,omitempty"`
+	// The call at the top of the tree, which an instance without a parent made. Both are zero in that call itself.
+	TopInstance   uint64 `protobuf:"fixed64,6,opt,name=top_instance,json=topInstance,proto3" json:"top_instance,omitempty"`
+	TopWait       uint64 `protobuf:"varint,7,opt,name=top_wait,json=topWait,proto3" json:"top_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1307,6 +1310,20 @@ func (x *Caller) GetHasDeadline() bool {
 	return false
 }
 
+func (x *Caller) GetTopInstance() uint64 {
+	if x != nil {
+		return x.TopInstance
+	}
+	return 0
+}
+
+func (x *Caller) GetTopWait() uint64 {
+	if x != nil {
+		return x.TopWait
+	}
+	return 0
+}
+
 // Call asks for a child instance, or says that its parent no longer waits for it.
 type Call struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1315,7 +1332,9 @@ type Call struct {
 	BusinessId string                 `protobuf:"bytes,3,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
 	Variables  []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
 	// It was cancelled by a timer.
-	TimedOut      bool `protobuf:"varint,6,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
+	TimedOut bool `protobuf:"varint,6,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
+	// The call at the top of its tree is cancelled, so every instance in the tree is going to be terminated.
+	TopCancelled  bool `protobuf:"varint,7,opt,name=top_cancelled,json=topCancelled,proto3" json:"top_cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1381,6 +1400,13 @@ func (x *Call) GetVariables() []byte {
 func (x *Call) GetTimedOut() bool {
 	if x != nil {
 		return x.TimedOut
+	}
+	return false
+}
+
+func (x *Call) GetTopCancelled() bool {
+	if x != nil {
+		return x.TopCancelled
 	}
 	return false
 }
@@ -4255,20 +4281,23 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rSIGNAL_STARTS\x10\x1e\"8\n" +
 	"\x06Decide\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\x04R\x04wait\"\x8b\x01\n" +
+	"\x04wait\x18\x02 \x01(\x04R\x04wait\"\xc9\x01\n" +
 	"\x06Caller\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x18\n" +
 	"\aelement\x18\x03 \x01(\x06R\aelement\x12\x14\n" +
 	"\x05depth\x18\x04 \x01(\rR\x05depth\x12!\n" +
-	"\fhas_deadline\x18\x05 \x01(\bR\vhasDeadline\"\xba\x01\n" +
+	"\fhas_deadline\x18\x05 \x01(\bR\vhasDeadline\x12!\n" +
+	"\ftop_instance\x18\x06 \x01(\x06R\vtopInstance\x12\x19\n" +
+	"\btop_wait\x18\a \x01(\x04R\atopWait\"\xdf\x01\n" +
 	"\x04Call\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x1f\n" +
 	"\vbusiness_id\x18\x03 \x01(\tR\n" +
 	"businessId\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x1b\n" +
-	"\ttimed_out\x18\x06 \x01(\bR\btimedOutJ\x04\b\x05\x10\x06\"\xad\x01\n" +
+	"\ttimed_out\x18\x06 \x01(\bR\btimedOut\x12#\n" +
+	"\rtop_cancelled\x18\a \x01(\bR\ftopCancelledJ\x04\b\x05\x10\x06\"\xad\x01\n" +
 	"\vChildUpdate\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1c\n" +

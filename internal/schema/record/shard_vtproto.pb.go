@@ -1132,6 +1132,17 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TopWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TopWait))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.TopInstance != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TopInstance))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.HasDeadline {
 		i--
 		if m.HasDeadline {
@@ -1196,6 +1207,16 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TopCancelled {
+		i--
+		if m.TopCancelled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.TimedOut {
 		i--
@@ -4091,6 +4112,12 @@ func (m *Caller) SizeVT() (n int) {
 	if m.HasDeadline {
 		n += 2
 	}
+	if m.TopInstance != 0 {
+		n += 9
+	}
+	if m.TopWait != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TopWait))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4117,6 +4144,9 @@ func (m *Call) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.TimedOut {
+		n += 2
+	}
+	if m.TopCancelled {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7917,6 +7947,35 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDeadline = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopInstance", wireType)
+			}
+			m.TopInstance = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TopInstance = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopWait", wireType)
+			}
+			m.TopWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TopWait |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8110,6 +8169,26 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TimedOut = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopCancelled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TopCancelled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
