@@ -34,6 +34,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [message-deadlines](2027-01-01-message-deadlines.md) | When a published message may be acknowledged |
 | [signal-detour](signal-detour.md) | The fallback broadcast, and the acknowledgement barrier |
 | [calls](calls.md) | Child instances and timer start events |
+| [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |
 | [start-events](2027-01-01-start-events.md) | Letting shards decide what a message or a signal starts |
 
 ## Replication and storage
@@ -47,6 +48,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [disk-recovery](2027-01-01-disk-recovery.md) | Recovering from an empty, older or damaged disk. It supersedes [lost-disks](lost-disks.md). |
 | [scrubbing-and-comparing](2027-01-01-scrubbing-and-comparing.md) | Finding damaged files and diverged replicas before a request does |
 | [halting-on-a-panic](2027-01-01-halting-on-a-panic.md) | Containing a panic, and setting its cause aside |
+| [full-disks](2027-01-01-full-disks.md) | Stopping the instances that fill a disk, and getting their space back |
 | [backup](backup.md) | A consistent backup of all shards |
 
 ## The cluster and its network

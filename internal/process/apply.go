@@ -118,7 +118,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 	case incidentRaised:
 		inst.applyIncident(t, e, now)
 	case incidentResolved:
-		inst.setIncident(t, nil)
+		inst.applyResolution(t)
 	case loopStarted:
 		return inst.applyLoopStart(t, e.variables)
 	case completionConditionMet:

@@ -36,6 +36,7 @@ func (quietHost) WaitClosed(*Instance, *Wait)         {}
 func (quietHost) Throw(*Instance, uint64, Thrown)     {}
 func (quietHost) Broadcast(*Instance, string, []byte) {}
 func (quietHost) Answered(*Instance, *Wait) bool      { return true }
+func (quietHost) MustStop(*Instance) bool             { return false }
 func (quietHost) TaskEnded(*api.UserTask)             {}
 
 // An input runs one step, on an instance or to make one.

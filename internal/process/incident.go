@@ -7,7 +7,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// The types of incident. All but the last two are Camunda's.
+// The types of incident. All but the last three are Camunda's.
 const (
 	extractValueError       = "EXTRACT_VALUE_ERROR"
 	ioMappingError          = "IO_MAPPING_ERROR"
@@ -19,6 +19,7 @@ const (
 	decisionEvaluationError = "DECISION_EVALUATION_ERROR"
 	variablesTooLarge       = "VARIABLES_TOO_LARGE"
 	tooManyTokens           = "TOO_MANY_TOKENS"
+	diskNearlyFull          = "DISK_NEARLY_FULL"
 )
 
 // maxErrorMessage has room for a stack trace.

@@ -63,6 +63,8 @@ type Host interface {
 	Answered(inst *Instance, w *Wait) bool
 	// TaskEnded receives the final state of a user task, which the instance does not keep.
 	TaskEnded(task *api.UserTask)
+	// MustStop reports whether the instance is filling a nearly full disk; see stop.go.
+	MustStop(inst *Instance) bool
 }
 
 // A Refusal says why a request was not run. The instance is unchanged.
@@ -95,6 +97,8 @@ type Runner struct {
 	// path.
 	inboxNeedsRoom bool
 	brief          bool
+	// terminatedStopped is what TerminatedStopped reports.
+	terminatedStopped bool
 
 	scope  expressionScope
 	staged []event
@@ -120,6 +124,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.inboxNeedsRoom = inst.overfull()
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
+	r.terminatedStopped = false
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
 	inst.resumePoint = resumePoint{}
@@ -159,11 +164,14 @@ func (r *Runner) run() {
 	forgiven := min(r.work, requestWork)
 	r.earlierWork = r.earlierWork + forgiven
 	r.work = r.work - forgiven
+	mustStop := r.host.MustStop(inst)
 	for len(inst.arrivals) > 0 || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() {
 		switch {
 		case r.work >= stepWork || r.brief:
 			r.pause()
 			return
+		case len(inst.arrivals) > 0 && mustStop:
+			r.stop(inst.arrivals[0])
 		case len(inst.arrivals) > 0:
 			r.noteResumePoint()
 			r.arrive(inst.arrivals[0])

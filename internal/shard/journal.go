@@ -41,6 +41,7 @@ type instanceTable struct {
 	fanouts   *signalFanouts
 	barriers  *ackBarriers
 	sweeps    *sweepQueue
+	disk      *diskGuard
 
 	cache instanceCache
 	// lastUsed is the key that was last asked for, which Suspect reports.
@@ -58,6 +59,7 @@ const (
 // The kinds of row in an instance's annex, with the rest of each key and, after the arrow, the value.
 const (
 	annexChunk        = 'c' // last version → first version, steps
+	annexGrowth       = 'g' // → its bucket; see diskGuard
 	annexSnapshot     = 's'
 	annexAlias        = 'x' // block of keys
 	annexReceipt      = 'y' // target, request id → fingerprint
@@ -247,11 +249,21 @@ func (it *instanceTable) record(i *instance, step []byte) {
 	}
 	i.nears = i.Nears()
 	if i.State != api.State_ACTIVE {
-		it.sweeps.at(it.meta.Now+it.meta.Settings.Retention, sweepJournal, rows.NumberValue(i.Key))
+		it.scheduleDeletion(i)
 		it.mailboxes.reportStartedInstanceEnded(i)
 		if i.Caller.Instance != 0 {
 			it.calls.childEnded(i)
 		}
+	}
+}
+
+// scheduleDeletion has the journal of an instance that has just ended deleted after the retention, or
+// at once if the instance was terminated while a nearly full disk had stopped it.
+func (it *instanceTable) scheduleDeletion(i *instance) {
+	if i.State == api.State_TERMINATED && it.runner.TerminatedStopped() {
+		it.sweeps.soon(sweepJournal, rows.NumberValue(i.Key))
+	} else {
+		it.sweeps.at(it.meta.Now+it.meta.Settings.Retention, sweepJournal, rows.NumberValue(i.Key))
 	}
 }
 
@@ -273,6 +285,7 @@ func (it *instanceTable) spill(i *instance, step []byte) {
 	it.encoded = append(append(binary.BigEndian.AppendUint64(it.encoded[:0], i.head.chunked+1), i.tail()...), step...)
 	it.rows.Insert(annex(i.Key, annexChunk).Number(i.Version), it.encoded)
 	it.fileReceipts(i.Key, it.encoded[8:])
+	it.disk.addChunk(i.Key, len(i.tail())+len(step))
 	i.head.chunked = i.Version
 	before := i.head.replayBytes
 	i.head.replayBytes += uint64(len(i.tail()) + len(step))

@@ -5,6 +5,7 @@ package shard
 type parts struct {
 	models       modelTable
 	instances    instanceTable
+	disk         diskGuard
 	changes      changeLog
 	requests     instanceRequests
 	host         processHost
@@ -35,8 +36,9 @@ func (s *Shard) connectParts() {
 	s.models = modelTable{state: &s.state}
 	s.instances = instanceTable{
 		state: &s.state, models: &s.models, changes: &s.changes, calls: &s.calls,
-		mailboxes: &s.mailboxes, fanouts: &s.fanouts, barriers: &s.barriers, sweeps: &s.sweeps,
+		mailboxes: &s.mailboxes, fanouts: &s.fanouts, barriers: &s.barriers, sweeps: &s.sweeps, disk: &s.disk,
 	}
+	s.disk = diskGuard{state: &s.state}
 	s.changes = changeLog{state: &s.state, sweeps: &s.sweeps}
 	s.requests = instanceRequests{
 		state: &s.state, instances: &s.instances, jobs: &s.jobs, messageWaits: &s.messageWaits,

@@ -176,9 +176,9 @@ func (s *Shard) Begin(earliest, latest int64) {
 // Every command passes through here, and is metered.
 func (s *Shard) Apply(cmd *record.Command) Result {
 	s.meter.Bill(classOf(cmd))
-	// A Work command stops by itself when the meter is exhausted. A model or the settings cost only their
-	// own size.
-	if s.meter.Exhausted() && cmd.Work == nil && cmd.Model == nil && cmd.Settings == nil {
+	// A Work command stops by itself when the meter is exhausted. A model, the settings or the state of
+	// the disk cost only their own size.
+	if s.meter.Exhausted() && cmd.Work == nil && cmd.Model == nil && cmd.Settings == nil && cmd.Disk == nil {
 		return putOff
 	}
 	before := s.meter.Reading()
@@ -228,6 +228,8 @@ func (s *Shard) execute(cmd *record.Command) Result {
 		result = s.startEvents.apply(cmd.StartEvents)
 	case cmd.SetAside != nil:
 		s.setAside(cmd.SetAside)
+	case cmd.Disk != nil:
+		s.meta.DiskNearlyFull = cmd.Disk.NearlyFull
 	case cmd.Settings != nil:
 		s.meta.Settings = cmd.Settings
 	default:

@@ -56,12 +56,10 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 		sp.forgetJournal(rows.Number(argument))
 	case sweepAnnex:
 		instance := rows.Number(argument)
-		deleted = sp.clearAnnex(instance, annex(instance, annexAlias))
-		again = deleted == rowsPerItem
+		deleted, again = sp.clearAnnex(instance, annex(instance, annexAlias))
 	case sweepIDs:
 		instance := rows.Number(argument)
-		deleted = sp.clearAnnex(instance, rows.In(tableAnnex).Key(instance).End())
-		again = deleted == rowsPerItem
+		deleted, again = sp.clearAnnex(instance, rows.In(tableAnnex).Key(instance).End())
 		if !again {
 			sp.starts.forgetStart(instance, argument[8:])
 		}
@@ -127,15 +125,21 @@ func (sp *sweeper) forgetJournal(key uint64) {
 	sp.changes.add(Change{Instance: key}, nil)
 }
 
-// clearAnnex deletes the first rows of an instance's annex that lie before end.
-func (sp *sweeper) clearAnnex(instance uint64, end rows.Key) int {
+// clearAnnex deletes the first rows of an instance's annex that lie before end, and reports whether more
+// may be left. Chunks can be large, so it also stops when the meter is exhausted.
+func (sp *sweeper) clearAnnex(instance uint64, end rows.Key) (deleted int, more bool) {
 	const kindAt = 9
-	found := sp.rows.FirstKeys(rows.In(tableAnnex).Key(instance), end, rowsPerItem)
+	var found []rows.Key
+	sp.rows.Scan(rows.In(tableAnnex).Key(instance), end, func(key, _ []byte) bool {
+		found = append(found, bytes.Clone(key))
+		more = len(found) == rowsPerItem || len(found) > 1 && sp.meter.Exhausted()
+		return !more
+	})
 	for _, key := range found {
 		if key[kindAt] == annexAlias {
 			sp.rows.Delete(rows.In(tableAlias).Key(keys.FromAge(key[kindAt+1:])))
 		}
 		sp.rows.Delete(key)
 	}
-	return len(found)
+	return len(found), more
 }

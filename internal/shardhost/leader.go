@@ -34,6 +34,7 @@ type leaderState struct {
 	endWaiters     *endWaiters
 
 	startEvents *startEventSync
+	disk        *diskReporter
 }
 
 func newLeaderState(s *Host) *leaderState {
@@ -46,6 +47,7 @@ func newLeaderState(s *Host) *leaderState {
 	l.reads = newReadScheduler(l)
 	l.endWaiters = &endWaiters{leaderState: l, waiting: map[uint64][]endWaiter{}}
 	l.startEvents = &startEventSync{leader: l}
+	l.disk = &diskReporter{leader: l}
 	l.tick()
 	return l
 }
@@ -82,6 +84,7 @@ func (l *leaderState) propose(cmd *record.Command, done func(ok bool)) {
 func (l *leaderState) tick() {
 	now := l.Runtime.Now()
 	l.barriers.expire(now)
+	l.disk.poll()
 	l.startEvents.poll()
 	l.timers.poll()
 	l.forecast.tick()

@@ -192,6 +192,7 @@ func (a *applier) openMachine() {
 func (a *applier) close() {
 	a.closed = true
 	a.backup.release()
+	a.checkpointer.reportUnwritten(0)
 	if a.store != nil {
 		_ = a.store.Close() // Whatever this fails to write is still in the log.
 		a.store = nil

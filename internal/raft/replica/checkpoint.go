@@ -20,11 +20,22 @@ type checkpointer struct {
 	writing  bool
 	// requested is set by the control loop when a checkpoint would let the log free some space.
 	requested atomic.Bool
+	// unwritten is this store's share of diskWatch.unwritten.
+	unwritten int
+}
+
+// intervalWhenNearlyFull is short, because deleted rows give their space back only after a checkpoint.
+const intervalWhenNearlyFull = 2 * time.Second
+
+func (c *checkpointer) reportUnwritten(bytes int) {
+	c.applier.host.disk.addUnwritten(bytes - c.unwritten)
+	c.unwritten = bytes
 }
 
 func (c *checkpointer) beginIfFull() {
 	h := c.applier.host
 	dirty := c.applier.store.DirtyBytes()
+	c.reportUnwritten(dirty)
 	full := int(h.checkpointBytes.Load())
 	switch {
 	case dirty > (backedUpFactor-1)*full:
@@ -36,7 +47,11 @@ func (c *checkpointer) beginIfFull() {
 
 func (c *checkpointer) beginIfDue() {
 	h := c.applier.host
+	c.reportUnwritten(c.applier.store.DirtyBytes())
 	late := h.Runtime.Now() - c.dueAt
+	if c.applier.NearlyFull() && c.applier.store.HasDeletions() {
+		late += max(0, c.interval-intervalWhenNearlyFull)
+	}
 	if c.requested.Swap(false) || late >= c.interval/4 || late >= 0 && h.checkpointsQueued.Load() == 0 {
 		c.begin()
 	}
@@ -78,8 +93,10 @@ func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
 			})
 			return
 		}
+		a.host.measureRoom()
 		a.Post(func() {
 			a.store.Finish(frozen)
+			c.reportUnwritten(a.store.DirtyBytes())
 			c.writing = false
 			a.postToControl(func(r *Replica) { r.onCheckpointed(at) })
 		})

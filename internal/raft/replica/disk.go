@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +13,8 @@ const (
 	slowSync, stuckSync = 250 * time.Millisecond, time.Second
 	slowFor             = 5 * time.Second
 
-	// The disk is nearly full when less than reserveBytes, and less than one reserveShare-th of it, is free.
+	// The disk is nearly full when less than reserveBytes, and less than one reserveShare-th of it, would
+	// be free if the stores wrote all that they hold in memory.
 	reserveBytes, reserveShare = 1 << 30, 10
 )
 
@@ -31,6 +33,9 @@ type diskWatch struct {
 	wasSlow               bool
 	// nearlyFull is shared with the other loops.
 	nearlyFull atomic.Bool
+	// room is the bytes that were free beyond the reserve at the last look, and unwritten the bytes of the
+	// rows that await a checkpoint. Any loop may change them.
+	room, unwritten atomic.Int64
 }
 
 func (d *diskWatch) wrote(took, now time.Duration) {
@@ -43,13 +48,24 @@ func (d *diskWatch) wrote(took, now time.Duration) {
 }
 
 func (h *Host) watchFreeSpace() {
-	look := func() {
-		usage, err := h.Store.FS.GetDiskUsage(h.Dir)
-		nearlyFull := err == nil && usage.AvailBytes < min(reserveBytes, usage.TotalBytes/reserveShare)
-		h.Loop.Post(func() { h.disk.nearlyFull.Store(nearlyFull) })
+	h.disk.room.Store(math.MaxInt64)
+	h.syncLoop.Post(h.measureRoom)
+	loop.Every(h.syncLoop, time.Second, h.measureRoom)
+}
+
+// measureRoom may run on any loop that can wait for the disk.
+func (h *Host) measureRoom() {
+	room := int64(math.MaxInt64)
+	if usage, err := h.Store.FS.GetDiskUsage(h.Dir); err == nil {
+		room = int64(usage.AvailBytes) - int64(min(reserveBytes, usage.TotalBytes/reserveShare))
 	}
-	h.syncLoop.Post(look)
-	loop.Every(h.syncLoop, time.Second, look)
+	h.disk.room.Store(room)
+	h.disk.addUnwritten(0)
+}
+
+// addUnwritten counts rows that are on their way to the disk, or with a negative number no longer are.
+func (d *diskWatch) addUnwritten(bytes int) {
+	d.nearlyFull.Store(d.unwritten.Add(int64(bytes)) > d.room.Load())
 }
 
 func (h *Host) diskIsSlow() bool {

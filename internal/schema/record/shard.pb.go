@@ -73,7 +73,7 @@ func (x Binding_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Binding_Type.Descriptor instead.
 func (Binding_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11, 0}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Binding_Kind int32
@@ -130,7 +130,7 @@ func (x Binding_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Binding_Kind.Descriptor instead.
 func (Binding_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11, 1}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12, 1}
 }
 
 // Command is one change to a shard. Exactly one of its parts is set.
@@ -162,6 +162,7 @@ type Command struct {
 	Schedules       []*Schedule     `protobuf:"bytes,31,rep,name=schedules,proto3" json:"schedules,omitempty"`
 	StartEvents     *StartEvents    `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
 	SetAside        *SetAside       `protobuf:"bytes,140,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	Disk            *DiskState      `protobuf:"bytes,155,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -315,6 +316,58 @@ func (x *Command) GetSetAside() *SetAside {
 	return nil
 }
 
+func (x *Command) GetDisk() *DiskState {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+// DiskState is what a leader has found out about its disk.
+type DiskState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NearlyFull    bool                   `protobuf:"varint,1,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskState) Reset() {
+	*x = DiskState{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskState) ProtoMessage() {}
+
+func (x *DiskState) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskState.ProtoReflect.Descriptor instead.
+func (*DiskState) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DiskState) GetNearlyFull() bool {
+	if x != nil {
+		return x.NearlyFull
+	}
+	return false
+}
+
 // StartEvents updates a shard's table of message and signal start events. An empty one
 // changes nothing, and is sent for its receipt.
 type StartEvents struct {
@@ -331,7 +384,7 @@ type StartEvents struct {
 
 func (x *StartEvents) Reset() {
 	*x = StartEvents{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +396,7 @@ func (x *StartEvents) String() string {
 func (*StartEvents) ProtoMessage() {}
 
 func (x *StartEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +409,7 @@ func (x *StartEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEvents.ProtoReflect.Descriptor instead.
 func (*StartEvents) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{1}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StartEvents) GetCatalogVersion() uint64 {
@@ -401,7 +454,7 @@ type StartEvent struct {
 
 func (x *StartEvent) Reset() {
 	*x = StartEvent{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +466,7 @@ func (x *StartEvent) String() string {
 func (*StartEvent) ProtoMessage() {}
 
 func (x *StartEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +479,7 @@ func (x *StartEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEvent.ProtoReflect.Descriptor instead.
 func (*StartEvent) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StartEvent) GetSignal() bool {
@@ -468,7 +521,7 @@ type StartEventsProgress struct {
 
 func (x *StartEventsProgress) Reset() {
 	*x = StartEventsProgress{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +533,7 @@ func (x *StartEventsProgress) String() string {
 func (*StartEventsProgress) ProtoMessage() {}
 
 func (x *StartEventsProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +546,7 @@ func (x *StartEventsProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEventsProgress.ProtoReflect.Descriptor instead.
 func (*StartEventsProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StartEventsProgress) GetCatalogVersion() uint64 {
@@ -523,7 +576,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +588,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +601,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Rollout) GetCatalogVersion() uint64 {
@@ -583,7 +636,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +648,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +661,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetAside) GetCommand() uint64 {
@@ -640,7 +693,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +705,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +718,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControlEntry) GetClusterVersion() uint32 {
@@ -711,7 +764,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +776,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +789,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Work) GetTimers() uint32 {
@@ -780,7 +833,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +845,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +858,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Model) GetDefinition() *api.Definition {
@@ -846,7 +899,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +911,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +924,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settings) GetDedupWindow() int64 {
@@ -929,7 +982,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +994,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1007,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Envelope) GetSlot() uint32 {
@@ -1112,7 +1165,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1177,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1190,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Binding) GetKind() Binding_Kind {
@@ -1186,7 +1239,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1251,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1264,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Decide) GetInstance() uint64 {
@@ -1247,7 +1300,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1312,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1325,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Caller) GetInstance() uint64 {
@@ -1341,7 +1394,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1406,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1419,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Call) GetCaller() *Caller {
@@ -1427,7 +1480,7 @@ type ChildUpdate struct {
 
 func (x *ChildUpdate) Reset() {
 	*x = ChildUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1492,7 @@ func (x *ChildUpdate) String() string {
 func (*ChildUpdate) ProtoMessage() {}
 
 func (x *ChildUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1505,7 @@ func (x *ChildUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildUpdate.ProtoReflect.Descriptor instead.
 func (*ChildUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChildUpdate) GetCaller() *Caller {
@@ -1511,7 +1564,7 @@ type Throw struct {
 
 func (x *Throw) Reset() {
 	*x = Throw{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1576,7 @@ func (x *Throw) String() string {
 func (*Throw) ProtoMessage() {}
 
 func (x *Throw) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1589,7 @@ func (x *Throw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throw.ProtoReflect.Descriptor instead.
 func (*Throw) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Throw) GetThrower() uint64 {
@@ -1625,7 +1678,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1690,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1703,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Schedule) GetProcessId() string {
@@ -1721,7 +1774,7 @@ type StartTimer struct {
 
 func (x *StartTimer) Reset() {
 	*x = StartTimer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1786,7 @@ func (x *StartTimer) String() string {
 func (*StartTimer) ProtoMessage() {}
 
 func (x *StartTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1799,7 @@ func (x *StartTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTimer.ProtoReflect.Descriptor instead.
 func (*StartTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StartTimer) GetElement() uint32 {
@@ -1784,7 +1837,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1849,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1862,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Confirmation) GetOutboxKey() []byte {
@@ -1870,7 +1923,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1935,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1948,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Receipt) GetPast() *PastSignals {
@@ -1981,7 +2034,7 @@ type PastSignals struct {
 
 func (x *PastSignals) Reset() {
 	*x = PastSignals{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2046,7 @@ func (x *PastSignals) String() string {
 func (*PastSignals) ProtoMessage() {}
 
 func (x *PastSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2059,7 @@ func (x *PastSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastSignals.ProtoReflect.Descriptor instead.
 func (*PastSignals) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PastSignals) GetIds() []uint64 {
@@ -2048,7 +2101,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2113,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2126,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Subscription) GetInstance() uint64 {
@@ -2163,7 +2216,7 @@ type SubscriptionUpdate struct {
 
 func (x *SubscriptionUpdate) Reset() {
 	*x = SubscriptionUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2228,7 @@ func (x *SubscriptionUpdate) String() string {
 func (*SubscriptionUpdate) ProtoMessage() {}
 
 func (x *SubscriptionUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2241,7 @@ func (x *SubscriptionUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionUpdate.ProtoReflect.Descriptor instead.
 func (*SubscriptionUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SubscriptionUpdate) GetName() string {
@@ -2282,7 +2335,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2347,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2360,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Offer) GetName() string {
@@ -2386,7 +2439,7 @@ type FollowingMessage struct {
 
 func (x *FollowingMessage) Reset() {
 	*x = FollowingMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2451,7 @@ func (x *FollowingMessage) String() string {
 func (*FollowingMessage) ProtoMessage() {}
 
 func (x *FollowingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2464,7 @@ func (x *FollowingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowingMessage.ProtoReflect.Descriptor instead.
 func (*FollowingMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FollowingMessage) GetMessage() uint64 {
@@ -2456,7 +2509,7 @@ type StartedInstanceEnded struct {
 
 func (x *StartedInstanceEnded) Reset() {
 	*x = StartedInstanceEnded{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2521,7 @@ func (x *StartedInstanceEnded) String() string {
 func (*StartedInstanceEnded) ProtoMessage() {}
 
 func (x *StartedInstanceEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2534,7 @@ func (x *StartedInstanceEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartedInstanceEnded.ProtoReflect.Descriptor instead.
 func (*StartedInstanceEnded) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StartedInstanceEnded) GetName() string {
@@ -2535,7 +2588,7 @@ type InterestUpdate struct {
 
 func (x *InterestUpdate) Reset() {
 	*x = InterestUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2600,7 @@ func (x *InterestUpdate) String() string {
 func (*InterestUpdate) ProtoMessage() {}
 
 func (x *InterestUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2613,7 @@ func (x *InterestUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestUpdate.ProtoReflect.Descriptor instead.
 func (*InterestUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *InterestUpdate) GetName() string {
@@ -2611,7 +2664,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2676,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2689,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -2684,7 +2737,7 @@ type BroadcastRequest struct {
 
 func (x *BroadcastRequest) Reset() {
 	*x = BroadcastRequest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2749,7 @@ func (x *BroadcastRequest) String() string {
 func (*BroadcastRequest) ProtoMessage() {}
 
 func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2762,7 @@ func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BroadcastRequest.ProtoReflect.Descriptor instead.
 func (*BroadcastRequest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BroadcastRequest) GetName() string {
@@ -2769,7 +2822,7 @@ type SeenSignal struct {
 
 func (x *SeenSignal) Reset() {
 	*x = SeenSignal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2834,7 @@ func (x *SeenSignal) String() string {
 func (*SeenSignal) ProtoMessage() {}
 
 func (x *SeenSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2847,7 @@ func (x *SeenSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenSignal.ProtoReflect.Descriptor instead.
 func (*SeenSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SeenSignal) GetKey() uint64 {
@@ -2842,7 +2895,7 @@ type FanoutResult struct {
 
 func (x *FanoutResult) Reset() {
 	*x = FanoutResult{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2907,7 @@ func (x *FanoutResult) String() string {
 func (*FanoutResult) ProtoMessage() {}
 
 func (x *FanoutResult) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2920,7 @@ func (x *FanoutResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FanoutResult.ProtoReflect.Descriptor instead.
 func (*FanoutResult) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FanoutResult) GetSignal() uint64 {
@@ -2955,13 +3008,15 @@ type Meta struct {
 	// The last version of the catalog of which the shard has all start events, and the last of which it has any.
 	StartEventsVersion uint64 `protobuf:"varint,60,opt,name=start_events_version,json=startEventsVersion,proto3" json:"start_events_version,omitempty"`
 	StartEventsBegun   uint64 `protobuf:"varint,61,opt,name=start_events_begun,json=startEventsBegun,proto3" json:"start_events_begun,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As the last DiskState said.
+	DiskNearlyFull bool `protobuf:"varint,155,opt,name=disk_nearly_full,json=diskNearlyFull,proto3" json:"disk_nearly_full,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3028,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3041,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Meta) GetSetAside() []uint64 {
@@ -3122,6 +3177,13 @@ func (x *Meta) GetStartEventsBegun() uint64 {
 	return 0
 }
 
+func (x *Meta) GetDiskNearlyFull() bool {
+	if x != nil {
+		return x.DiskNearlyFull
+	}
+	return false
+}
+
 // Answer is what a request id was first answered with.
 type Answer struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -3136,7 +3198,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3210,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3223,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -3216,7 +3278,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3290,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3303,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Mailbox) GetStartsDue() bool {
@@ -3318,7 +3380,7 @@ type BufferedMessage struct {
 
 func (x *BufferedMessage) Reset() {
 	*x = BufferedMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3392,7 @@ func (x *BufferedMessage) String() string {
 func (*BufferedMessage) ProtoMessage() {}
 
 func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3405,7 @@ func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferedMessage.ProtoReflect.Descriptor instead.
 func (*BufferedMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BufferedMessage) GetPosition() uint64 {
@@ -3430,7 +3492,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +3504,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3455,7 +3517,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Consumer) GetProcessId() string {
@@ -3581,7 +3643,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3655,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3668,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -3646,7 +3708,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3720,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3733,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Message) GetName() string {
@@ -3778,7 +3840,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +3852,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +3865,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -3877,7 +3939,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3951,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3964,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Broadcast) GetName() string {
@@ -4014,7 +4076,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4088,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4101,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -4080,7 +4142,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4092,7 +4154,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4167,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -4175,7 +4237,7 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\x98\x06\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xcc\x06\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
@@ -4193,7 +4255,11 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\bsettings\x18\t \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\x12:\n" +
 	"\tschedules\x18\x1f \x03(\v2\x1c.millrace.record.v1.ScheduleR\tschedules\x12B\n" +
 	"\fstart_events\x18< \x01(\v2\x1f.millrace.record.v1.StartEventsR\vstartEvents\x12:\n" +
-	"\tset_aside\x18\x8c\x01 \x01(\v2\x1c.millrace.record.v1.SetAsideR\bsetAside\"\xad\x01\n" +
+	"\tset_aside\x18\x8c\x01 \x01(\v2\x1c.millrace.record.v1.SetAsideR\bsetAside\x122\n" +
+	"\x04disk\x18\x9b\x01 \x01(\v2\x1d.millrace.record.v1.DiskStateR\x04disk\",\n" +
+	"\tDiskState\x12\x1f\n" +
+	"\vnearly_full\x18\x01 \x01(\bR\n" +
+	"nearlyFull\"\xad\x01\n" +
 	"\vStartEvents\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x126\n" +
 	"\x06events\x18\x02 \x03(\v2\x1e.millrace.record.v1.StartEventR\x06events\x12\x18\n" +
@@ -4440,7 +4506,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"\x98\x05\n" +
+	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"\xc3\x05\n" +
 	"\x04Meta\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
@@ -4466,7 +4532,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05width\x18F \x01(\rR\x05width\x12#\n" +
 	"\rbarrier_paths\x18\x1e \x01(\rR\fbarrierPaths\x120\n" +
 	"\x14start_events_version\x18< \x01(\x04R\x12startEventsVersion\x12,\n" +
-	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegun\"{\n" +
+	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegun\x12)\n" +
+	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\"{\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +
@@ -4593,116 +4660,118 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),            // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),            // 1: millrace.record.v1.Binding.Kind
 	(*Command)(nil),              // 2: millrace.record.v1.Command
-	(*StartEvents)(nil),          // 3: millrace.record.v1.StartEvents
-	(*StartEvent)(nil),           // 4: millrace.record.v1.StartEvent
-	(*StartEventsProgress)(nil),  // 5: millrace.record.v1.StartEventsProgress
-	(*Rollout)(nil),              // 6: millrace.record.v1.Rollout
-	(*SetAside)(nil),             // 7: millrace.record.v1.SetAside
-	(*ControlEntry)(nil),         // 8: millrace.record.v1.ControlEntry
-	(*Work)(nil),                 // 9: millrace.record.v1.Work
-	(*Model)(nil),                // 10: millrace.record.v1.Model
-	(*Settings)(nil),             // 11: millrace.record.v1.Settings
-	(*Envelope)(nil),             // 12: millrace.record.v1.Envelope
-	(*Binding)(nil),              // 13: millrace.record.v1.Binding
-	(*Decide)(nil),               // 14: millrace.record.v1.Decide
-	(*Caller)(nil),               // 15: millrace.record.v1.Caller
-	(*Call)(nil),                 // 16: millrace.record.v1.Call
-	(*ChildUpdate)(nil),          // 17: millrace.record.v1.ChildUpdate
-	(*Throw)(nil),                // 18: millrace.record.v1.Throw
-	(*Schedule)(nil),             // 19: millrace.record.v1.Schedule
-	(*StartTimer)(nil),           // 20: millrace.record.v1.StartTimer
-	(*Confirmation)(nil),         // 21: millrace.record.v1.Confirmation
-	(*Receipt)(nil),              // 22: millrace.record.v1.Receipt
-	(*PastSignals)(nil),          // 23: millrace.record.v1.PastSignals
-	(*Subscription)(nil),         // 24: millrace.record.v1.Subscription
-	(*SubscriptionUpdate)(nil),   // 25: millrace.record.v1.SubscriptionUpdate
-	(*Offer)(nil),                // 26: millrace.record.v1.Offer
-	(*FollowingMessage)(nil),     // 27: millrace.record.v1.FollowingMessage
-	(*StartedInstanceEnded)(nil), // 28: millrace.record.v1.StartedInstanceEnded
-	(*InterestUpdate)(nil),       // 29: millrace.record.v1.InterestUpdate
-	(*Signal)(nil),               // 30: millrace.record.v1.Signal
-	(*BroadcastRequest)(nil),     // 31: millrace.record.v1.BroadcastRequest
-	(*SeenSignal)(nil),           // 32: millrace.record.v1.SeenSignal
-	(*FanoutResult)(nil),         // 33: millrace.record.v1.FanoutResult
-	(*Meta)(nil),                 // 34: millrace.record.v1.Meta
-	(*Answer)(nil),               // 35: millrace.record.v1.Answer
-	(*Mailbox)(nil),              // 36: millrace.record.v1.Mailbox
-	(*BufferedMessage)(nil),      // 37: millrace.record.v1.BufferedMessage
-	(*Consumer)(nil),             // 38: millrace.record.v1.Consumer
-	(*Skip)(nil),                 // 39: millrace.record.v1.Skip
-	(*Message)(nil),              // 40: millrace.record.v1.Message
-	(*Interest)(nil),             // 41: millrace.record.v1.Interest
-	(*Broadcast)(nil),            // 42: millrace.record.v1.Broadcast
-	(*Span)(nil),                 // 43: millrace.record.v1.Span
-	(*Fanout)(nil),               // 44: millrace.record.v1.Fanout
-	(*api.Request)(nil),          // 45: millrace.v1.Request
-	(*api.Definition)(nil),       // 46: millrace.v1.Definition
-	(*api.Requirements)(nil),     // 47: millrace.v1.Requirements
-	(*api.Decision)(nil),         // 48: millrace.v1.Decision
-	(*api.Delivery)(nil),         // 49: millrace.v1.Delivery
+	(*DiskState)(nil),            // 3: millrace.record.v1.DiskState
+	(*StartEvents)(nil),          // 4: millrace.record.v1.StartEvents
+	(*StartEvent)(nil),           // 5: millrace.record.v1.StartEvent
+	(*StartEventsProgress)(nil),  // 6: millrace.record.v1.StartEventsProgress
+	(*Rollout)(nil),              // 7: millrace.record.v1.Rollout
+	(*SetAside)(nil),             // 8: millrace.record.v1.SetAside
+	(*ControlEntry)(nil),         // 9: millrace.record.v1.ControlEntry
+	(*Work)(nil),                 // 10: millrace.record.v1.Work
+	(*Model)(nil),                // 11: millrace.record.v1.Model
+	(*Settings)(nil),             // 12: millrace.record.v1.Settings
+	(*Envelope)(nil),             // 13: millrace.record.v1.Envelope
+	(*Binding)(nil),              // 14: millrace.record.v1.Binding
+	(*Decide)(nil),               // 15: millrace.record.v1.Decide
+	(*Caller)(nil),               // 16: millrace.record.v1.Caller
+	(*Call)(nil),                 // 17: millrace.record.v1.Call
+	(*ChildUpdate)(nil),          // 18: millrace.record.v1.ChildUpdate
+	(*Throw)(nil),                // 19: millrace.record.v1.Throw
+	(*Schedule)(nil),             // 20: millrace.record.v1.Schedule
+	(*StartTimer)(nil),           // 21: millrace.record.v1.StartTimer
+	(*Confirmation)(nil),         // 22: millrace.record.v1.Confirmation
+	(*Receipt)(nil),              // 23: millrace.record.v1.Receipt
+	(*PastSignals)(nil),          // 24: millrace.record.v1.PastSignals
+	(*Subscription)(nil),         // 25: millrace.record.v1.Subscription
+	(*SubscriptionUpdate)(nil),   // 26: millrace.record.v1.SubscriptionUpdate
+	(*Offer)(nil),                // 27: millrace.record.v1.Offer
+	(*FollowingMessage)(nil),     // 28: millrace.record.v1.FollowingMessage
+	(*StartedInstanceEnded)(nil), // 29: millrace.record.v1.StartedInstanceEnded
+	(*InterestUpdate)(nil),       // 30: millrace.record.v1.InterestUpdate
+	(*Signal)(nil),               // 31: millrace.record.v1.Signal
+	(*BroadcastRequest)(nil),     // 32: millrace.record.v1.BroadcastRequest
+	(*SeenSignal)(nil),           // 33: millrace.record.v1.SeenSignal
+	(*FanoutResult)(nil),         // 34: millrace.record.v1.FanoutResult
+	(*Meta)(nil),                 // 35: millrace.record.v1.Meta
+	(*Answer)(nil),               // 36: millrace.record.v1.Answer
+	(*Mailbox)(nil),              // 37: millrace.record.v1.Mailbox
+	(*BufferedMessage)(nil),      // 38: millrace.record.v1.BufferedMessage
+	(*Consumer)(nil),             // 39: millrace.record.v1.Consumer
+	(*Skip)(nil),                 // 40: millrace.record.v1.Skip
+	(*Message)(nil),              // 41: millrace.record.v1.Message
+	(*Interest)(nil),             // 42: millrace.record.v1.Interest
+	(*Broadcast)(nil),            // 43: millrace.record.v1.Broadcast
+	(*Span)(nil),                 // 44: millrace.record.v1.Span
+	(*Fanout)(nil),               // 45: millrace.record.v1.Fanout
+	(*api.Request)(nil),          // 46: millrace.v1.Request
+	(*api.Definition)(nil),       // 47: millrace.v1.Definition
+	(*api.Requirements)(nil),     // 48: millrace.v1.Requirements
+	(*api.Decision)(nil),         // 49: millrace.v1.Decision
+	(*api.Delivery)(nil),         // 50: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	45, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
-	12, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
-	21, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
-	9,  // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
-	10, // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
-	11, // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	19, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
-	3,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
-	7,  // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
-	4,  // 9: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
-	46, // 10: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	47, // 11: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	48, // 12: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	25, // 13: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
-	26, // 14: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
-	29, // 15: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
-	30, // 16: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
-	33, // 17: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
-	28, // 18: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
-	31, // 19: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
-	25, // 20: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
-	13, // 21: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
-	16, // 22: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
-	17, // 23: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
-	18, // 24: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
-	14, // 25: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
-	1,  // 26: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
-	0,  // 27: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	15, // 28: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
-	15, // 29: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
-	15, // 30: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
-	10, // 31: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	20, // 32: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	22, // 33: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	23, // 34: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
-	5,  // 35: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
-	6,  // 36: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
-	24, // 37: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
-	24, // 38: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
-	24, // 39: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
-	27, // 40: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
-	11, // 41: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	37, // 42: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	38, // 43: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
-	24, // 44: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	39, // 45: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	24, // 46: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	49, // 47: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	24, // 48: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
-	43, // 49: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	30, // 50: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	46, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	13, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
+	22, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
+	10, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
+	11, // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
+	12, // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
+	20, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
+	4,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
+	8,  // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
+	3,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
+	5,  // 10: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
+	47, // 11: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	48, // 12: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	49, // 13: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	26, // 14: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
+	27, // 15: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
+	30, // 16: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
+	31, // 17: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
+	34, // 18: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
+	29, // 19: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
+	32, // 20: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
+	26, // 21: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
+	14, // 22: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
+	17, // 23: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
+	18, // 24: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
+	19, // 25: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
+	15, // 26: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
+	1,  // 27: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
+	0,  // 28: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	16, // 29: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
+	16, // 30: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
+	16, // 31: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
+	11, // 32: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	21, // 33: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	23, // 34: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	24, // 35: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
+	6,  // 36: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
+	7,  // 37: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
+	25, // 38: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
+	25, // 39: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
+	25, // 40: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
+	28, // 41: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
+	12, // 42: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	38, // 43: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	39, // 44: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	25, // 45: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	40, // 46: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	25, // 47: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
+	50, // 48: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	25, // 49: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
+	44, // 50: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	31, // 51: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -4716,7 +4785,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,8 @@ type Checkpoint struct {
 	// writing lets Fork write a checkpoint that has been handed to another goroutine.
 	writing sync.Mutex
 	written bool
+	// garbage is what the rows delete, as far as that is worth reclaiming.
+	garbage []garbageRange
 }
 
 // Freeze begins a checkpoint of the writes so far, which must be the state at the given position.
@@ -110,10 +112,12 @@ func (c *Checkpoint) Write() error {
 		return fmt.Errorf("checkpoint of %s at index %d: %w", c.disk.dir, c.at.Index, err)
 	}
 	c.written = true
+	c.disk.reclaimer.add(c.garbage)
 	return nil
 }
 
 func (c *Checkpoint) fill(parts *ingestWriter) error {
+	c.garbage = nil
 	for number, t := range &c.rows.tables {
 		if t != nil {
 			if err := c.fillTable(parts, byte(number), t); err != nil {
@@ -129,6 +133,7 @@ func (c *Checkpoint) fill(parts *ingestWriter) error {
 // bottom level and has no reason to rewrite it.
 func (c *Checkpoint) fillTable(parts *ingestWriter, number byte, t *table) error {
 	rows := t.sorted(func(cell) bool { return true }, parts.pace)
+	c.garbage = c.disk.reclaimer.findGarbage(c.garbage, t, rows)
 	if !t.needOwnFile(rows) {
 		parts.addRows(t, rows)
 		return nil

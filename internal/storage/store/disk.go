@@ -40,6 +40,7 @@ type disk struct {
 	lock        *pebble.Lock
 	db          *pebble.DB
 	compactions scheduler
+	reclaimer   *reclaimer
 	// tornManifest is what was wrong with the manifest when Pebble opened it and continued from its
 	// last whole record. A loss of power leaves such an end, which stays until the next checkpoint.
 	tornManifest string
@@ -60,6 +61,7 @@ type disk struct {
 
 func openDisk(dir string, opts Options) (*disk, error) {
 	d := &disk{fs: opts.FS, dir: dir, logger: opts.Logger, pacer: opts.Pacer}
+	d.reclaimer = newReclaimer(d)
 	err := folder.Make(d.fs, dir)
 	if err == nil {
 		d.lock, err = pebble.LockDirectory(dir, d.fs)
@@ -171,6 +173,7 @@ func (d *disk) use(work func() error) error {
 
 func (d *disk) close() error {
 	d.failed.CompareAndSwap(nil, &ErrClosed)
+	d.reclaimer.close()
 	d.inUse.Lock()
 	defer d.inUse.Unlock()
 	if d.closed {

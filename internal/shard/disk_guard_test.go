@@ -1,0 +1,121 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+func (c *cluster) reportDisk(nearlyFull bool) {
+	c.everywhere(&record.Command{Disk: &record.DiskState{NearlyFull: nearlyFull}})
+}
+
+// workFor fires the first shard's timers once a second.
+func (c *cluster) workFor(seconds int) {
+	for range seconds {
+		c.now += second
+		c.commit(c.shards[0], work(512, 512, 256))
+	}
+}
+
+// diskIncidents returns the keys of all the incidents that an instance has had, which must be for the disk.
+func (c *cluster) diskIncidents(key uint64) (incidents []uint64) {
+	for _, e := range c.journal(key, 1) {
+		if e.Type == "INCIDENT_RAISED" {
+			require.Equal(c.t, "DISK_NEARLY_FULL", e.Name)
+			incidents = append(incidents, e.Key)
+		}
+	}
+	return incidents
+}
+
+var largeDocument = fmt.Appendf(nil, `{"document":%q}`, strings.Repeat("x", 50_000))
+
+func TestANearlyFullDiskStopsALoopUntilItsIncidentIsResolved(t *testing.T) {
+	for name, model := range map[string]string{
+		"of large steps":  "copy: scriptTask; script copy =document\nstart -> copy -> copy",
+		"of small steps":  "spin: task\nstart -> spin -> spin",
+		"through a timer": "nap: intermediateCatchEvent; duration PT1S\ncopy: scriptTask; script copy =document\nstart -> nap -> copy -> nap",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("p", model)
+			key := c.must("r", "k1", start("p", "", largeDocument))
+			c.workFor(10)
+			require.Empty(t, c.diskIncidents(key), "the disk has room")
+
+			c.reportDisk(true)
+			c.workFor(1)
+			stoppedAt := c.version(key)
+			c.workFor(5)
+			require.Equal(t, stoppedAt, c.version(key))
+			incidents := c.diskIncidents(key)
+			require.Len(t, incidents, 1)
+
+			c.reportDisk(false)
+			c.must("resolve", "", resolve(incidents[0]))
+			resolvedAt := c.version(key)
+			c.workFor(2)
+			require.Greater(t, c.version(key), resolvedAt)
+			require.False(t, c.describe(key).Summary.HasIncident)
+
+			c.must("cancel", "", cancel(key))
+			c.workFor(2)
+			require.Equal(t, api.State_TERMINATED, c.describe(key).Summary.State, "it is kept, because it was no longer stopped")
+		})
+	}
+}
+
+func TestCancellingAStoppedInstanceDeletesItsJournalAtOnce(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "copy: scriptTask; script copy =document\nstart -> copy -> copy")
+	key := c.must("r", "k1", start("p", "", largeDocument))
+	c.workFor(100)
+	c.reportDisk(true)
+	c.workFor(1)
+	c.now += hour
+	c.must("cancel", "", cancel(key))
+	c.settle()
+	require.Nil(t, c.describe(key))
+	require.Equal(t, 1, c.rowCounts()["annex"], "only the cancellation's request id is left")
+	c.must("cancel", "", cancel(key))
+	require.Equal(t, key, c.must("r", "k1", start("p", "", largeDocument)))
+	c.mustLeaveNothing()
+}
+
+func TestANearlyFullDiskLetsOtherInstancesGoOn(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("large", "nap: intermediateCatchEvent; duration PT1S\ncopy: scriptTask; script copy =document\nrest: intermediateCatchEvent; duration PT1S\nstart -> nap -> copy -> rest -> end")
+	c.deploy("was-busy", "copy: scriptTask; script copy =document; each item =for i in 1..100 return i\nnap: intermediateCatchEvent; duration PT10M\nstart -> copy -> nap -> end")
+	wasBusy := c.must("r", "k1", start("was-busy", "", largeDocument))
+	c.settle()
+	c.reportDisk(true)
+	large := c.must("r", "k1", start("large", "", largeDocument))
+	c.workFor(601)
+	for _, key := range []uint64{large, wasBusy} {
+		require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+	}
+}
+
+func TestAStoppedMultiInstanceHasOneIncidentAndThenBeginsAllItsItems(t *testing.T) {
+	const items = 200
+	c := newDayLongCluster(t)
+	c.deploy("p", "pack: serviceTask; job pack; input copy =substring(document, 1, 10000); each item =for i in 1..200 return i\nstart -> pack -> end")
+	c.reportDisk(true)
+	key := c.must("r", "k1", start("p", "", largeDocument))
+	c.settle()
+	incidents := c.diskIncidents(key)
+	require.Len(t, incidents, 1)
+	require.Less(t, c.rowCounts()["job"], items)
+
+	c.reportDisk(false)
+	c.shards[0].restart()
+	c.must("resolve", "", resolve(incidents[0]))
+	c.settle()
+	require.Equal(t, items, c.rowCounts()["job"])
+}
