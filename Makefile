@@ -84,7 +84,7 @@ lint-console: console/node_modules
 	cd console && npm run --silent check
 
 lint:
-	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l client cmd e2e examples internal) && [ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
+	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l client cmd e2e examples internal millracetest) && [ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
 	go vet -tags mount,clients,postgres,console,oracle ./...
 	$(STATICCHECK) -tags mount,clients,postgres,console,oracle ./...
 

@@ -129,6 +129,11 @@ func encodeRequest(req *api.Request, inDoubt bool) ([]byte, error) {
 // call retries req until it has a final answer. wait is how long a healthy node may take on
 // purpose, as in a long poll.
 func (c *Client) call(ctx context.Context, req *api.Request, wait time.Duration) (*api.Response, error) {
+	return c.callObserved(ctx, req, wait, nil)
+}
+
+// callObserved is call, and tells attemptFailed of each failure that is worth another attempt.
+func (c *Client) callObserved(ctx context.Context, req *api.Request, wait time.Duration, attemptFailed func(error)) (*api.Response, error) {
 	inDoubt := c.doubts.contains(ctx, req.RequestId)
 	body, err := encodeRequest(req, inDoubt)
 	if err != nil {
@@ -152,6 +157,9 @@ func (c *Client) call(ctx context.Context, req *api.Request, wait time.Duration)
 		}
 		if !Code(resp.Code).transient() {
 			return nil, newError(req, resp, inDoubt, nil)
+		}
+		if attemptFailed != nil && c.interrupted(ctx) == nil {
+			attemptFailed(newError(req, resp, inDoubt, nil))
 		}
 		if c.once {
 			break

@@ -44,12 +44,16 @@ type ActivateJobsRequest struct {
 // ActivateJobs leases jobs, or returns none when the wait is over. Jobs granted
 // after ctx has ended are handed out again when their lease does.
 func (c *Client) ActivateJobs(ctx context.Context, r ActivateJobsRequest) ([]Job, error) {
+	return c.activateJobs(ctx, r, nil)
+}
+
+func (c *Client) activateJobs(ctx context.Context, r ActivateJobsRequest, attemptFailed func(error)) ([]Job, error) {
 	wait := cmp.Or(r.RequestTimeout, 10*time.Second)
 	op := &api.ActivateJobs{
 		Type: r.Type, Worker: r.Worker, Timeout: r.Timeout.Milliseconds(), MaxJobs: int32(r.MaxJobs),
 		RequestTimeout: cmp.Or(wait.Milliseconds(), -1), FetchVariables: r.FetchVariables,
 	}
-	resp, err := c.call(ctx, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: op}}, max(wait, 0))
+	resp, err := c.callObserved(ctx, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: op}}, max(wait, 0), attemptFailed)
 	return convert(resp.GetJobs().GetJobs(), jobOf), err
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -45,6 +46,10 @@ type WorkOptions struct {
 	// OnError is called for panics and for results that were not acknowledged, on any goroutine. The
 	// default logs them with log/slog.
 	OnError func(Job, error)
+	// OnPollError is called, on any goroutine, when an attempt to ask for jobs fails because a node cannot
+	// be reached or refuses. The worker keeps trying, and reports at most once in ten seconds. The default
+	// logs with log/slog.
+	OnPollError func(error)
 }
 
 const (
@@ -54,6 +59,8 @@ const (
 	// reportTimeout bounds the retries of a result. The job is handed out again after that.
 	reportTimeout = 30 * time.Second
 	pollPause     = 100 * time.Millisecond
+	// pollErrorInterval is the least time between two calls of OnPollError.
+	pollErrorInterval = 10 * time.Second
 )
 
 type worker struct {
@@ -64,6 +71,8 @@ type worker struct {
 	// free holds a token for each job that may still be taken.
 	free    chan struct{}
 	running sync.WaitGroup
+	// pollErrorAt is when OnPollError was last called, in Unix nanoseconds.
+	pollErrorAt atomic.Int64
 }
 
 // Work hands jobs of a type to handler until ctx ends. It then lets its open polls and running jobs
@@ -76,6 +85,9 @@ func (c *Client) Work(ctx context.Context, jobType string, handler Handler, opts
 	opts.PollWait = cmp.Or(opts.PollWait, 2*time.Second)
 	if opts.OnError == nil {
 		opts.OnError = func(job Job, err error) { slog.Warn("job", "type", job.Type, "key", job.Key, "error", err) }
+	}
+	if opts.OnPollError == nil {
+		opts.OnPollError = func(err error) { slog.Warn("cannot ask for jobs, and will try again", "type", jobType, "error", err) }
 	}
 	w := &worker{WorkOptions: opts, client: c, jobType: jobType, handler: handler, free: make(chan struct{}, opts.Concurrency)}
 	w.release(opts.Concurrency)
@@ -130,10 +142,19 @@ func (w *worker) activate(ctx context.Context, room int) ([]Job, error) {
 		w.client.pause(poll, w.PollWait+pollPause)
 		cancel()
 	})()
-	return w.client.ActivateJobs(poll, ActivateJobsRequest{
+	request := ActivateJobsRequest{
 		Type: w.jobType, Worker: w.Name, Timeout: w.Lease, MaxJobs: room,
 		RequestTimeout: w.PollWait, FetchVariables: w.FetchVariables,
-	})
+	}
+	return w.client.activateJobs(poll, request, w.pollFailed)
+}
+
+func (w *worker) pollFailed(err error) {
+	now := time.Now().UnixNano()
+	last := w.pollErrorAt.Load()
+	if now-last >= int64(pollErrorInterval) && w.pollErrorAt.CompareAndSwap(last, now) {
+		w.OnPollError(err)
+	}
 }
 
 // reserve waits for room and takes up to one poll's share of it. Zero means that ctx has ended.

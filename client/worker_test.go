@@ -3,12 +3,14 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
@@ -122,5 +124,24 @@ func TestWorkerStopsWithoutItsCluster(t *testing.T) {
 		requireFailure(t, c.Work(t.Context(), "", nil, client.WorkOptions{}), client.CodeInvalidArgument, client.Refused)
 		time.AfterFunc(time.Second, func() { c.Close() })
 		require.ErrorIs(t, c.Work(t.Context(), "book", nil, client.WorkOptions{}), client.ErrClosed)
+	})
+}
+
+func TestWorkerReportsThatItCannotConnect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refuse := func(context.Context, string) (net.Conn, error) { return nil, errors.New("connection refused") }
+		c, err := client.Dial([]string{"nowhere:26500"}, client.WithDialOptions(grpc.WithContextDialer(refuse)))
+		require.NoError(t, err)
+		reports := make(chan error, 1000)
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		require.NoError(t, c.Work(ctx, "pack", nil, client.WorkOptions{OnPollError: func(err error) { reports <- err }}))
+		require.NoError(t, c.Close())
+		time.Sleep(time.Second) // The probe of the node notices that the client is closed.
+
+		require.Len(t, reports, 2, "one at once, and one after ten seconds")
+		first := <-reports
+		require.ErrorContains(t, first, "nowhere:26500")
+		require.ErrorContains(t, first, "connection refused")
 	})
 }

@@ -1,9 +1,10 @@
 # Installs what the end-to-end tests use. This needs Python, Node.js, a JDK and Maven.
 # Camunda's clients go into .clients, with the example workers and the tests' drivers.
-CLIENTS      := .clients/zbctl .clients/python/built .clients/typescript/built .clients/java/built
+CLIENTS      := .clients/zbctl .clients/python/built .clients/typescript/built .clients/java/built .clients/python-sdk/built .clients/typescript-sdk/built
 SCHEMATHESIS := .clients/schemathesis/built
 DRIVERS      := e2e/testdata/clients
 WORKERS      := examples/workers
+MODEL_TESTS  := examples/testing
 
 .PHONY: tools chromium postgres
 tools: $(CLIENTS) $(SCHEMATHESIS) console/node_modules chromium postgres
@@ -29,6 +30,17 @@ console/node_modules: console/package-lock.json
 	$(@D)/bin/pip install --quiet --disable-pip-version-check --requirement $<
 	touch $@
 
+# The clients that are generated from Camunda's OpenAPI document. They check each reply against it.
+.clients/python-sdk/built: $(MODEL_TESTS)/python/requirements.txt
+	python3 -m venv $(@D)
+	$(@D)/bin/pip install --quiet --disable-pip-version-check --requirement $<
+	touch $@
+
+.clients/typescript-sdk/built: $(addprefix $(MODEL_TESTS)/typescript/,package.json tsconfig.json shipment.test.ts) $(DRIVERS)/tour.mjs
+	mkdir -p $(@D) && cp $^ $(@D)
+	cd $(@D) && npm install --ignore-scripts --no-audit --no-fund --loglevel error && npm run --silent build
+	touch $@
+
 $(SCHEMATHESIS): e2e/tools.mk
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check schemathesis==4.32.5
@@ -39,7 +51,7 @@ $(SCHEMATHESIS): e2e/tools.mk
 	cd $(@D) && npm install --ignore-scripts --no-audit --no-fund --loglevel error && npm run --silent build
 	touch $@
 
-.clients/java/built: $(WORKERS)/java/pom.xml $(WORKERS)/java/ShipmentWorker.java $(DRIVERS)/Driver.java
+.clients/java/built: $(WORKERS)/java/pom.xml $(WORKERS)/java/ShipmentWorker.java $(MODEL_TESTS)/java/ShipmentTest.java $(DRIVERS)/Driver.java
 	rm -rf $(@D) && mkdir -p $(@D) && cp $< $(@D)
 	cd $(@D) && mvn --quiet --batch-mode dependency:copy-dependencies -DoutputDirectory=.
 	javac -classpath '$(@D)/*' -d $(@D) $(filter %.java,$^)

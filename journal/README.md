@@ -79,6 +79,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [stock-clients](stock-clients.md) | Serving Camunda's clients, which we cannot change |
 | [views](views.md) | The search index and the change feed |
 | [searches-that-would-mislead](2027-01-01-searches-that-would-mislead.md) | Refusing searches whose answer would be stale or misleadingly empty |
+| [testing-models](2027-01-01-testing-models.md) | Testing a model with a clock that moves, in Go and through `millrace dev` |
 | [security](security.md) | Secure defaults, and what TLS costs |
 | [metrics](metrics.md) | Keeping metrics and traces cheap |
 | [console](console.md) | A web console without a database |

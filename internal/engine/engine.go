@@ -72,6 +72,8 @@ type Config struct {
 	Self   *record.Member
 	Join   []string
 	Expect int
+	// Isolated says that Network leads nowhere, as in a sandbox. The node then founds its cluster at once.
+	Isolated bool
 
 	DedupWindow, Retention time.Duration
 	// ReplaceAfter is how long a node may be silent before its replicas are made again elsewhere. Zero is for ever.
@@ -194,7 +196,7 @@ func Start(config Config) (*Engine, error) {
 	e.loop.Post(func() {
 		e.bootstrap = catalog.NewBootstrap(catalog.BootstrapConfig{
 			Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Rand: e.rand, Logger: e.Logger, Cache: e.catalog,
-			Self: e.Self, Join: e.Join, Expect: e.Expect, Former: former, Found: e.foundCluster, Admit: e.admit,
+			Self: e.Self, Join: e.Join, Expect: e.Expect, Isolated: e.Isolated, Former: former, Found: e.foundCluster, Admit: e.admit,
 			Verified: func(group uint64) bool { return e.host != nil && e.host.Verified(group) }, SplitBrain: e.stopOnSplitBrain,
 		})
 		e.catalog.Watch(e.joinIfMember)

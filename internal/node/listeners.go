@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"time"
 
@@ -49,10 +50,16 @@ func (c *Config) listen() (l *listeners, err error) {
 func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules serve.Rules, stop func(error)) {
 	backend := gateway.Watched(gateway.OneDeploymentAtATime(e), func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
 	rules.Identify = meter.countRejections(rules.Identify)
-	l.grpc = grpc.NewServer(slices.Concat(stream.ServerOptions(), rules.GRPC(callRoles), []grpc.ServerOption{zeebe.ServerOption()})...)
-	l.endWaits = []func(){stream.Register(l.grpc, backend, e.Runtime.BatchInterval), zeebe.Register(l.grpc, backend), e.EndPolls}
 	l.routes = routes(e, backend, meter)
-	l.http = rules.HTTP(tracer.Handler(l.routes))
+	l.serve(backend, e.Runtime.BatchInterval, tracer.Handler(l.routes), rules, stop)
+	l.endWaits = append(l.endWaits, e.EndPolls)
+}
+
+// serve starts the gRPC gateways on backend, and the HTTP server on handler.
+func (l *listeners) serve(backend api.Backend, batchInterval func() time.Duration, handler http.Handler, rules serve.Rules, stop func(error)) {
+	l.grpc = grpc.NewServer(slices.Concat(stream.ServerOptions(), rules.GRPC(callRoles), []grpc.ServerOption{zeebe.ServerOption()})...)
+	l.endWaits = []func(){stream.Register(l.grpc, backend, batchInterval), zeebe.Register(l.grpc, backend)}
+	l.http = rules.HTTP(handler)
 	go func() { stop(l.grpc.Serve(l.grpcListener)) }()
 	go func() { stop(l.http.Serve(l.httpListener)) }()
 }

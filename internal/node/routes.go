@@ -20,7 +20,7 @@ import (
 // alone.
 func routes(e *engine.Engine, backend api.Backend, meter *metrics) *rest.Mux {
 	mux := rest.New(backend)
-	rest.HandleSelf(mux, self{e})
+	rest.HandleSelf(mux, self{func() *engine.Engine { return e }})
 	mux.Handle("GET", "/metrics", api.RoleRead, meter.handler().ServeHTTP)
 	console.Mount(func(pattern string, serve http.HandlerFunc) { mux.Handle("GET", pattern, api.RoleRead, serve) })
 	mux.Handle("GET", "/debug/pprof/", api.RoleAdmin, pprof.Index)
@@ -58,13 +58,13 @@ func await[T any](ctx context.Context, begin func(done func(T, error))) (T, erro
 	}
 }
 
-// self is an engine as a rest.Self.
-type self struct{ engine *engine.Engine }
+// self is an engine as a rest.Self. It takes a function because a purge replaces the engine of a sandbox.
+type self struct{ engine func() *engine.Engine }
 
-func (s self) WhyNotReady(ctx context.Context) string { return health(ctx, s.engine).Trouble }
+func (s self) WhyNotReady(ctx context.Context) string { return health(ctx, s.engine()).Trouble }
 
 func (s self) Replica(ctx context.Context, shard uint64) (rest.Replica, error) {
-	h := health(ctx, s.engine)
+	h := health(ctx, s.engine())
 	for _, r := range h.Replicas {
 		if r.Group == shard {
 			return rest.Replica{
@@ -81,7 +81,7 @@ func (s self) Replica(ctx context.Context, shard uint64) (rest.Replica, error) {
 
 func (s self) Digest(ctx context.Context, shard uint64) (rest.Digest, error) {
 	return await(ctx, func(done func(rest.Digest, error)) {
-		s.engine.Digest(shard, func(applied, digest uint64, err error) {
+		s.engine().Digest(shard, func(applied, digest uint64, err error) {
 			done(rest.Digest{Applied: applied, Digest: fmt.Sprintf("%016x", digest)}, err)
 		})
 	})
@@ -89,19 +89,19 @@ func (s self) Digest(ctx context.Context, shard uint64) (rest.Digest, error) {
 
 func (s self) AcceptLoss(ctx context.Context, shard uint64) (rest.AcceptedLoss, error) {
 	return await(ctx, func(done func(rest.AcceptedLoss, error)) {
-		s.engine.AcceptLoss(shard, func(silent []uint64, err error) { done(rest.AcceptedLoss{WipeBeforeRestart: silent}, err) })
+		s.engine().AcceptLoss(shard, func(silent []uint64, err error) { done(rest.AcceptedLoss{WipeBeforeRestart: silent}, err) })
 	})
 }
 
 func (s self) SteerView(ctx context.Context, shard uint64, order string) (rest.ViewStatus, error) {
 	return await(ctx, func(done func(rest.ViewStatus, error)) {
-		s.engine.SteerView(shard, shardhost.ViewOrder(order), func(status shardhost.ViewStatus, err error) { done(rest.ViewStatus(status), err) })
+		s.engine().SteerView(shard, shardhost.ViewOrder(order), func(status shardhost.ViewStatus, err error) { done(rest.ViewStatus(status), err) })
 	})
 }
 
 func (s self) SetAside(ctx context.Context, shard uint64, what rest.SetAside) (*api.Response, error) {
 	return await(ctx, func(done func(*api.Response, error)) {
 		order := &record.SetAside{Command: uint64(what.Command), Instance: uint64(what.Instance)}
-		s.engine.SetAside(shard, order, func(response *api.Response) { done(response, nil) })
+		s.engine().SetAside(shard, order, func(response *api.Response) { done(response, nil) })
 	})
 }

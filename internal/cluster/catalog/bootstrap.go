@@ -44,6 +44,8 @@ type BootstrapConfig struct {
 	// Join and Expect are the node's --join and --expect flags.
 	Join   []string
 	Expect int
+	// Isolated says that the node has no network, so that there is no cluster to listen for.
+	Isolated bool
 	// Former has the addresses of members of a cluster that the node was in before it was wiped.
 	// Like those of Join, they must all answer as blank before it founds another cluster.
 	Former []string
@@ -106,7 +108,9 @@ func NewBootstrap(config BootstrapConfig) *Bootstrap {
 	}
 	b.nextLog = b.Runtime.Now() + 3*time.Second
 	b.Loop.Post(b.sayHello)
-	b.listensUntil = b.Runtime.Now() + aloneAfter
+	if !b.Isolated {
+		b.listensUntil = b.Runtime.Now() + aloneAfter
+	}
 	return b
 }
 

@@ -29,7 +29,7 @@ type Endpoint struct {
 func newMux() *Mux {
 	m := &Mux{paths: http.NewServeMux(), methods: map[string]methods{}}
 	m.paths.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		refuse(w, r, cmp.Or(unserved(r), problem(http.StatusNotFound, "NOT_FOUND", "there is no such route: /openapi.json lists them")))
+		refuse(w, r, cmp.Or(sandboxOnly(r), unserved(r), problem(http.StatusNotFound, "NOT_FOUND", "there is no such route: /openapi.json lists them")))
 	})
 	return m
 }

@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"bufio"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/examples/models"
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/testing/localcluster"
+)
+
+// launchDev runs `millrace dev` on free ports until the test ends.
+func launchDev(t *testing.T) (d endpoint, httpAddress, grpcAddress string) {
+	dev := program(t, nil, binary, "dev", "--listen", "127.0.0.1:0", "--grpc-listen", "127.0.0.1:0")
+	dev.Stdout = nil
+	output, err := dev.StdoutPipe()
+	require.NoError(t, err)
+	keepRunning(t, dev)
+	ready, err := bufio.NewReader(output).ReadString('\n')
+	require.NoError(t, err)
+	addresses := regexp.MustCompile(`127\.0\.0\.1:\d+`).FindAllString(ready, -1)
+	require.Len(t, addresses, 2, ready)
+	return endpoint{t, addresses[0]}, addresses[0], addresses[1]
+}
+
+func pinning(at time.Time) request {
+	return write("PUT", object{"timestamp": at.UnixMilli()}, "/v2/clock")
+}
+
+func TestADevNodeMovesItsClockAndPurges(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	d, _, _ := launchDev(t)
+	clock := func() time.Time { return time.UnixMilli(read[struct{ Timestamp int64 }](d, "/v2/clock").Timestamp) }
+	began := time.Date(2020, time.March, 1, 0, 0, 0, 0, time.UTC)
+	d.must(pinning(began))
+	d.must(deployment(string(models.Shipment)))
+	variables := object{"customsRef": "C-1", "port": "Oslo", "hold": "PT48H", "returnWindow": "P7D"}
+	start := post(object{"processDefinitionId": "shipment", "variables": variables}, "/v2/process-instances")
+	key := answer[rest.Started](d, start).ProcessInstanceKey
+	d.pack(key)
+	d.must(post(object{"name": "customs-cleared", "correlationKey": "C-1", "timeToLive": 1000}, "/v2/messages/publication"))
+
+	// A pin is answered once the engine is at rest, so nothing here polls.
+	d.must(pinning(began))
+	d.must(pinning(began.Add(2*day - time.Millisecond)))
+	require.Equal(t, "hold", d.instance(key).Waits[0].ElementID)
+	d.must(pinning(began.Add(2 * day)))
+	require.Equal(t, "return-window", d.instance(key).Waits[0].ElementID)
+	require.Equal(t, 409, d.try(pinning(began)).status, "a shard's time cannot go back")
+	require.Equal(t, 400, d.try(write("PUT", object{}, "/v2/clock")).status)
+
+	future := time.Now().Add(1000 * day).Truncate(time.Millisecond)
+	d.must(pinning(future))
+	require.Equal(t, "COMPLETED", d.instance(key).State)
+	d.must(post(nil, "/v2/clock/reset"))
+	await(t, "the clock runs on", func() bool { return clock().After(future) })
+
+	d.must(post(nil, "/api/v1/purge"))
+	require.True(t, clock().Before(future))
+	require.Equal(t, 404, d.try(get("/api/v1/instances/%d", key)).status)
+	require.Equal(t, 404, d.send(start).status)
+	d.must(get("/readyz"))
+}
+
+func TestAnOrdinaryNodeRefusesTheClockAndThePurge(t *testing.T) {
+	t.Parallel()
+	d := launch(t, localcluster.Config{Nodes: 1}).endpoint(0)
+	for _, r := range []request{pinning(time.Now().Add(time.Hour)), post(nil, "/v2/clock/reset"), post(nil, "/api/v1/purge")} {
+		require.Equal(t, 403, d.try(r).status)
+	}
+}

@@ -1,0 +1,42 @@
+package shardhost
+
+import (
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// Pending describes what a shard has yet to do. Times are in Unix milliseconds.
+type Pending struct {
+	// Busy says that the shard will change without another request, and without its clock moving on.
+	Busy bool
+	// NextTimer is a lower bound on when the first timer is due, or shard.Never.
+	NextTimer int64
+	// JobTypes has the types of the open jobs, leased or not.
+	JobTypes []string
+}
+
+// Probe logs a command that does nothing, and reports what is pending after it. The command brings a fresh
+// timestamp, so the leader notices at once that its clock has been moved. If the term ends meanwhile, done
+// is never called.
+func (h *Host) Probe(done func(Pending)) {
+	if h.leader == nil {
+		done(Pending{Busy: true})
+		return
+	}
+	h.leader.propose(new(record.Command), func(applied bool) {
+		backlog := h.shard.Backlog()
+		busy := !applied || backlog.Delivering || backlog.NextTimer <= h.shard.Time() || h.hasEnvelopes() || h.leader.newSchedules() != nil
+		done(Pending{Busy: busy, NextTimer: backlog.NextTimer, JobTypes: h.shard.JobTypes()})
+	})
+}
+
+// Time returns the latest timestamp in the shard's log.
+func (h *Host) Time() int64 { return h.shard.Time() }
+
+func (h *Host) hasEnvelopes() (found bool) {
+	h.shard.Outbox(keys.Range{Last: keys.Slots - 1}, nil, func(*record.Envelope) bool {
+		found = true
+		return false
+	})
+	return found
+}
