@@ -55,7 +55,7 @@ func TestCallsAtTheirLimits(t *testing.T) {
 	finish(parent, object{})
 	await(t, "the child has started", func() bool { return d.waitOf(parent, "CHILD").Key != 0 })
 	child := d.waitOf(parent, "CHILD").Key
-	require.Equal(t, parent, d.instance(child).ParentProcessInstanceKey)
+	require.Equal(t, parent, rest.Key(d.instance(child).ParentProcessInstanceKey))
 	finish(child, object{"verdict": "good"})
 	ended, err = engine.Await(ctx, heavy.InstanceKey, "verdict")
 	require.NoError(t, err)

@@ -127,7 +127,7 @@ func (c *cluster) requireExported(db *database) {
 	for _, key := range c.endpoint(0).census() {
 		instance := c.endpoint(0).instance(key)
 		for _, e := range c.endpoint(0).journal(key) {
-			want = append(want, rest.FeedEvent{ProcessInstanceKey: key, BusinessID: instance.BusinessID, Definition: instance.Definition, Event: e})
+			want = append(want, rest.FeedEvent{ProcessInstanceKey: key, BusinessID: string(instance.BusinessID), Definition: instance.Definition, Event: e})
 		}
 	}
 	await(c.t, fmt.Sprint(len(want), " events are exported"), func() bool { return db.events() >= len(want) })

@@ -45,7 +45,7 @@ func useUserTaskRoutes(d endpoint, key rest.Key) {
 	task := func() rest.UserTask { return read[rest.UserTask](d, "/v2/user-tasks/%d", key) }
 	d.must(post(object{"assignee": "ada"}, "/v2/user-tasks/%d/assignment", key))
 	d.must(write("PATCH", object{"changeset": object{"priority": 90}}, "/v2/user-tasks/%d", key))
-	require.Equal(d.t, []any{"ada", int32(90)}, []any{task().Assignee, task().Priority})
+	require.Equal(d.t, []any{"ada", int32(90)}, []any{string(task().Assignee), task().Priority})
 	d.must(write("DELETE", nil, "/v2/user-tasks/%d/assignee", key))
 	require.Empty(d.t, task().Assignee)
 	d.must(post(object{"variables": object{"passed": true}}, "/v2/user-tasks/%d/completion", key))

@@ -48,11 +48,11 @@ func printDeployed(w io.Writer, d rest.Deployed) {
 	decision := d.DecisionDefinition
 	form := d.Form
 	switch {
-	case p.ProcessDefinitionID != "":
+	case p != nil:
 		fmt.Fprintf(w, "Deployed %s version %d from %s\n", p.ProcessDefinitionID, p.ProcessDefinitionVersion, p.ResourceName)
-	case decision.DecisionDefinitionID != "":
+	case decision != nil:
 		fmt.Fprintf(w, "Deployed decision %s version %d\n", decision.DecisionDefinitionID, decision.Version)
-	case form.FormID != "":
+	case form != nil:
 		fmt.Fprintf(w, "Deployed form %s version %d from %s\n", form.FormID, form.Version, form.ResourceName)
 	}
 }

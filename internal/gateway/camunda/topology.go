@@ -25,6 +25,7 @@ type Broker struct {
 	Port       int         `json:"port" doc:"Where it serves gRPC."`
 	Partitions []Partition `json:"partitions"`
 	Version    string      `json:"version"`
+	BrokerID   string      `json:"brokerId" doc:"The same as nodeId."`
 }
 
 // A Partition is a node's replica of a shard.
@@ -32,6 +33,7 @@ type Partition struct {
 	PartitionID uint64 `json:"partitionId"`
 	Role        string `json:"role" doc:"leader or follower."`
 	Health      string `json:"health" doc:"healthy or unhealthy."`
+	State       string `json:"state" doc:"Always active."`
 }
 
 // The values of a Partition's members.
@@ -62,8 +64,8 @@ func brokerOf(n *api.Node, shards []*api.Shard) Broker {
 	// A node that has not told its address yet gets an empty host and port zero.
 	host, portText, _ := net.SplitHostPort(n.GrpcAddress)
 	port, _ := strconv.Atoi(portText)
-	return Broker{NodeID: n.Id, Host: host, Port: port, Version: Version, Partitions: List(shards, func(s *api.Shard) Partition {
-		p := Partition{PartitionID: s.Id, Role: Follower, Health: Unhealthy}
+	return Broker{NodeID: n.Id, BrokerID: strconv.FormatUint(n.Id, 10), Host: host, Port: port, Version: Version, Partitions: List(shards, func(s *api.Shard) Partition {
+		p := Partition{PartitionID: s.Id, Role: Follower, Health: Unhealthy, State: "active"}
 		if s.Leader == n.Id {
 			p.Role = Leader
 		}

@@ -2,6 +2,7 @@ package rest
 
 import (
 	"encoding/json"
+	"fmt"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -38,8 +39,8 @@ type evaluation struct {
 	DecisionRequirementsID     string              `json:"decisionRequirementsId"`
 	DecisionRequirementsKey    Key                 `json:"decisionRequirementsKey"`
 	EvaluatedDecisions         []evaluatedDecision `json:"evaluatedDecisions" doc:"The required decisions first."`
-	FailedDecisionDefinitionID string              `json:"failedDecisionDefinitionId" doc:"Empty unless a decision failed."`
-	FailureMessage             string              `json:"failureMessage"`
+	FailedDecisionDefinitionID NullableText        `json:"failedDecisionDefinitionId" doc:"Null unless a decision failed."`
+	FailureMessage             NullableText        `json:"failureMessage"`
 	// The Java client cannot do without these.
 	DecisionInstanceKey   Key `json:"decisionInstanceKey" doc:"Always 0: an evaluation is not stored."`
 	DecisionEvaluationKey Key `json:"decisionEvaluationKey" doc:"Always 0."`
@@ -47,9 +48,10 @@ type evaluation struct {
 
 type evaluatedDecision struct {
 	DecisionResult
-	DecisionDefinitionType string           `json:"decisionDefinitionType" doc:"DECISION_TABLE or LITERAL_EXPRESSION."`
-	EvaluatedInputs        []evaluatedInput `json:"evaluatedInputs"`
-	MatchedRules           []matchedRule    `json:"matchedRules"`
+	DecisionDefinitionType        string           `json:"decisionDefinitionType" doc:"DECISION_TABLE or LITERAL_EXPRESSION."`
+	EvaluatedInputs               []evaluatedInput `json:"evaluatedInputs"`
+	MatchedRules                  []matchedRule    `json:"matchedRules"`
+	DecisionEvaluationInstanceKey string           `json:"decisionEvaluationInstanceKey" doc:"0-N for the Nth decision of this evaluation."`
 }
 
 type evaluatedInput struct {
@@ -68,25 +70,36 @@ type evaluatedOutput struct {
 	OutputID    string `json:"outputId"`
 	OutputName  string `json:"outputName"`
 	OutputValue string `json:"outputValue"`
+	RuleID      string `json:"ruleId"`
+	RuleIndex   int32  `json:"ruleIndex"`
 }
 
 func evaluationOf(resp *api.Response) evaluation {
 	e := resp.GetEvaluation()
 	d := e.GetDecision()
+	decisions := list(e.GetDecisions(), evaluatedDecisionOf)
+	for i := range decisions {
+		decisions[i].DecisionEvaluationInstanceKey = fmt.Sprint("0-", i+1)
+	}
 	return evaluation{
 		DecisionResult:         decisionResultOf(d, e.GetOutput()),
 		DecisionRequirementsID: d.GetRequirementsId(), DecisionRequirementsKey: Key(d.GetRequirementsKey()),
-		EvaluatedDecisions:         list(e.GetDecisions(), evaluatedDecisionOf),
-		FailedDecisionDefinitionID: e.GetFailedDecisionId(), FailureMessage: e.GetFailureMessage(),
+		EvaluatedDecisions:         decisions,
+		FailedDecisionDefinitionID: NullableText(e.GetFailedDecisionId()), FailureMessage: NullableText(e.GetFailureMessage()),
 	}
 }
 
 func evaluatedDecisionOf(e *api.EvaluatedDecision) evaluatedDecision {
 	inputs := list(e.Inputs, func(v *api.EvaluatedValue) evaluatedInput { return evaluatedInput{v.Id, v.Name, string(v.Value)} })
-	return evaluatedDecision{decisionResultOf(e.Decision, e.Output), e.Type, inputs, list(e.Rules, matchedRuleOf)}
+	return evaluatedDecision{
+		DecisionResult: decisionResultOf(e.Decision, e.Output), DecisionDefinitionType: e.Type,
+		EvaluatedInputs: inputs, MatchedRules: list(e.Rules, matchedRuleOf),
+	}
 }
 
 func matchedRuleOf(r *api.MatchedRule) matchedRule {
-	outputs := list(r.Outputs, func(v *api.EvaluatedValue) evaluatedOutput { return evaluatedOutput{v.Id, v.Name, string(v.Value)} })
+	outputs := list(r.Outputs, func(v *api.EvaluatedValue) evaluatedOutput {
+		return evaluatedOutput{v.Id, v.Name, string(v.Value), r.Id, r.Index}
+	})
 	return matchedRule{r.Id, r.Index, outputs}
 }

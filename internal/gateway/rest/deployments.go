@@ -22,12 +22,13 @@ type Deployment struct {
 	UnreachedNodes []uint64   `json:"unreachedNodes" doc:"The nodes that may still start an earlier version."`
 }
 
-// Deployed is one thing in a deployment, and has one of its members.
+// Deployed is one thing in a deployment, and all but one of its members are null.
 type Deployed struct {
-	ProcessDefinition    DeployedProcess      `json:"processDefinition,omitzero"`
-	DecisionDefinition   DeployedDecision     `json:"decisionDefinition,omitzero"`
-	DecisionRequirements DeployedRequirements `json:"decisionRequirements,omitzero"`
-	Form                 DeployedForm         `json:"form,omitzero"`
+	ProcessDefinition    *DeployedProcess      `json:"processDefinition"`
+	DecisionDefinition   *DeployedDecision     `json:"decisionDefinition"`
+	DecisionRequirements *DeployedRequirements `json:"decisionRequirements"`
+	Form                 *DeployedForm         `json:"form"`
+	Resource             Null                  `json:"resource"`
 }
 
 // A DeployedProcess is a definition and the file that it came from.
@@ -69,16 +70,16 @@ type DeployedForm struct {
 func deploymentOf(resp *api.Response) Deployment {
 	d := resp.GetDeployment()
 	all := list(d.GetDefinitions(), func(d *api.Definition) Deployed {
-		return Deployed{ProcessDefinition: DeployedProcess{definitionOf(d), d.ResourceName}}
+		return Deployed{ProcessDefinition: &DeployedProcess{definitionOf(d), d.ResourceName}}
 	})
 	for _, d := range d.GetDecisions() {
-		all = append(all, Deployed{DecisionDefinition: DeployedDecision{d.Id, d.Name, d.Version, Key(d.Key), d.RequirementsId, Key(d.RequirementsKey), defaultTenant}})
+		all = append(all, Deployed{DecisionDefinition: &DeployedDecision{d.Id, d.Name, d.Version, Key(d.Key), d.RequirementsId, Key(d.RequirementsKey), defaultTenant}})
 	}
 	for _, r := range d.GetRequirements() {
-		all = append(all, Deployed{DecisionRequirements: DeployedRequirements{r.Id, r.Name, r.Version, Key(r.Key), r.ResourceName, defaultTenant}})
+		all = append(all, Deployed{DecisionRequirements: &DeployedRequirements{r.Id, r.Name, r.Version, Key(r.Key), r.ResourceName, defaultTenant}})
 	}
 	for _, f := range d.GetForms() {
-		all = append(all, Deployed{Form: DeployedForm{f.Id, f.Version, Key(f.Key), f.ResourceName, defaultTenant}})
+		all = append(all, Deployed{Form: &DeployedForm{f.Id, f.Version, Key(f.Key), f.ResourceName, defaultTenant}})
 	}
 	return Deployment{DeploymentKey: Key(d.GetKey()), TenantID: defaultTenant, Deployments: all, UnreachedNodes: ids(d.GetUnreachedNodes())}
 }
@@ -94,8 +95,9 @@ func deleteResource(c *call, _ *deletionRequest) *api.Request {
 type deletion struct {
 	ResourceKey    Key      `json:"resourceKey"`
 	UnreachedNodes []uint64 `json:"unreachedNodes" doc:"The nodes that may still start it."`
+	BatchOperation Null     `json:"batchOperation"`
 }
 
 func deletionOf(resp *api.Response) deletion {
-	return deletion{Key(resp.Key), ids(resp.GetDeployment().GetUnreachedNodes())}
+	return deletion{Key(resp.Key), ids(resp.GetDeployment().GetUnreachedNodes()), Null{}}
 }

@@ -33,11 +33,13 @@ type ProcessDefinition struct {
 	ResourceName         string `json:"resourceName"`
 	TenantID             string `json:"tenantId"`
 	HasStartForm         bool   `json:"hasStartForm" doc:"Always false."`
+	State                string `json:"state" doc:"Always ACTIVE."`
+	VersionTag           Null   `json:"versionTag"`
 }
 
 func processDefinitionOf(item *api.Item) ProcessDefinition {
 	d := item.Instance.Definition
-	return ProcessDefinition{Key(d.Key), d.ProcessId, d.ProcessId, d.Version, d.ResourceName, defaultTenant, false}
+	return ProcessDefinition{Key(d.Key), d.ProcessId, d.ProcessId, d.Version, d.ResourceName, defaultTenant, false, "ACTIVE", Null{}}
 }
 
 func definitionPageOf(resp *api.Response) DefinitionPage {
@@ -61,61 +63,67 @@ func xmlOf(resp *api.Response) xmlDocument { return resp.GetFound().Items[0].Xml
 
 // An Owner is the instance that something found belongs to.
 type Owner struct {
-	ProcessInstanceKey Key    `json:"processInstanceKey"`
-	JournalVersion     uint64 `json:"journalVersion" doc:"The last event of the instance that this item reflects."`
-	BusinessID         string `json:"businessId,omitempty"`
+	ProcessInstanceKey Key          `json:"processInstanceKey"`
+	JournalVersion     uint64       `json:"journalVersion" doc:"The last event of the instance that this item reflects."`
+	BusinessID         NullableText `json:"businessId"`
 	Definition
+	RootProcessInstanceKey Null `json:"rootProcessInstanceKey"`
 }
 
 func ownerOf(v *api.View) Owner {
-	return Owner{Key(v.InstanceKey), v.JournalVersion, v.BusinessId, definitionOf(v.Definition)}
+	return Owner{Key(v.InstanceKey), v.JournalVersion, NullableText(v.BusinessId), definitionOf(v.Definition), Null{}}
 }
 
 // An Incident is an open incident.
 type Incident struct {
-	IncidentKey        Key    `json:"incidentKey"`
-	State              string `json:"state" doc:"Always ACTIVE."`
-	ErrorType          string `json:"errorType"`
-	ErrorMessage       string `json:"errorMessage"`
-	CreationTime       Time   `json:"creationTime"`
-	ElementID          string `json:"elementId"`
-	ElementInstanceKey Key    `json:"elementInstanceKey"`
-	JobKey             Key    `json:"jobKey,omitzero"`
+	IncidentKey        Key         `json:"incidentKey"`
+	State              string      `json:"state" doc:"Always ACTIVE."`
+	ErrorType          string      `json:"errorType"`
+	ErrorMessage       string      `json:"errorMessage"`
+	CreationTime       Time        `json:"creationTime"`
+	ElementID          string      `json:"elementId"`
+	ElementInstanceKey Key         `json:"elementInstanceKey"`
+	JobKey             NullableKey `json:"jobKey"`
 	Owner
 }
 
+func incidentOf(item *api.Item) Incident {
+	e := item.Element
+	i := item.Element.Incident
+	return Incident{
+		Key(i.Key), api.OnlyState[api.Search_INCIDENTS], i.Type, i.Message, timeOf(i.RaisedAt),
+		e.ElementId, Key(e.Key), NullableKey(i.JobKey), ownerOf(item.Instance),
+	}
+}
+
 func incidentPageOf(resp *api.Response) IncidentPage {
-	return IncidentPage(pageOf(api.Search_INCIDENTS, resp, func(item *api.Item) Incident {
-		e := item.Element
-		i := item.Element.Incident
-		return Incident{
-			Key(i.Key), api.OnlyState[api.Search_INCIDENTS], i.Type, i.Message, timeOf(i.RaisedAt),
-			e.ElementId, Key(e.Key), Key(i.JobKey), ownerOf(item.Instance),
-		}
-	}))
+	return IncidentPage(pageOf(api.Search_INCIDENTS, resp, incidentOf))
 }
 
 // An ElementInstance is an active element.
 type ElementInstance struct {
-	ElementInstanceKey Key    `json:"elementInstanceKey" doc:"0 if it has none."`
-	State              string `json:"state" doc:"Always ACTIVE."`
-	ElementID          string `json:"elementId"`
-	ElementName        string `json:"elementName" doc:"Its id, if it has no name."`
-	Type               string `json:"type"`
-	StartDate          Time   `json:"startDate"`
-	HasIncident        bool   `json:"hasIncident"`
-	IncidentKey        Key    `json:"incidentKey,omitzero"`
+	ElementInstanceKey Key         `json:"elementInstanceKey" doc:"0 if it has none."`
+	State              string      `json:"state" doc:"Always ACTIVE."`
+	ElementID          string      `json:"elementId"`
+	ElementName        string      `json:"elementName" doc:"Its id, if it has no name."`
+	Type               string      `json:"type"`
+	StartDate          Time        `json:"startDate"`
+	EndDate            Null        `json:"endDate"`
+	HasIncident        bool        `json:"hasIncident"`
+	IncidentKey        NullableKey `json:"incidentKey"`
 	Owner
 }
 
+func elementOf(item *api.Item) ElementInstance {
+	e := item.Element
+	return ElementInstance{
+		Key(e.Key), api.OnlyState[api.Search_ELEMENTS], e.ElementId, cmp.Or(e.Name, e.ElementId), e.Type, timeOf(e.StartedAt), Null{},
+		e.Incident != nil, NullableKey(e.Incident.GetKey()), ownerOf(item.Instance),
+	}
+}
+
 func elementPageOf(resp *api.Response) ElementPage {
-	return ElementPage(pageOf(api.Search_ELEMENTS, resp, func(item *api.Item) ElementInstance {
-		e := item.Element
-		return ElementInstance{
-			Key(e.Key), api.OnlyState[api.Search_ELEMENTS], e.ElementId, cmp.Or(e.Name, e.ElementId), e.Type, timeOf(e.StartedAt),
-			e.Incident != nil, Key(e.Incident.GetKey()), ownerOf(item.Instance),
-		}
-	}))
+	return ElementPage(pageOf(api.Search_ELEMENTS, resp, elementOf))
 }
 
 // A Variable is a variable of an instance or of one of its active elements.

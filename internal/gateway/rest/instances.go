@@ -54,15 +54,17 @@ func start(_ *call, b *startRequest) *api.Request {
 type Started struct {
 	ProcessInstanceKey Key `json:"processInstanceKey"`
 	Definition
-	Variables json.RawMessage `json:"variables" doc:"Empty unless the completion was awaited."`
-	Tags      []string        `json:"tags" doc:"Always empty."`
+	Variables  json.RawMessage `json:"variables" doc:"Empty unless the completion was awaited."`
+	Tags       []string        `json:"tags" doc:"Always empty."`
+	BusinessID NullableText    `json:"businessId"`
 }
 
-func startedOf(resp *api.Response) Started {
+func startedOf(req *api.Request, resp *api.Response) Started {
+	businessID := NullableText(req.GetStart().GetBusinessId())
 	if ended := resp.GetInstance(); ended != nil {
-		return Started{Key(ended.Summary.GetInstanceKey()), definitionOf(ended.Summary.GetDefinition()), object(ended.Variables), []string{}}
+		return Started{Key(ended.Summary.GetInstanceKey()), definitionOf(ended.Summary.GetDefinition()), object(ended.Variables), []string{}, businessID}
 	}
-	return Started{Key(resp.Key), definitionOf(resp.GetDefinition()), object(nil), []string{}}
+	return Started{Key(resp.Key), definitionOf(resp.GetDefinition()), object(nil), []string{}, businessID}
 }
 
 type emptyRequest struct{}
@@ -99,14 +101,17 @@ type View struct {
 	State              string `json:"state" doc:"ACTIVE, COMPLETED or TERMINATED."`
 	JournalVersion     uint64 `json:"journalVersion" doc:"The last event that this reply reflects."`
 	Definition
-	ProcessDefinitionName    string   `json:"processDefinitionName" doc:"The same as processDefinitionId."`
-	BusinessID               string   `json:"businessId,omitempty"`
-	StartDate                Time     `json:"startDate"`
-	EndDate                  Time     `json:"endDate,omitempty"`
-	HasIncident              bool     `json:"hasIncident"`
-	ParentProcessInstanceKey Key      `json:"parentProcessInstanceKey,omitzero" doc:"Of the instance that called this one."`
-	ParentElementInstanceKey Key      `json:"parentElementInstanceKey,omitzero" doc:"Of its call activity."`
-	Tags                     []string `json:"tags" doc:"Always empty."`
+	ProcessDefinitionName       string       `json:"processDefinitionName" doc:"The same as processDefinitionId."`
+	BusinessID                  NullableText `json:"businessId"`
+	StartDate                   Time         `json:"startDate"`
+	EndDate                     NullableTime `json:"endDate"`
+	HasIncident                 bool         `json:"hasIncident"`
+	ParentProcessInstanceKey    NullableKey  `json:"parentProcessInstanceKey" doc:"Of the instance that called this one."`
+	ParentElementInstanceKey    NullableKey  `json:"parentElementInstanceKey" doc:"Of its call activity."`
+	Tags                        []string     `json:"tags" doc:"Always empty."`
+	RootProcessInstanceKey      Null         `json:"rootProcessInstanceKey"`
+	ProcessDefinitionVersionTag Null         `json:"processDefinitionVersionTag"`
+	SuspendedDate               Null         `json:"suspendedDate"`
 }
 
 func viewReply(resp *api.Response) View { return viewOf(resp.GetView()) }
@@ -115,9 +120,9 @@ func viewOf(v *api.View) View {
 	return View{
 		ProcessInstanceKey: Key(v.GetInstanceKey()), State: v.GetState().String(), JournalVersion: v.GetJournalVersion(),
 		Definition: definitionOf(v.GetDefinition()), ProcessDefinitionName: v.GetDefinition().GetProcessId(),
-		BusinessID: v.GetBusinessId(), StartDate: timeOf(v.GetStartedAt()), EndDate: optionalTime(v.GetEndedAt()),
+		BusinessID: NullableText(v.GetBusinessId()), StartDate: timeOf(v.GetStartedAt()), EndDate: nullableTime(v.GetEndedAt()),
 		HasIncident: v.GetHasIncident(), Tags: []string{},
-		ParentProcessInstanceKey: Key(v.GetParentInstanceKey()), ParentElementInstanceKey: Key(v.GetParentElementInstanceKey()),
+		ParentProcessInstanceKey: NullableKey(v.GetParentInstanceKey()), ParentElementInstanceKey: NullableKey(v.GetParentElementInstanceKey()),
 	}
 }
 

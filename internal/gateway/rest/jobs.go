@@ -28,30 +28,36 @@ type jobs struct {
 }
 
 type job struct {
-	JobKey             Key    `json:"jobKey"`
-	Type               string `json:"type"`
-	ProcessInstanceKey Key    `json:"processInstanceKey"`
-	BusinessID         string `json:"businessId,omitempty"`
+	JobKey             Key          `json:"jobKey"`
+	Type               string       `json:"type"`
+	ProcessInstanceKey Key          `json:"processInstanceKey"`
+	BusinessID         NullableText `json:"businessId"`
 	Definition
-	ElementID          string          `json:"elementId"`
-	ElementInstanceKey Key             `json:"elementInstanceKey"`
-	CustomHeaders      json.RawMessage `json:"customHeaders"`
-	Worker             string          `json:"worker"`
-	Retries            int32           `json:"retries"`
-	Deadline           int64           `json:"deadline" doc:"The end of the lease, in milliseconds since the Unix epoch."`
-	Variables          json.RawMessage `json:"variables"`
-	Kind               string          `json:"kind" doc:"Always BPMN_ELEMENT."`
-	ListenerEventType  string          `json:"listenerEventType" doc:"Always UNSPECIFIED."`
-	Tags               []string        `json:"tags" doc:"Always empty."`
+	ElementID              string          `json:"elementId"`
+	ElementInstanceKey     Key             `json:"elementInstanceKey"`
+	CustomHeaders          json.RawMessage `json:"customHeaders"`
+	Worker                 string          `json:"worker"`
+	Retries                int32           `json:"retries"`
+	Deadline               int64           `json:"deadline" doc:"The end of the lease, in milliseconds since the Unix epoch."`
+	Variables              json.RawMessage `json:"variables"`
+	Kind                   string          `json:"kind" doc:"Always BPMN_ELEMENT."`
+	ListenerEventType      string          `json:"listenerEventType" doc:"Always UNSPECIFIED."`
+	Tags                   []string        `json:"tags" doc:"Always empty."`
+	PhysicalTenantID       string          `json:"physicalTenantId" doc:"Always default."`
+	Priority               int32           `json:"priority" doc:"Always 0."`
+	RootProcessInstanceKey Null            `json:"rootProcessInstanceKey"`
+	UserTask               Null            `json:"userTask"`
+	JobLeaseToken          Null            `json:"jobLeaseToken"`
 }
 
 func jobsOf(resp *api.Response) jobs {
 	return jobs{list(resp.GetJobs().GetJobs(), func(j *api.Job) job {
 		return job{
-			JobKey: Key(j.Key), Type: j.Type, ProcessInstanceKey: Key(j.InstanceKey), BusinessID: j.BusinessId,
+			JobKey: Key(j.Key), Type: j.Type, ProcessInstanceKey: Key(j.InstanceKey), BusinessID: NullableText(j.BusinessId),
 			Definition: definitionOf(j.Definition), ElementID: j.ElementId, ElementInstanceKey: Key(j.ElementInstanceKey),
 			CustomHeaders: object(j.CustomHeaders), Worker: j.Worker, Retries: j.Retries, Deadline: j.Deadline,
 			Variables: object(j.Variables), Kind: "BPMN_ELEMENT", ListenerEventType: "UNSPECIFIED", Tags: []string{},
+			PhysicalTenantID: "default",
 		}
 	})}
 }

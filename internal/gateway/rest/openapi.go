@@ -185,11 +185,17 @@ func (s schemas) of(t reflect.Type) dict {
 	if special, ok := specialSchemas[t]; ok {
 		return maps.Clone(special)
 	}
+	if nullable, ok := nullableSchemas[t]; ok {
+		return maps.Clone(nullable)
+	}
 	if kind, ok := filterKinds[t]; ok {
 		return filterSchema(kind)
 	}
 	switch t.Kind() {
 	case reflect.Pointer:
+		if t.Elem().Kind() == reflect.Struct {
+			return dict{"anyOf": []dict{s.of(t.Elem()), {"type": "null"}}}
+		}
 		return dict{"type": []string{jsonKinds[t.Elem().Kind()], "null"}}
 	case reflect.Slice:
 		return dict{"type": "array", "items": s.of(t.Elem())}

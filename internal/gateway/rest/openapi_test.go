@@ -36,6 +36,7 @@ type schema struct {
 	Type            any
 	Format, Pattern string
 	Items           *schema
+	AnyOf           []schema
 	Properties      map[string]schema
 	Required        []string
 }
@@ -75,6 +76,11 @@ func (d document) resolve(s schema) schema {
 }
 
 func (d document) requireMatch(t *testing.T, s schema, value any) {
+	if len(s.AnyOf) == 2 && value == nil { // The document uses it only for an object that may be null.
+		s = s.AnyOf[1]
+	} else if len(s.AnyOf) == 2 {
+		s = s.AnyOf[0]
+	}
 	s = d.resolve(s)
 	kind := "null"
 	switch v := value.(type) {

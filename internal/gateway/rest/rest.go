@@ -65,9 +65,9 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 	case route.reply.render == nil:
 		w.WriteHeader(http.StatusNoContent)
 	case route.reply.body == reflect.TypeFor[xmlDocument]():
-		write(w, http.StatusOK, xmlType, route.reply.render(resp).(xmlDocument))
+		write(w, http.StatusOK, xmlType, route.reply.render(req, resp).(xmlDocument))
 	default:
-		send(w, http.StatusOK, jsonType, route.reply.render(resp))
+		send(w, http.StatusOK, jsonType, route.reply.render(req, resp))
 	}
 }
 

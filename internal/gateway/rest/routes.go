@@ -16,7 +16,7 @@ var routes = []route{
 	{"GET", "/v2/decision-definitions/{key}/xml", api.RoleRead, "Read the file of a decision", withQuery(getResource(api.GetResource_DECISION)), replyOf(dmnOf)},
 	{"GET", "/v2/decision-requirements/{key}/xml", api.RoleRead, "Read a DMN file", withQuery(getResource(api.GetResource_REQUIREMENTS)), replyOf(dmnOf)},
 	{"GET", "/v2/forms/{key}", api.RoleRead, "Read a form", withQuery(getResource(api.GetResource_FORM)), replyOf(formOf)},
-	{"POST", "/v2/process-instances", api.RoleWrite, "Start an instance", withBody(start), replyOf(startedOf)},
+	{"POST", "/v2/process-instances", api.RoleWrite, "Start an instance", withBody(start), replyTo(startedOf)},
 	{"GET", "/v2/process-instances/{key}", api.RoleRead, "Read the view of an instance", withQuery(getView, "minVersion"), replyOf(viewReply)},
 	{"POST", "/v2/process-instances/{key}/cancellation", api.RoleWrite, "Cancel an instance", withBody(cancel), noContent},
 	{"POST", "/v2/process-instances/{key}/modification", api.RoleWrite, "Modify an instance", withBody(modify), noContent},
@@ -84,7 +84,7 @@ type request struct {
 }
 
 type reply struct {
-	render func(*api.Response) any
+	render func(*api.Request, *api.Response) any
 	body   reflect.Type
 }
 
@@ -109,5 +109,10 @@ func (r request) and(names ...string) request {
 }
 
 func replyOf[Body any](render func(*api.Response) Body) reply {
-	return reply{body: reflect.TypeFor[Body](), render: func(resp *api.Response) any { return render(resp) }}
+	return replyTo(func(_ *api.Request, resp *api.Response) Body { return render(resp) })
+}
+
+// replyTo is for a reply that repeats some of its request.
+func replyTo[Body any](render func(*api.Request, *api.Response) Body) reply {
+	return reply{body: reflect.TypeFor[Body](), render: func(req *api.Request, resp *api.Response) any { return render(req, resp) }}
 }

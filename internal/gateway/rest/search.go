@@ -115,10 +115,11 @@ type Page[Item any] struct {
 
 // Paging says how a search goes on.
 type Paging struct {
-	TotalItems        uint64 `json:"totalItems"`
-	HasMoreTotalItems bool   `json:"hasMoreTotalItems" doc:"totalItems is only a lower bound."`
-	EndCursor         string `json:"endCursor,omitempty" doc:"Send it as page.after for the next page. An empty last page has none."`
-	HasMore           bool   `json:"hasMore" doc:"There may be further items, even if this page is short."`
+	TotalItems        uint64       `json:"totalItems"`
+	HasMoreTotalItems bool         `json:"hasMoreTotalItems" doc:"totalItems is only a lower bound."`
+	EndCursor         NullableText `json:"endCursor" doc:"Send it as page.after for the next page. An empty last page has none."`
+	HasMore           bool         `json:"hasMore" doc:"There may be further items, even if this page is short."`
+	StartCursor       Null         `json:"startCursor" doc:"Always null: a search cannot page backwards."`
 }
 
 func pageOf[Item any](kind api.Search_Kind, resp *api.Response, convert func(*api.Item) Item) Page[Item] {
@@ -132,7 +133,7 @@ func pageOf[Item any](kind api.Search_Kind, resp *api.Response, convert func(*ap
 	}
 	if end != nil {
 		encoded, _ := end.MarshalVT()
-		paging.EndCursor = base64.StdEncoding.EncodeToString(encoded)
+		paging.EndCursor = NullableText(base64.StdEncoding.EncodeToString(encoded))
 	}
 	page := Page[Item]{Items: list(found.GetItems(), convert), Page: paging, OnlyState: api.OnlyState[kind], Coverage: coverageOf(found.GetCoverage())}
 	if kind == api.Search_DEFINITIONS {

@@ -17,19 +17,24 @@ type UserTask struct {
 	Name               string `json:"name"`
 	ProcessInstanceKey Key    `json:"processInstanceKey"`
 	Definition
-	ElementID             string          `json:"elementId"`
-	ElementInstanceKey    Key             `json:"elementInstanceKey"`
-	Assignee              string          `json:"assignee,omitempty"`
-	CandidateUsers        []string        `json:"candidateUsers"`
-	CandidateGroups       []string        `json:"candidateGroups"`
-	DueDate               string          `json:"dueDate,omitempty"`
-	FollowUpDate          string          `json:"followUpDate,omitempty"`
-	Priority              int32           `json:"priority" doc:"From 0 to 100."`
-	FormID                string          `json:"formId,omitempty"`
-	ExternalFormReference string          `json:"externalFormReference,omitempty"`
-	CustomHeaders         json.RawMessage `json:"customHeaders"`
-	CreationDate          Time            `json:"creationDate"`
-	CompletionDate        Time            `json:"completionDate,omitempty"`
+	ElementID              string          `json:"elementId"`
+	ElementInstanceKey     Key             `json:"elementInstanceKey"`
+	Assignee               NullableText    `json:"assignee"`
+	CandidateUsers         []string        `json:"candidateUsers"`
+	CandidateGroups        []string        `json:"candidateGroups"`
+	DueDate                NullableText    `json:"dueDate"`
+	FollowUpDate           NullableText    `json:"followUpDate"`
+	Priority               int32           `json:"priority" doc:"From 0 to 100."`
+	FormID                 string          `json:"formId,omitempty"`
+	ExternalFormReference  NullableText    `json:"externalFormReference"`
+	CustomHeaders          json.RawMessage `json:"customHeaders"`
+	CreationDate           Time            `json:"creationDate"`
+	CompletionDate         NullableTime    `json:"completionDate"`
+	Tags                   []string        `json:"tags" doc:"Always empty."`
+	FormKey                Null            `json:"formKey" doc:"Always null. A task has a deployed form if it has a formId."`
+	RootProcessInstanceKey Null            `json:"rootProcessInstanceKey"`
+	ProcessName            Null            `json:"processName"`
+	BusinessID             Null            `json:"businessId"`
 }
 
 func userTaskReply(resp *api.Response) UserTask { return userTaskOf(resp.GetUserTask()) }
@@ -38,10 +43,10 @@ func userTaskOf(u *api.UserTask) UserTask {
 	return UserTask{
 		UserTaskKey: Key(u.GetKey()), State: u.GetState().String(), Name: u.GetName(), ProcessInstanceKey: Key(u.GetInstanceKey()),
 		Definition: definitionOf(u.GetDefinition()), ElementID: u.GetElementId(), ElementInstanceKey: Key(u.GetElementInstanceKey()),
-		Assignee: u.GetAssignee(), CandidateUsers: append([]string{}, u.GetCandidateUsers()...), CandidateGroups: append([]string{}, u.GetCandidateGroups()...),
-		DueDate: u.GetDueDate(), FollowUpDate: u.GetFollowUpDate(), Priority: u.GetPriority(),
-		FormID: u.GetFormId(), ExternalFormReference: u.GetExternalFormReference(), CustomHeaders: object(u.GetCustomHeaders()),
-		CreationDate: timeOf(u.GetCreatedAt()), CompletionDate: optionalTime(u.GetEndedAt()),
+		Assignee: NullableText(u.GetAssignee()), CandidateUsers: append([]string{}, u.GetCandidateUsers()...), CandidateGroups: append([]string{}, u.GetCandidateGroups()...),
+		DueDate: NullableText(u.GetDueDate()), FollowUpDate: NullableText(u.GetFollowUpDate()), Priority: u.GetPriority(),
+		FormID: u.GetFormId(), ExternalFormReference: NullableText(u.GetExternalFormReference()), CustomHeaders: object(u.GetCustomHeaders()),
+		CreationDate: timeOf(u.GetCreatedAt()), CompletionDate: nullableTime(u.GetEndedAt()), Tags: []string{},
 	}
 }
 

@@ -1,0 +1,51 @@
+// Gets each kind of reply with Camunda's generated TypeScript client, which checks it against the OpenAPI document.
+import assert from "node:assert/strict";
+
+import { createCamundaClient } from "@camunda8/orchestration-cluster-api";
+
+const client = createCamundaClient({ config: { CAMUNDA_SDK_VALIDATION: "strict" } });
+const atOnce = { consistency: { waitUpToMs: 0 } };
+const search = async (method, filter) => (await client[method]({ filter }, atOnce)).items;
+
+assert.equal((await client.getTopology()).clusterSize, 1);
+const deployed = await client.deployResourcesFromFiles(["tour.bpmn", "review.form", "../../../examples/models/customs-check.dmn"]);
+assert.deepEqual([deployed.processes.length, deployed.decisions.length, deployed.forms.length], [2, 2, 1]);
+const [{ processDefinitionKey }] = await search("searchProcessDefinitions", { processDefinitionId: "tour" });
+assert.equal((await client.getProcessDefinition({ processDefinitionKey }, atOnce)).version, 1);
+assert.match(await client.getProcessDefinitionXml({ processDefinitionKey }, atOnce), /tour-child/);
+
+const inputs = { country: "NL", items: [{ price: 2, quantity: 3 }] };
+assert.match((await client.evaluateDecision({ decisionDefinitionId: "customs-check", variables: inputs })).output, /green/);
+
+const started = await client.createProcessInstance({ processDefinitionId: "tour", businessId: "T-1", variables: { port: "Oslo" } });
+const { processInstanceKey } = started;
+assert.equal(started.businessId, "T-1");
+assert.equal((await client.getProcessInstance({ processInstanceKey }, atOnce)).endDate, null);
+
+const activate = async () => (await client.activateJobs({ type: "weigh", timeout: 60_000, maxJobsToActivate: 1 })).jobs[0];
+const { jobKey } = await activate();
+await client.failJob({ jobKey, retries: 0, errorMessage: "no scales" });
+const [incident] = await search("searchIncidents", { processInstanceKey, state: "ACTIVE" });
+const [element] = await search("searchElementInstances", { processInstanceKey, state: "ACTIVE" });
+assert.deepEqual([incident.jobKey, element.incidentKey], [jobKey, incident.incidentKey]);
+assert.equal((await client.getProcessDefinitionStatistics({ processDefinitionKey }, atOnce)).items[0].incidents, 1);
+await client.updateJob({ jobKey, changeset: { retries: 1 } });
+await client.resolveIncident({ incidentKey: incident.incidentKey });
+await client.completeJob({ jobKey: (await activate()).jobKey, variables: { weight: 3 } });
+assert.equal((await search("searchVariables", { processInstanceKey, name: "weight" }))[0].value, "3");
+
+const [{ userTaskKey, assignee }] = await search("searchUserTasks", { processInstanceKey, state: "CREATED" });
+assert.equal(assignee, null);
+await client.assignUserTask({ userTaskKey, assignee: "ada" });
+assert.equal((await client.getUserTask({ userTaskKey }, atOnce)).assignee, "ada");
+assert.equal((await client.getUserTaskForm({ userTaskKey }, atOnce)).formId, "review");
+await client.completeUserTask({ userTaskKey });
+
+await client.pinClock({ timestamp: Date.now() + 60_000 }); // This waits for the child.
+const [child] = await search("searchProcessInstances", { parentProcessInstanceKey: processInstanceKey });
+assert.equal(child.state, "COMPLETED");
+assert.deepEqual(await search("searchProcessInstances", { processDefinitionId: "none" }), []);
+
+assert.ok((await client.publishMessage({ name: "unheard", correlationKey: "k" })).messageKey);
+assert.ok((await client.broadcastSignal({ signalName: "unheard" })).signalKey);
+assert.equal((await client.deleteResource({ resourceKey: processDefinitionKey })).resourceKey, processDefinitionKey);

@@ -1,0 +1,60 @@
+"""Gets each kind of reply with Camunda's generated Python SDK, which raises if a required member is missing."""
+
+import time
+
+import camunda_orchestration_sdk as sdk
+
+client = sdk.CamundaClient()
+
+
+def search(method, query, **filter):
+    return method(data=query.from_dict({"filter": filter})).items
+
+
+assert client.get_topology().cluster_size == 1
+deployed = client.deploy_resources_from_files(["tour.bpmn", "review.form", "../../../examples/models/customs-check.dmn"])
+assert (len(deployed.processes), len(deployed.decisions), len(deployed.forms)) == (2, 2, 1)
+[definition] = search(client.search_process_definitions, sdk.ProcessDefinitionSearchQuery, processDefinitionId="tour")
+assert client.get_process_definition(definition.process_definition_key).version == 1
+assert "tour-child" in client.get_process_definition_xml(definition.process_definition_key)
+
+inputs = {"country": "NL", "items": [{"price": 2, "quantity": 3}]}
+evaluation = client.evaluate_decision(data=sdk.DecisionEvaluationByID.from_dict({"decisionDefinitionId": "customs-check", "variables": inputs}))
+assert "green" in evaluation.output and evaluation.failure_message is None
+
+start = sdk.ProcessCreationById.from_dict({"processDefinitionId": "tour", "businessId": "T-1", "variables": {"port": "Oslo"}})
+started = client.create_process_instance(data=start)
+key = started.process_instance_key
+assert started.business_id == "T-1"
+assert client.get_process_instance(key).end_date is None
+
+activation = sdk.JobActivationRequest(type_="weigh", timeout=60_000, max_jobs_to_activate=1)
+[job] = client.activate_jobs(data=activation).jobs
+client.fail_job(job.job_key, data=sdk.JobFailRequest(retries=0, error_message="no scales"))
+[incident] = search(client.search_incidents, sdk.IncidentSearchQuery, processInstanceKey=key, state="ACTIVE")
+[element] = search(client.search_element_instances, sdk.ElementInstanceSearchQuery, processInstanceKey=key, state="ACTIVE")
+assert (incident.job_key, element.incident_key) == (job.job_key, incident.incident_key)
+assert client.get_process_definition_statistics(definition.process_definition_key).items[0].incidents == 1
+client.update_job(job.job_key, data=sdk.JobUpdateRequest.from_dict({"changeset": {"retries": 1}}))
+client.resolve_incident(incident.incident_key)
+[job] = client.activate_jobs(data=activation).jobs
+client.complete_job(job.job_key, data=sdk.JobCompletionRequest.from_dict({"variables": {"weight": 3}}))
+[weight] = search(client.search_variables, sdk.VariableSearchQuery, processInstanceKey=key, name="weight")
+assert weight.value == "3"
+
+[task] = search(client.search_user_tasks, sdk.UserTaskSearchQuery, processInstanceKey=key, state="CREATED")
+assert task.assignee is None
+client.assign_user_task(task.user_task_key, data=sdk.UserTaskAssignmentRequest(assignee="ada"))
+assert client.get_user_task(task.user_task_key).assignee == "ada"
+assert client.get_user_task_form(task.user_task_key).form_id == "review"
+client.complete_user_task(task.user_task_key)
+
+client.pin_clock(data=sdk.ClockPinRequest(timestamp=int(time.time() * 1000) + 60_000))  # This waits for the child.
+[child] = search(client.search_process_instances, sdk.ProcessInstanceSearchQuery, parentProcessInstanceKey=key)
+assert child.state == "COMPLETED" and child.end_date is not None
+assert search(client.search_process_instances, sdk.ProcessInstanceSearchQuery, processDefinitionId="none") == []
+
+assert client.publish_message(data=sdk.MessagePublicationRequest(name="unheard", correlation_key="k")).message_key
+assert client.broadcast_signal(data=sdk.SignalBroadcastRequest(signal_name="unheard")).signal_key
+deletion = client.delete_resource(definition.process_definition_key, data=None)
+assert deletion.resource_key == definition.process_definition_key
