@@ -66,10 +66,14 @@ type Config struct {
 	BackupFS           vfs.FS
 	BackupDir, Restore string
 
+	// Version names the build, for the cluster's status.
+	Version string
 	// Self describes the node, without an id.
 	Self   *record.Member
 	Join   []string
 	Expect int
+	// Isolated says that Network leads nowhere, as in a sandbox. The node then founds its cluster at once.
+	Isolated bool
 
 	DedupWindow, Retention time.Duration
 	// ReplaceAfter is how long a node may be silent before its replicas are made again elsewhere. Zero is for ever.
@@ -192,7 +196,7 @@ func Start(config Config) (*Engine, error) {
 	e.loop.Post(func() {
 		e.bootstrap = catalog.NewBootstrap(catalog.BootstrapConfig{
 			Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Rand: e.rand, Logger: e.Logger, Cache: e.catalog,
-			Self: e.Self, Join: e.Join, Expect: e.Expect, Former: former, Found: e.foundCluster, Admit: e.admit,
+			Self: e.Self, Join: e.Join, Expect: e.Expect, Isolated: e.Isolated, Former: former, Found: e.foundCluster, Admit: e.admit,
 			Verified: func(group uint64) bool { return e.host != nil && e.host.Verified(group) }, SplitBrain: e.stopOnSplitBrain,
 		})
 		e.catalog.Watch(e.joinIfMember)
@@ -355,7 +359,7 @@ func (e *Engine) join(m *catalog.Map) error {
 func (e *Engine) makeParts() {
 	calls := newCaller(&e.core)
 	backups := &backups{core: &e.core, fs: e.BackupFS, dir: e.BackupDir, archive: e.host.Archive}
-	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures}
+	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures, version: e.Version}
 	e.frontend = &frontend{
 		core: &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
 		broadcaster: &broadcaster{core: &e.core, calls: calls, fallback: fallbackSender{core: &e.core}},

@@ -46,7 +46,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		}
 		return inst.applyTrigger(e, e.variables)
 	case callReceived:
-		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries), HasDeadline: e.dueAt != 0}
+		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries), HasDeadline: e.dueAt != 0, Top: parseCallID(e.text)}
 		return inst.startedBy(e)
 	case signalWaitConfirmed, timerSkipped, waitClosed, childStarted, throwReturned:
 		return inst.applyToWait(inst.Wait(e.subject), e)
@@ -118,7 +118,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 	case incidentRaised:
 		inst.applyIncident(t, e, now)
 	case incidentResolved:
-		inst.setIncident(t, nil)
+		inst.applyResolution(t)
 	case loopStarted:
 		return inst.applyLoopStart(t, e.variables)
 	case completionConditionMet:

@@ -5,6 +5,7 @@ package shard
 type parts struct {
 	models       modelTable
 	instances    instanceTable
+	disk         diskGuard
 	changes      changeLog
 	requests     instanceRequests
 	host         processHost
@@ -15,6 +16,7 @@ type parts struct {
 	jobs         jobQueues
 	decisions    decisionTasks
 	calls        callTable
+	trees        cancelledTrees
 	mailboxes    mailboxTable
 	messageWaits messageWaits
 	directory    signalDirectory
@@ -34,8 +36,9 @@ func (s *Shard) connectParts() {
 	s.models = modelTable{state: &s.state}
 	s.instances = instanceTable{
 		state: &s.state, models: &s.models, changes: &s.changes, calls: &s.calls,
-		mailboxes: &s.mailboxes, fanouts: &s.fanouts, barriers: &s.barriers, sweeps: &s.sweeps,
+		mailboxes: &s.mailboxes, fanouts: &s.fanouts, barriers: &s.barriers, sweeps: &s.sweeps, disk: &s.disk,
 	}
+	s.disk = diskGuard{state: &s.state}
 	s.changes = changeLog{state: &s.state, sweeps: &s.sweeps}
 	s.requests = instanceRequests{
 		state: &s.state, instances: &s.instances, jobs: &s.jobs, messageWaits: &s.messageWaits,
@@ -57,8 +60,9 @@ func (s *Shard) connectParts() {
 	s.decisions = decisionTasks{state: &s.state, models: &s.models, instances: &s.instances, outbox: &s.outbox}
 	s.calls = callTable{
 		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
-		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
+		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps, trees: &s.trees,
 	}
+	s.trees = cancelledTrees{state: &s.state, sweeps: &s.sweeps}
 	s.mailboxes = mailboxTable{
 		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
 		startEvents: &s.startEvents, outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,

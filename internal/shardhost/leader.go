@@ -31,10 +31,11 @@ type leaderState struct {
 	outbox         *outboxSender
 	jobs           *jobLeaser
 	versionWaiters *versionWaiters
-	searches       *searchQueue
+	reads          *readScheduler
 	endWaiters     *endWaiters
 
 	startEvents *startEventSync
+	disk        *diskReporter
 }
 
 func newLeaderState(s *Host) *leaderState {
@@ -44,9 +45,10 @@ func newLeaderState(s *Host) *leaderState {
 	l.outbox = newOutboxSender(l)
 	l.jobs = newJobLeaser(l)
 	l.versionWaiters = &versionWaiters{leaderState: l}
-	l.searches = &searchQueue{leaderState: l}
+	l.reads = newReadScheduler(l)
 	l.endWaiters = &endWaiters{leaderState: l, waiting: map[uint64][]endWaiter{}}
 	l.startEvents = &startEventSync{leader: l}
+	l.disk = &diskReporter{leader: l}
 	l.tick()
 	return l
 }
@@ -57,7 +59,7 @@ func (l *leaderState) end() {
 	l.barriers.dropAll()
 	l.jobs.end()
 	l.versionWaiters.end()
-	l.searches.end()
+	l.reads.end()
 	l.endWaiters.end()
 }
 
@@ -87,6 +89,7 @@ func (l *leaderState) proposeAs(ticket flow.Ticket, cmd *record.Command, done fu
 func (l *leaderState) tick() {
 	now := l.Runtime.Now()
 	l.barriers.expire(now)
+	l.disk.poll()
 	l.startEvents.poll()
 	l.timers.poll()
 	l.forecast.tick()
