@@ -55,6 +55,10 @@ process. It cannot hold for a copy that is restored *during a reboot*, beside a 
 from a copy made just before the write. Every disk and every message is now exactly as if the write had never been sent, A had been wiped and B had merely rebooted. P8 demands
 that this second cluster goes on without an operator, so the first does too. Only a record outside the three machines could tell them apart.
 
+The loss does show if a sound disk is put back afterwards. One simulated run met this by accident, and ran out of memory. The replica acknowledged an append because its own commit index was higher,
+and rejected the next because the terms differed, without end. A replica now checks each append against the entries that it has applied. If they differ, it keeps its copy, logs an error and is not ready.
+The simulation fails any run in which that error is logged without a script having planned it.
+
 ## A reboot beside a dead replica
 
 A rebooted replica B needs C's answer only because B and C may have formed a quorum without A. These options were weighed on paper, and the last was built and model-checked.

@@ -65,7 +65,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 
 | Entry | Subject |
 |---|---|
-| [admission](admission.md) | Refusing starts under overload |
+| [flows](2027-01-01-flows.md) | Sharing a leader fairly between processes, and refusing the starts of the heaviest. It supersedes the throttle of [admission](admission.md). |
 | [repeats-under-overload](2027-01-01-repeats-under-overload.md) | Answering the repeat of a stored start while starts are refused |
 | [slow-requests](slow-requests.md) | The causes of slow requests |
 | [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |

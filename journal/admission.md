@@ -1,7 +1,7 @@
 # Refusing starts
 
 Date: 2027-01-01
-Status: current, and extended by [repeats under overload](2027-01-01-repeats-under-overload.md)
+Status: its throttle is superseded by [flows](2027-01-01-flows.md); extended by [repeats under overload](2027-01-01-repeats-under-overload.md)
 
 ## Problem
 

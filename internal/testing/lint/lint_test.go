@@ -45,13 +45,13 @@ var layers = [][]string{
 
 var (
 	// Every replica must get the same result from these, so they have no way out.
-	pure        = []string{"model/variables", "model/feel", "model/cycle", "model/bpmn", "model/dmn", "process", "shard/rows", "shard", "view/index", "view/search", "view", "raft/recovery", "flow", "raft/handoff"}
+	pure        = []string{"model/variables", "model/feel", "model/cycle", "model/bpmn", "model/dmn", "process", "shard/rows", "shard", "view/index", "view/search", "view", "raft/recovery", "raft/handoff"}
 	impureRoots = []string{"os", "net", "syscall", "math/rand", "crypto/rand", "sync"}
 	// FEEL reuses machines and loads zones lazily, neither of which can change a result.
 	harmless = map[string][]string{"model/feel": {"sync.Pool", "sync.OnceValue", "sync.OnceValues"}}
 
 	// A seed must replay these, so their time and concurrency come from a loop.Runtime.
-	replayed = append([]string{"transport/mesh", "raft/replica", "transport/router", "cluster/catalog", "cluster/dispatch", "shardhost", "engine"}, pure...)
+	replayed = append([]string{"flow", "transport/mesh", "raft/replica", "transport/router", "cluster/catalog", "cluster/dispatch", "shardhost", "engine"}, pure...)
 	timely   = []string{
 		"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTicker", "time.NewTimer",
 		module + "internal/platform/nap.For", "context.WithTimeout", "context.WithDeadline", "context.AfterFunc", "sync.WaitGroup", "golang.org/x/sync/errgroup.Group",
