@@ -69,6 +69,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [repeats-under-overload](2027-01-01-repeats-under-overload.md) | Answering the repeat of a stored start while starts are refused |
 | [slow-requests](slow-requests.md) | The causes of slow requests |
 | [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |
+| [signal-floods](2027-01-01-signal-floods.md) | Refusing signals that could not be delivered in time, and keeping a backlog cheap |
 | [storms](storms.md) | Timer storms and signals with very many subscribers |
 
 ## Interfaces

@@ -13,7 +13,7 @@ import (
 //
 // Normally a broadcast is one write, to the shard that owns the signal's name. That shard keeps the
 // directory of the shards with subscriptions, and sends each of them an envelope; shard/signal.go
-// goes on from there. If it does not answer in time, this node also takes the signal to all other
+// goes on from there. If it commits nothing for some time, this node also takes the signal to all other
 // shards itself; see broadcast_fallback.go.
 type broadcaster struct {
 	*core
@@ -25,6 +25,7 @@ type broadcaster struct {
 type broadcastCall struct {
 	// nameSlot is the slot of the signal's name.
 	nameSlot uint32
+	sentAt   time.Duration
 	deadline time.Duration
 	// done is nil once the client has been answered.
 	done func(*api.Response)
@@ -46,15 +47,21 @@ func (b *broadcaster) broadcast(cmd *record.Command, op *api.Broadcast, deadline
 	c := &broadcastCall{nameSlot: cmd.Slot, deadline: deadline, done: done, envelope: &record.Envelope{
 		Variables: op.Variables, BarrierPaths: cmd.BarrierPaths, Signal: &record.Signal{Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint},
 	}}
-	b.calls.send(router.Slot(cmd.Slot), wire.Call_WRITE, marshal(cmd), deadline, func(answer *api.Response) {
+	c.sentAt = b.runtime.Now()
+	kind := wire.Call_WRITE
+	// The shard decides what a signal starts. This node's cache of the catalog only decides how it is admitted.
+	if started := b.catalog.Map().StartedBySignal(op.Name); len(started) > 0 {
+		kind = wire.Call_START
+		cmd.Definitions = started[:1]
+	}
+	b.calls.send(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, func(answer *api.Response) {
+		if answer.Code == api.Code_OK {
+			b.fallback.stateOf(c.nameSlot).heardAt = b.runtime.Now()
+		}
 		c.answer = answer
 		c.conclude()
 	})
-	b.loop.After(fallbackAfter, func() {
-		if c.answer == nil {
-			b.fallback.begin(c)
-		}
-	})
+	b.loop.After(probeAfter, func() { b.fallback.watch(c) })
 }
 
 // conclude passes the answer on to the client, if it is final.

@@ -14,6 +14,8 @@ import (
 const (
 	// fallbackAfter outlasts an election, and leaves most of the promised 5 s for the deliveries.
 	fallbackAfter = 1500 * time.Millisecond
+	// probeAfter is how long a shard may be silent before it is asked whether it can still commit.
+	probeAfter = fallbackAfter / 2
 	// maxFallbackLoad bounds the fallback's calls in flight, in the units of maxLoad.
 	maxFallbackLoad = 8192
 )
@@ -26,12 +28,66 @@ const (
 // both ways; see shard/signal_fallback.go. Each shard is sent only the signals of the names that
 // are down, so its share does not grow with the cluster.
 //
+// A shard that is merely busy gets no fallback, which would multiply the load that makes it slow. A
+// late answer does not tell the two apart. So the node also sends the shard an empty command, the
+// probe, and falls back only if the shard has neither committed nor refused anything for fallbackAfter.
+//
 // A fallbackSender belongs to the control loop.
 type fallbackSender struct {
 	*core
 	// queue has the fallbacks with slots left to send to, oldest first.
 	queue []*fallbackBroadcast
 	load  int64
+	// shards has the shards of names by their ids.
+	shards map[uint64]*nameShard
+}
+
+// A nameShard is what a node knows about the shard of some signals' names.
+type nameShard struct {
+	// heardAt is when it last acknowledged a signal, or answered a probe.
+	heardAt time.Duration
+	probing bool
+}
+
+func (s *fallbackSender) stateOf(slot uint32) *nameShard {
+	id := s.catalog.Map().Owner(slot).Id
+	if s.shards[id] == nil {
+		s.shards[id] = new(nameShard)
+	}
+	return s.shards[id]
+}
+
+// watch follows a broadcast until it is answered, or its name's shard has been silent for too long.
+func (s *fallbackSender) watch(c *broadcastCall) {
+	if c.answer != nil {
+		return
+	}
+	state := s.stateOf(c.nameSlot)
+	silence := s.runtime.Now() - max(c.sentAt, state.heardAt)
+	switch {
+	case silence >= fallbackAfter:
+		s.begin(c)
+	case silence >= probeAfter:
+		s.probe(c.nameSlot, state)
+		s.loop.After(fallbackAfter-silence, func() { s.watch(c) })
+	default:
+		s.loop.After(probeAfter-silence, func() { s.watch(c) })
+	}
+}
+
+func (s *fallbackSender) probe(slot uint32, state *nameShard) {
+	if state.probing {
+		return
+	}
+	state.probing = true
+	// The fingerprint only keeps the command from having no bytes.
+	body := marshal(&record.Command{Slot: slot, Fingerprint: 1})
+	s.router.Send(&router.Request{To: router.Slot(slot), Body: body, Done: func(reply *wire.Reply) {
+		state.probing = false
+		if reply != nil {
+			state.heardAt = s.runtime.Now()
+		}
+	}})
 }
 
 // A fallbackBroadcast is a range of slots that has not been sent a signal yet.

@@ -83,12 +83,22 @@ func (m *boundEnvelope) deliver(definitions ...uint64) {
 		switch code := response.Code; {
 		case code == api.Code_OK:
 			m.done(receipt, shardhost.Logged)
-		case code != api.Code_RESOURCE_EXHAUSTED || kind != wire.Call_START:
+		case code != api.Code_RESOURCE_EXHAUSTED:
 			m.done(nil, shardhost.Unconfirmed)
-		case m.binding.Kind == record.Binding_SIGNAL_STARTS:
-			m.send(wire.Call_WRITE, &record.Command{PostponeStarts: true}, func(*api.Response, *record.Receipt) { m.done(nil, shardhost.Postponed) })
+		case m.binding.Kind == record.Binding_SIGNAL_STARTS && kind == wire.Call_START:
+			m.deliverWithoutStarts()
 		default:
 			m.done(nil, shardhost.Postponed)
+		}
+	})
+}
+
+func (m *boundEnvelope) deliverWithoutStarts() {
+	m.send(wire.Call_WRITE, &record.Command{PostponeStarts: true}, func(response *api.Response, _ *record.Receipt) {
+		if response.Code == api.Code_RESOURCE_EXHAUSTED {
+			m.done(nil, shardhost.Postponed)
+		} else {
+			m.done(nil, shardhost.StartsPostponed)
 		}
 	})
 }

@@ -67,7 +67,7 @@ func (s *Shard) HasBarrier(key uint64) bool {
 		return s.barriers.blocksCall(s.instances.get(key &^ forCaller))
 	}
 	b := s.directory.broadcastRow(key)
-	return b.GetUnlogged() > 0 || b.GetContested() || s.barriers.blocks(s.instances.get(key)) || s.fanouts.open.hasBarrier(key) || s.mailboxes.barrierStands(key)
+	return b.GetUnlogged() > 0 || b.GetContested() || s.barriers.blocks(s.instances.get(key)) || s.fanouts.open().hasBarrier(key) || s.mailboxes.barrierStands(key)
 }
 
 // exitPaths returns the barrier paths that an instance's end, or a throw of its, may take.
@@ -177,10 +177,6 @@ func (ab *ackBarriers) keyForExit(i *instance) uint64 {
 	return 0
 }
 
-// fanoutBarrierKey is the prefix of the rows that list the instances whose barriers a fan-out waits
-// for.
-func fanoutBarrierKey(f *fanout) rows.Key { return rows.In(tableFanoutBarrier).Number(f.Serial) }
-
 // review ends a commit by releasing the barriers that no longer stand, and ending the fan-outs that
 // waited for them. That sends envelopes, which may end more barriers, so it repeats until nothing is
 // left to review.
@@ -193,27 +189,13 @@ func (ab *ackBarriers) review() {
 				ab.effects.Released = append(ab.effects.Released, key|forCaller)
 			}
 			if !ab.blocks(i) {
-				ab.releaseInstance(key)
+				ab.effects.Released = append(ab.effects.Released, key)
+				ab.fanouts.onBarrierEnded(key)
 			}
 			ab.instances.cache.release()
 		}
 		ab.reviews = ab.reviews[:0]
-		for _, f := range slices.Clone(ab.fanouts.open.walked) {
-			if !ab.rows.Any(fanoutBarrierKey(f)) {
-				ab.fanouts.end(f)
-			}
-		}
+		ab.fanouts.endUnblocked()
 		ab.outbox.deliverLocal()
-	}
-}
-
-// releaseInstance ends an instance's barrier, and takes it off the list of each fan-out that waits
-// for it.
-func (ab *ackBarriers) releaseInstance(key uint64) {
-	ab.effects.Released = append(ab.effects.Released, key)
-	for _, f := range ab.fanouts.open.all() {
-		if row := fanoutBarrierKey(f).Key(key); f.LeadsToSignalWait && ab.rows.Get(row) != nil {
-			ab.rows.Delete(row)
-		}
 	}
 }

@@ -54,11 +54,16 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 		result.Receipt = ib.directory.restOfSpan(m)
 		if !ib.fanouts.onSignal(m) {
 			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Declined: true}
-		} else if ib.fanouts.open.hasBarrier(m.Signal.Key) {
+			break
+		}
+		if backlog := ib.fanouts.backlogOf(m.Signal.Name); backlog != nil {
+			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Backlog: backlog}
+		}
+		if ib.fanouts.open().hasBarrier(m.Signal.Key) {
 			result.Barrier = m.Signal.Key
 		}
 	case m.BroadcastRequest != nil:
-		result.Receipt = &record.Receipt{Signal: ib.directory.onBroadcastRequest(m.Slot, m.BroadcastRequest, cmd)}
+		result = ib.directory.onBroadcastRequest(m.Slot, m.BroadcastRequest, cmd)
 	case m.FanoutResult != nil:
 		ib.directory.onFanoutResult(m.FanoutResult)
 	case m.Decide != nil:
@@ -82,7 +87,7 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 // addresseeIsCaughtUp delivers the signals that are owed to the instance which an envelope may move,
 // as far as the meter allows. It reports whether the envelope can be received now.
 func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
-	if len(ib.fanouts.open.queue) == 0 {
+	if !ib.fanouts.open().delivering() {
 		return true
 	}
 	var key uint64

@@ -73,7 +73,7 @@ func (s *Shard) connectParts() {
 	}
 	s.directory = signalDirectory{
 		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
-		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
+		fanouts: &s.fanouts, outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
 	}
 	s.signalWaits = signalWaits{
 		state: &s.state, fanouts: &s.fanouts, outbox: &s.outbox, barriers: &s.barriers,

@@ -153,7 +153,6 @@ func (s *Shard) Reload() {
 	s.runner = process.NewRunner(&s.host)
 	s.meter = rows.NewMeter(s.runner, Budget)
 	s.rows.Meter = s.meter
-	s.fanouts.load()
 }
 
 // Begin starts a commit at a moment that is known only to lie between earliest and latest. Timers
@@ -310,7 +309,7 @@ type Backlog struct {
 
 // Backlog reports what is waiting to be done.
 func (s *Shard) Backlog() Backlog {
-	return Backlog{s.meta.TimerFloor, s.meta.SweepFloor, len(s.fanouts.open.queue) > 0 || s.splitRepair.needed()}
+	return Backlog{s.meta.TimerFloor, s.meta.SweepFloor, s.fanouts.open().delivering() || s.splitRepair.needed()}
 }
 
 // newKey returns the first key of a new block of keys in a slot.

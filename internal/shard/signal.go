@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -29,12 +30,13 @@ import (
 //     window, a sweep deletes the broadcast.
 //
 // signal_span.go deals with shards that have split since they registered, and fallbackBroadcasts with
-// the time when this shard has no quorum.
+// the time when this shard has no quorum. signal_admission.go says when a signal is refused.
 type signalDirectory struct {
 	*state
 	models    *modelTable
 	instances *instanceTable
 	starts    *startTable
+	fanouts   *signalFanouts
 	outbox    *outbox
 	barriers  *ackBarriers
 	sweeps    *sweepQueue
@@ -113,15 +115,19 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 		return sd.broadcastResult(first.Key, b)
 	}
 
+	directory := sd.overlapping(&record.InterestUpdate{Name: op.Name, LastSlot: keys.Slots - 1})
+	// Some shard is delivering a fallback broadcast already, so it can no longer be refused.
+	if isFallback := cmd.GetRequest() == nil && op.Thrower == 0; !isFallback {
+		if refusal := sd.refusal(op.Name, directory); refusal.Code != api.Code_OK {
+			return refusal
+		}
+	}
 	key := sd.newKey(slot)
 	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: sd.meta.Now, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
-	directory := rows.In(tableDirectory).Text(op.Name)
-	sd.rows.Scan(directory, directory.End(), func(_, value []byte) bool {
-		var interest record.InterestUpdate
-		rows.Decode(value, &interest)
+	b.Charged = sd.charge(directory)
+	for _, interest := range directory {
 		b.Delivering = append(b.Delivering, &record.Span{First: interest.FirstSlot, Last: interest.LastSlot})
-		return true
-	})
+	}
 	b.Shards = uint32(len(b.Delivering))
 	sd.sendToSpans(b, &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint}, keys.Range{Last: keys.Slots - 1})
 	sd.rows.Insert(signalIDKey(op.Name, id), sd.encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))

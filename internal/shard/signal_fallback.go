@@ -115,14 +115,9 @@ func (fb *fallbackBroadcasts) onRequestConfirmed(a *record.BroadcastRequest, key
 func (fb *fallbackBroadcasts) adopt(signal *record.Signal, seen *record.SeenSignal) {
 	seen.Key = signal.Key
 	fb.rows.Put(seenSignalKey(signal.Name, signal.RequestId), fb.encode(seen))
-	for _, f := range fb.fanouts.open.all() {
-		if f.Signal != nil && f.Signal.Key == 0 && f.Name == signal.Name && f.Signal.RequestId == signal.RequestId {
-			f.Signal = signal
-			f.changed = true
-			return
-		}
+	if !fb.fanouts.open().giveKey(signal) {
+		fb.outbox.send(fb.fanouts.resultEnvelope(signal, fb.reachedCount(seen)))
 	}
-	fb.outbox.send(fb.fanouts.resultEnvelope(signal, fb.reachedCount(seen)))
 }
 
 // decline ends this shard's part in a signal without delivering it. The fingerprint stays

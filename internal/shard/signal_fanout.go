@@ -1,9 +1,8 @@
 package shard
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -26,9 +25,9 @@ import (
 //
 //  1. onSignal records the signal's id, so that a repeat is ignored, and begins a fan-out with the
 //     next serial.
-//  2. Each Work command delivers a batch. It writes the fan-out's serial into each subscription that
-//     it serves, and saves the cursor in the same commit, so a new leader resumes without a gap or a
-//     repeat.
+//  2. Each Work command delivers a batch, in which the names take turns. It writes the fan-out's serial
+//     into each subscription that it serves, and saves the cursor in the same commit, so a new leader
+//     resumes without a gap or a repeat.
 //  3. Any other command that is about to move an instance first calls catchUp, which delivers what
 //     that instance is owed ahead of the cursor.
 //  4. At the end, the shard sends its count to the shard of the signal's name.
@@ -44,89 +43,53 @@ type signalFanouts struct {
 	barriers    *ackBarriers
 	sweeps      *sweepQueue
 
-	open fanoutList
+	// list is nil until open has loaded it.
+	list *fanoutList
+	// servedFirst counts the subscriptions that first batches have served in the current commit.
+	servedFirst int
 }
 
 const (
 	// firstBatch is how many subscriptions are served as a signal arrives. That finishes a narrow fan-out
 	// without another commit.
 	firstBatch = 8
+	// There is no first batch while maxOpenForFirst fan-outs are open, or once an entry has served firstPerEntry
+	// subscriptions in that way. A flood then waits in the fan-outs, where it is measured and takes turns with
+	// other work, and not in the log.
+	maxOpenForFirst, firstPerEntry = 64, 512
+	// perTurn is the fewest subscriptions of one name that are served in its turn.
+	perTurn = 32
+	// passesPerDelivery is how much cheaper it is to pass over a subscription than to load its instance.
+	passesPerDelivery = 16
 	// minSeenFor is the least time that a shard remembers a signal or a call, however short the dedup
 	// window. No copy of an envelope is in flight for so long.
 	minSeenFor = int64(time.Hour / time.Millisecond)
 )
 
-// fanoutList holds the unfinished fan-outs, oldest first. It mirrors tableFanout.
-type fanoutList struct {
-	queue  []*fanout
-	byName map[string][]*fanout
-	// walked holds those that have served all their subscriptions, and only wait for barriers to end.
-	walked []*fanout
+// open returns the unfinished fan-outs. They are loaded at their first use, so a follower that only
+// takes write sets never reads them.
+func (sf *signalFanouts) open() *fanoutList {
+	if sf.list == nil {
+		sf.list = loadFanouts(sf.rows)
+	}
+	return sf.list
 }
 
-// A fanout is a row of tableFanout. changed says that it must be written at the end of the commit,
-// and stored that it has been written before.
-type fanout struct {
-	*record.Fanout
-	changed, stored bool
-}
-
-func (l *fanoutList) add(f *fanout) {
-	if f.Walked {
-		// Keep the order in which a restart would load them.
-		at, _ := slices.BinarySearchFunc(l.walked, f, func(a, b *fanout) int { return cmp.Compare(a.Serial, b.Serial) })
-		l.walked = slices.Insert(l.walked, at, f)
+// save writes the fan-outs that the commit has changed, and so ends it.
+func (sf *signalFanouts) save() {
+	sf.servedFirst = 0
+	if sf.list == nil {
 		return
 	}
-	if n := len(l.queue); n > 0 && l.queue[n-1].Serial >= f.Serial {
-		panic(fmt.Sprintf("shard: fan-out %d of signal %q is queued behind fan-out %d", f.Serial, f.Name, l.queue[n-1].Serial))
-	}
-	l.queue = append(l.queue, f)
-	l.byName[f.Name] = append(l.byName[f.Name], f)
-}
-
-func (l *fanoutList) remove(f *fanout) {
-	isIt := func(q *fanout) bool { return q == f }
-	l.queue = slices.DeleteFunc(l.queue, isIt)
-	l.walked = slices.DeleteFunc(l.walked, isIt)
-	l.byName[f.Name] = slices.DeleteFunc(l.byName[f.Name], isIt)
-	if len(l.byName[f.Name]) == 0 {
-		delete(l.byName, f.Name)
-	}
-}
-
-func (l *fanoutList) all() []*fanout {
-	if len(l.walked) == 0 {
-		return l.queue
-	}
-	return slices.Concat(l.queue, l.walked)
-}
-
-// hasBarrier reports whether a signal that leads to a signal wait has a fan-out that has not ended.
-func (l *fanoutList) hasBarrier(signal uint64) bool {
-	return slices.ContainsFunc(l.all(), func(f *fanout) bool { return f.LeadsToSignalWait && f.Signal.Key == signal })
-}
-
-// load reads the unfinished fan-outs into memory.
-func (sf *signalFanouts) load() {
-	sf.open.byName = map[string][]*fanout{}
-	sf.rows.Scan(rows.In(tableFanout), rows.In(tableFanout).End(), func(_, value []byte) bool {
-		f := &fanout{Fanout: new(record.Fanout), stored: true}
-		rows.Decode(value, f)
-		sf.open.add(f)
-		return true
-	})
-}
-
-// save writes the fan-outs that the commit has changed.
-func (sf *signalFanouts) save() {
-	for _, f := range sf.open.all() {
-		if f.changed {
+	for _, f := range sf.list.changed {
+		f.changed = false
+		if !f.ended {
 			sf.rows.Put(rows.In(tableFanout).Number(f.Serial), sf.encode(f))
-			f.changed = false
 			f.stored = true
 		}
 	}
+	clear(sf.list.changed)
+	sf.list.changed = sf.list.changed[:0]
 }
 
 func seenSignalKey(name, requestID string) rows.Key {
@@ -180,39 +143,54 @@ func (sf *signalFanouts) forgetSeen(signal uint64, row rows.Key) {
 	}
 }
 
-// begin adds a fan-out and runs its first batch.
+// begin adds a fan-out and runs its first batch, unless the shard is behind.
 func (sf *signalFanouts) begin(row *record.Fanout) {
 	row.Serial = sf.nextSerial()
 	row.Cursor = rows.In(tableSignalSubscription).Text(row.Name)
+	row.BegunAt = sf.microseconds()
+	row.Turn = row.Serial
+	row.TurnAt = row.BegunAt
 	f := &fanout{Fanout: row}
-	sf.open.add(f)
-	sf.run(f, firstBatch, sf.runner.Work())
-}
-
-// runBatch shares a batch among the oldest fan-outs, so that a wide signal does not delay the
-// narrower ones behind it.
-func (sf *signalFanouts) runBatch(limit int) {
-	oldest := slices.Clone(sf.open.queue[:min(len(sf.open.queue), limit/firstBatch)])
-	since := sf.runner.Work()
-	for _, f := range oldest {
-		if sf.meter.Exhausted() {
-			return
-		}
-		sf.run(f, limit/len(oldest), since)
+	sf.open().add(f)
+	sf.open().touch(f)
+	if len(sf.open().bySerial) <= maxOpenForFirst && sf.servedFirst < firstPerEntry {
+		sf.servedFirst += sf.run(f, firstBatch, sf.runner.Work())
+	}
+	if f.Signal != nil && !f.Walked {
+		sf.estimate(f)
 	}
 }
 
+// runBatch gives the names their turns, so that neither a wide signal nor a flood of one name delays the others.
+func (sf *signalFanouts) runBatch(limit int) {
+	since := sf.runner.Work()
+	open := sf.open()
+	share := max(perTurn, limit/max(1, len(open.byName)))
+	for limit > 0 && open.delivering() && !sf.batchSpent(since) {
+		limit -= sf.runTurn(open.next().Name, min(share, limit), since)
+	}
+}
+
+// runTurn runs a name's fan-outs, oldest first, and returns how much of the limit they used. An instance
+// takes all that it is owed at once, so the later ones often have nothing left to do but to end.
+func (sf *signalFanouts) runTurn(name string, limit, since int) (used int) {
+	for queue := sf.open().ofName(name); len(queue) > 0 && used < limit && !sf.batchSpent(since); queue = sf.open().ofName(name) {
+		used += max(1, sf.run(queue[0], limit-used, since))
+	}
+	sf.open().sendToBack(name, sf.nextSerial(), sf.microseconds())
+	return used
+}
+
 // run serves up to limit subscriptions from a fan-out's cursor on, and ends the fan-out if they were
-// the last. since is the runner's work when the batch began.
-func (sf *signalFanouts) run(f *fanout, limit, since int) {
+// the last. since is the runner's work when the batch began. It returns how much of the limit it used.
+func (sf *signalFanouts) run(f *fanout, limit, since int) int {
 	sf.meter.ChargeLoad(len(f.Variables))
 	var owed []uint64
 	visited := 0
 	finished := true
 	sf.rows.Scan(f.Cursor, rows.In(tableSignalSubscription).Text(f.Name).End(), func(key, value []byte) bool {
-		// Passing over a subscription is much cheaper than loading its instance.
 		visited++
-		if len(owed) == limit || visited > 16*limit {
+		if len(owed) == limit || visited > passesPerDelivery*limit {
 			f.Cursor = slices.Clone(key)
 			finished = false
 			return false
@@ -232,18 +210,16 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) {
 			break
 		}
 	}
-	f.changed = true
-	if !finished {
-		return
+	sf.open().touch(f)
+	if finished {
+		sf.open().dequeue(f)
+		f.Walked = true
+		f.Variables = nil
+		if f.barriers == 0 {
+			sf.end(f)
+		}
 	}
-	if !f.LeadsToSignalWait || !sf.rows.Any(fanoutBarrierKey(f)) {
-		sf.end(f)
-		return
-	}
-	sf.open.remove(f)
-	f.Walked = true
-	f.Variables = nil
-	sf.open.add(f)
+	return max(len(owed), visited/passesPerDelivery)
 }
 
 // serveSubscriber reports whether the fan-out is done with an instance.
@@ -259,7 +235,7 @@ func (f *fanout) owes(seen uint64) bool { return seen != 0 && seen < f.Serial }
 
 // end removes a finished fan-out, and reports its count.
 func (sf *signalFanouts) end(f *fanout) {
-	sf.open.remove(f)
+	sf.open().forget(f)
 	if f.stored {
 		sf.rows.Delete(rows.In(tableFanout).Number(f.Serial))
 	}
@@ -271,7 +247,9 @@ func (sf *signalFanouts) end(f *fanout) {
 		if f.LeadsToSignalWait {
 			sf.effects.Released = append(sf.effects.Released, f.Signal.Key)
 		}
-		sf.outbox.send(sf.resultEnvelope(f.Signal, f.Reached))
+		m := sf.resultEnvelope(f.Signal, f.Reached)
+		m.FanoutResult.Cost = unlessNegligible(f.Work / workPerMicrosecond)
+		sf.outbox.send(m)
 	}
 }
 
@@ -289,7 +267,7 @@ func (sf *signalFanouts) resultEnvelope(signal *record.Signal, instances uint64)
 // A multi-instance can have thousands of waits for one signal. catchUp stops when the meter is
 // exhausted, but not before its first delivery. Each subscription's row says what that wait has had.
 func (sf *signalFanouts) catchUp(i *instance) bool {
-	if len(sf.open.queue) == 0 || !i.Awaits(process.SignalWait) {
+	if !sf.open().delivering() || !i.Awaits(process.SignalWait) {
 		return true
 	}
 	since := sf.runner.Work()
@@ -312,7 +290,6 @@ func (sf *signalFanouts) catchUp(i *instance) bool {
 			repeat = true
 		}
 		f.Reached++
-		f.changed = true
 	}
 	return true
 }
@@ -325,12 +302,34 @@ func (sf *signalFanouts) deliverOwed(i *instance) {
 }
 
 func (sf *signalFanouts) deliverSignal(f *fanout, i *instance, w *process.Wait, cause process.Cause) {
+	before := sf.meter.Reading().Work
 	sf.rows.Put(signalSubscriptionKey(i.Key, w), rows.NumberValue(f.Serial))
 	sf.instances.record(i, sf.runner.Signal(i.Instance, cause, w.ID, f.Signal.Key, f.Variables))
 	if f.LeadsToSignalWait && sf.barriers.keyFor(i) != 0 {
-		sf.rows.Put(fanoutBarrierKey(f).Key(i.Key), []byte{})
+		if sf.open().block(f, i.Key) {
+			sf.rows.Put(fanoutBarrierKey(f, i.Key), []byte{})
+		}
 		sf.barriers.reviews = append(sf.barriers.reviews, i.Key)
 	}
+	f.Deliveries++
+	f.Work += int64(deliveryWork + sf.meter.Reading().Work - before)
+	sf.open().touch(f)
+}
+
+// onBarrierEnded takes an instance off the list of each fan-out that waits for its barrier.
+func (sf *signalFanouts) onBarrierEnded(instance uint64) {
+	for _, f := range sf.open().unblock(instance) {
+		sf.rows.Delete(fanoutBarrierKey(f, instance))
+	}
+}
+
+// endUnblocked ends the fan-outs whose last barrier has ended.
+func (sf *signalFanouts) endUnblocked() {
+	open := sf.open()
+	for _, f := range open.unblocked {
+		sf.end(f)
+	}
+	open.unblocked = nil
 }
 
 // seenBy returns the serial in the subscription of a wait.
@@ -342,18 +341,27 @@ func (sf *signalFanouts) seenBy(i *instance, w *process.Wait) uint64 {
 func (sf *signalFanouts) firstOwed(i *instance) (first *fanout) {
 	sf.meter.ChargeWork(i.Breadth())
 	for w := range i.Waits() {
-		if w.Kind != process.SignalWait || len(sf.open.byName[w.Name]) == 0 {
+		if w.Kind != process.SignalWait {
+			continue
+		}
+		queue := sf.open().ofName(w.Name)
+		if len(queue) == 0 {
 			continue
 		}
 		seen := sf.seenBy(i, w)
-		for _, f := range sf.open.byName[w.Name] {
+		if seen == 0 {
+			continue // The wait is pending.
+		}
+		unseen := sort.Search(len(queue), func(n int) bool { return queue[n].owes(seen) })
+		for _, f := range queue[unseen:] {
 			sf.meter.ChargeWork(1)
-			if first != nil && f.Serial >= first.Serial {
-				break // They are in the order of their serials.
+			if f.Signal == nil {
+				continue
 			}
-			if f.Signal != nil && f.owes(seen) {
+			if first == nil || f.Serial < first.Serial {
 				first = f
 			}
+			break
 		}
 	}
 	return first

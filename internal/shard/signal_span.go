@@ -56,6 +56,7 @@ func divide(b *record.Broadcast, slot uint32) {
 func (sd *signalDirectory) onSignalConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	b := sd.broadcastRow(m.Signal.Key)
 	b.Contested = b.Contested || receipt.GetDeclined()
+	sd.noteBacklog(b, m.Slot, receipt)
 	if rest := receipt.GetRest(); rest != 0 {
 		unreached := keys.Range{First: rest, Last: m.LastSlot}
 		if receipt.Unsent {
@@ -101,6 +102,7 @@ func (sd *signalDirectory) onFanoutResult(r *record.FanoutResult) {
 	if !overlaps {
 		return
 	}
+	sd.noteCost(b, r)
 	divide(b, reached.First)
 	divide(b, reached.Last+1)
 	b.Delivering = slices.DeleteFunc(b.Delivering, func(span *record.Span) bool { return reached.Contains(span.First) })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -19,18 +20,22 @@ func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte
 	ph.outbox.send(m)
 }
 
-// onBroadcastRequest broadcasts a signal for another shard. It returns the signal's key, or zero if
-// its request id was used with other content.
-func (sd *signalDirectory) onBroadcastRequest(slot uint32, a *record.BroadcastRequest, cmd *record.Command) uint64 {
+// onBroadcastRequest broadcasts a signal for another shard. The receipt has the signal's key, or zero if
+// its request id was used with other content. A thrown signal that is refused stays in its outbox.
+func (sd *signalDirectory) onBroadcastRequest(slot uint32, a *record.BroadcastRequest, cmd *record.Command) Result {
 	if !a.Confirmed {
-		return sd.broadcast(slot, a, cmd).Key
+		result := sd.broadcast(slot, a, cmd)
+		if result.Code == api.Code_RESOURCE_EXHAUSTED {
+			return result
+		}
+		return Result{Receipt: &record.Receipt{Signal: result.Key}}
 	}
 	key := rows.Load[record.Answer](sd.rows, signalIDKey(a.Name, a.RequestId)).GetKey()
 	if b := sd.broadcastRow(key); b.GetRepeatable() {
 		b.Repeatable = false
 		sd.saveBroadcast(key, b)
 	}
-	return key
+	return Result{Receipt: &record.Receipt{Signal: key}}
 }
 
 // confirmThrow tells the name's shard that a thrown signal's request will not be sent again. Until

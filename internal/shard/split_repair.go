@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -33,13 +32,13 @@ func (sr *splitRepair) begin() {
 	sr.meta.Width = sr.width()
 	// A wait's closing may have been a local envelope from what is now another shard.
 	sr.meta.ClosedThrough = max(sr.meta.ClosedThrough, sr.meta.Now)
-	for _, f := range slices.Clone(sr.fanouts.open.all()) {
+	for _, f := range sr.fanouts.open().all() {
 		if !sr.Slots.Contains(f.Slot) {
 			f.Slot = sr.Slots.First
 			f.Reached = 0
-			f.changed = true
+			sr.fanouts.open().touch(f)
 		}
-		if f.Walked && !sr.rows.Any(fanoutBarrierKey(f)) {
+		if f.Walked && f.barriers == 0 {
 			sr.fanouts.end(f)
 		}
 	}

@@ -105,7 +105,7 @@ func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 		tq.rows.Delete(row) // Its instance has been set aside.
 		return true
 	}
-	longDelivery := len(tq.fanouts.open.queue) > 0 && i.Count(process.SignalWait) > manySignalWaits && tq.fanouts.firstOwed(i) != nil
+	longDelivery := tq.fanouts.open().delivering() && i.Count(process.SignalWait) > manySignalWaits && tq.fanouts.firstOwed(i) != nil
 	caughtUp := !longDelivery && tq.fanouts.catchUp(i)
 	switch w := i.Wait(waitID); {
 	case w == nil: // An earlier timer or a signal has cancelled it.

@@ -1,8 +1,7 @@
 package shardhost
 
 import (
-	"maps"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
@@ -22,6 +21,13 @@ const barrierTimeout = 2 * time.Second
 type ackBarriers struct {
 	// held has the replies for each key, oldest first.
 	held map[uint64][]heldReply
+	// order has every reply that was held within barrierTimeout, oldest first, even if it has been released.
+	order []heldKey
+}
+
+type heldKey struct {
+	key   uint64
+	since time.Duration
 }
 
 type heldReply struct {
@@ -30,7 +36,10 @@ type heldReply struct {
 	since time.Duration
 }
 
-func (b *ackBarriers) hold(key uint64, h heldReply) { b.held[key] = append(b.held[key], h) }
+func (b *ackBarriers) hold(key uint64, h heldReply) {
+	b.held[key] = append(b.held[key], h)
+	b.order = append(b.order, heldKey{key, h.since})
+}
 
 func (b *ackBarriers) holds(key uint64) bool { return b.held[key] != nil }
 
@@ -43,19 +52,17 @@ func (b *ackBarriers) release(key uint64) {
 	}
 }
 
-func (b *ackBarriers) expire(now time.Duration) {
-	b.drop(func(h heldReply) bool { return now-h.since > barrierTimeout })
-}
+func (b *ackBarriers) expire(now time.Duration) { b.dropBefore(now - barrierTimeout) }
 
-func (b *ackBarriers) dropAll() {
-	b.drop(func(heldReply) bool { return true })
-}
+func (b *ackBarriers) dropAll() { b.dropBefore(math.MaxInt64) }
 
-// drop tells the oldest callers of each key to ask again, for as long as which selects them.
-func (b *ackBarriers) drop(which func(heldReply) bool) {
-	for _, key := range slices.Sorted(maps.Keys(b.held)) {
+// dropBefore tells the callers that have waited since before some time to ask again.
+func (b *ackBarriers) dropBefore(limit time.Duration) {
+	for len(b.order) > 0 && b.order[0].since < limit {
+		key := b.order[0].key
+		b.order = b.order[1:]
 		held := b.held[key]
-		for len(held) > 0 && which(held[0]) {
+		for len(held) > 0 && held[0].since < limit {
 			held[0].reply(&wire.Reply{Status: wire.Reply_NOT_YET})
 			held = held[1:]
 		}

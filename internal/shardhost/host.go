@@ -54,8 +54,10 @@ type Outcome uint8
 const (
 	Unconfirmed Outcome = iota
 	Logged
-	// Postponed says that the envelope would start an instance, and that the receiver refuses starts for now.
+	// Postponed says that the receiver refuses such envelopes for now: the calls of that process, or the signals of that name.
 	Postponed
+	// StartsPostponed says that a thrown signal goes to its subscribers, and that only its starts were refused.
+	StartsPostponed
 )
 
 // Config describes a shard to its Host.

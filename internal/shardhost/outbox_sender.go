@@ -1,6 +1,7 @@
 package shardhost
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -20,10 +21,12 @@ const window = 2048
 const maxAtBarrier, askAgainAfter = window / 4, 500 * time.Millisecond
 
 const (
-	// postponeFor is how long the envelopes that start children stay in the outbox after the receiver has
-	// refused one.
+	// A topic with less than topicShare in flight is not held up by a window that other topics have filled.
+	// maxLoad bounds the load of all topics together.
+	topicShare, maxLoad = window / 8, 2 * window
+	// postponeFor is how long a topic's envelopes stay in the outbox after the receiver has refused one.
 	postponeFor = 500 * time.Millisecond
-	// maxPassedOver bounds the envelopes that one scan of the outbox reads and does not send.
+	// maxPassedOver bounds the postponed envelopes for one shard that are read in each tick.
 	maxPassedOver = 4 * window
 )
 
@@ -63,14 +66,67 @@ type destination struct {
 	// scanned from its start. scanning says that a scan has stopped at cursor and is to go on.
 	backlog, scanning bool
 	cursor            []byte
-	// postponed says that the shard has lately refused a start. Envelopes that start children then leave the
-	// window to those of running instances.
-	postponed bool
+	// passedOver counts the postponed envelopes that scans have read since the last tick.
+	passedOver int
+	// topicLoads has each topic's part of load, and postponed the topics that the shard has lately refused.
+	topicLoads map[topic]int
+	postponed  map[topic]bool
+}
+
+// A topic is the envelopes that share a fate when there are too many of them: the calls of one process,
+// or the signals of one name. The zero topic has all the other envelopes, and is never postponed.
+type topic struct {
+	kind topicKind
+	name string
+}
+
+type topicKind uint8
+
+const (
+	callTopic topicKind = iota + 1
+	throwTopic
+	signalTopic
+)
+
+func topicOf(envelope *record.Envelope) topic {
+	switch {
+	case envelope.Call != nil && !envelope.Call.Cancelled:
+		return topic{callTopic, envelope.Binding.GetId()}
+	case envelope.BroadcastRequest != nil && !envelope.BroadcastRequest.Confirmed:
+		return topic{throwTopic, envelope.BroadcastRequest.Name}
+	case envelope.Signal != nil:
+		return topic{signalTopic, envelope.Signal.Name}
+	case envelope.FanoutResult != nil:
+		return topic{signalTopic, envelope.FanoutResult.Name}
+	default:
+		return topic{}
+	}
+}
+
+// hasRoomFor reports whether a new envelope may be sent ahead of any backlog, which is left half of the window.
+// Very many topics could fill even maxLoad, so the zero topic has its share beyond that.
+func (dest *destination) hasRoomFor(t topic) bool {
+	return dest.load < window/2 || dest.topicLoads[t] < topicShare && (dest.load < maxLoad || t == topic{})
+}
+
+// hasRoomToCancel gives the cancellation of a call room beyond the window, because the window may be full
+// of the calls that it is to stop.
+func (dest *destination) hasRoomToCancel(envelope *record.Envelope) bool {
+	return envelope.Call.GetCancelled() && dest.load < window+window/4
+}
+
+func (dest *destination) addLoad(t topic, weight int) {
+	dest.load += weight
+	dest.topicLoads[t] += weight
+	if dest.topicLoads[t] == 0 {
+		delete(dest.topicLoads, t)
+	}
 }
 
 // An inFlightEnvelope is the share of the window that one sent envelope holds.
 type inFlightEnvelope struct {
 	destination *destination
+	topic       topic
 	slot        uint32
 	serial      uint64
 	// atBarrier equals weight if the envelope may wait at a barrier, and is zero otherwise.
@@ -106,7 +162,7 @@ func (s *outboxSender) destination(slot uint32) *destination {
 	slots := s.Node.Owner(slot)
 	dest := s.destinations[slots.First]
 	if dest == nil {
-		dest = &destination{slots: slots}
+		dest = &destination{slots: slots, topicLoads: map[topic]int{}, postponed: map[topic]bool{}}
 		s.destinations[slots.First] = dest
 		s.all = append(s.all, dest)
 	}
@@ -121,37 +177,31 @@ func (s *outboxSender) destination(slot uint32) *destination {
 	return dest
 }
 
-// send takes the envelopes of a commit. It leaves half of the window to the outbox's backlog.
+// send takes the envelopes of a commit.
 func (s *outboxSender) send(envelopes []*record.Envelope) {
 	for _, envelope := range envelopes {
-		if dest := s.destination(envelope.Slot); dest.load >= roomFor(envelope) {
-			dest.backlog = true
-		} else if !dest.postpones(envelope) {
+		dest := s.destination(envelope.Slot)
+		switch t := topicOf(envelope); {
+		case dest.postponed[t]:
+		case dest.hasRoomFor(t) || dest.hasRoomToCancel(envelope):
 			s.dispatch(dest, envelope)
+		default:
+			dest.backlog = true
 		}
 	}
-}
-
-// roomFor returns the load from which a new envelope joins the backlog. The cancellation of a call has
-// room beyond the window, because the window may be full of the calls that it is to stop.
-func roomFor(envelope *record.Envelope) int {
-	if envelope.Call.GetCancelled() {
-		return window + window/4
-	}
-	return window / 2
 }
 
 // dispatch makes one attempt to deliver an envelope.
 func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 	cmd := &record.Command{Envelope: envelope}
-	sent := inFlightEnvelope{destination: dest, slot: envelope.Slot, serial: envelope.Serial, weight: 1 + envelope.SizeVT()/1024}
+	sent := inFlightEnvelope{destination: dest, topic: topicOf(envelope), slot: envelope.Slot, serial: envelope.Serial, weight: 1 + envelope.SizeVT()/1024}
 	if envelope.BarrierInstance != 0 && dest.atBarrier+sent.weight > maxAtBarrier {
 		cmd.SkipBarrierWait = true
 	} else if envelope.BarrierInstance != 0 {
 		sent.atBarrier = sent.weight
 	}
 	command, _ := cmd.MarshalVT()
-	dest.load += sent.weight
+	dest.addLoad(sent.topic, sent.weight)
 	dest.atBarrier += sent.atBarrier
 	s.inFlight[envelope.Serial] = struct{}{}
 	if envelope.LastSlot > dest.slots.Last {
@@ -167,8 +217,11 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 				s.retryLater(sent)
 			case outcome == Logged:
 				s.confirm(sent, envelope, receipt)
-			case outcome == Postponed:
+			case outcome == Postponed && sent.topic != topic{}:
 				s.postpone(sent)
+			case outcome == StartsPostponed:
+				// Later signals of the name must go on, since running instances may be waiting for them.
+				s.retryLater(sent)
 			default:
 				s.settle(sent, false)
 			}
@@ -176,18 +229,13 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 	})
 }
 
-// postpones reports whether an envelope must wait because it would start a child. Signals pass, since
-// running instances may be waiting for them.
-func (dest *destination) postpones(envelope *record.Envelope) bool {
-	return dest.postponed && envelope.Call != nil && !envelope.Call.Cancelled
-}
-
+// postpone keeps a refused envelope, and the others of its topic, in the outbox for a while.
 func (s *outboxSender) postpone(sent inFlightEnvelope) {
 	s.release(sent)
-	if dest := s.destination(sent.slot); !dest.postponed {
-		dest.postponed = true
+	if dest := s.destination(sent.slot); !dest.postponed[sent.topic] {
+		dest.postponed[sent.topic] = true
 		s.after(postponeFor, func() {
-			dest.postponed = false
+			delete(dest.postponed, sent.topic)
 			dest.backlog = true
 		})
 	}
@@ -195,7 +243,7 @@ func (s *outboxSender) postpone(sent inFlightEnvelope) {
 
 // retryLater frees an envelope's share of the window, and keeps it from being sent for askAgainAfter.
 func (s *outboxSender) retryLater(sent inFlightEnvelope) {
-	sent.destination.load -= sent.weight
+	sent.destination.addLoad(sent.topic, -sent.weight)
 	sent.weight = 0
 	s.after(askAgainAfter, func() { s.settle(sent, false) })
 	s.catchUp(sent.destination)
@@ -205,6 +253,10 @@ func (s *outboxSender) retryLater(sent inFlightEnvelope) {
 func (s *outboxSender) confirm(sent inFlightEnvelope, envelope *record.Envelope, receipt *record.Receipt) {
 	if len(s.confirming) == 0 {
 		s.after(0, s.logConfirmations)
+	}
+	if envelope.Signal != nil && sent.destination.load >= window/2 {
+		receipt = cmp.Or(receipt, new(record.Receipt))
+		receipt.Crowded = true
 	}
 	s.confirming = append(s.confirming, sent)
 	s.confirmations = append(s.confirmations, shard.Confirmation(envelope, receipt))
@@ -229,7 +281,7 @@ func (s *outboxSender) logConfirmations() {
 // release takes an envelope out of flight.
 func (s *outboxSender) release(sent inFlightEnvelope) {
 	delete(s.inFlight, sent.serial)
-	sent.destination.load -= sent.weight
+	sent.destination.addLoad(sent.topic, -sent.weight)
 	sent.destination.atBarrier -= sent.atBarrier
 	if dest := sent.destination; dest.load < 0 || dest.atBarrier < 0 {
 		panic(fmt.Sprintf("shard %d: envelope %d leaves the window to slot %d with a load of %d, and %d at barriers",
@@ -247,6 +299,7 @@ func (s *outboxSender) settle(sent inFlightEnvelope, confirmed bool) {
 
 func (s *outboxSender) tick() {
 	for _, dest := range s.all {
+		dest.passedOver = 0
 		if dest.backlog || dest.scanning {
 			s.destination(dest.slots.First) // Its shard may have split.
 		}
@@ -256,7 +309,7 @@ func (s *outboxSender) tick() {
 
 // catchUp sends a destination's backlog, as far as the window allows.
 func (s *outboxSender) catchUp(dest *destination) {
-	if !dest.backlog && !dest.scanning || dest.load > window*3/4 {
+	if !dest.backlog && !dest.scanning || dest.load > window*3/4 || dest.passedOver >= maxPassedOver {
 		return
 	}
 	if !dest.scanning {
@@ -264,14 +317,14 @@ func (s *outboxSender) catchUp(dest *destination) {
 		dest.cursor = nil
 	}
 	dest.scanning = false
-	passedOver := 0
 	s.shard.Outbox(dest.slots, dest.cursor, func(envelope *record.Envelope) bool {
-		if _, sent := s.inFlight[envelope.Serial]; sent || dest.postpones(envelope) {
-			passedOver++
-		} else {
+		if _, sent := s.inFlight[envelope.Serial]; !sent && !dest.postponed[topicOf(envelope)] {
 			s.dispatch(dest, envelope)
+		} else if !sent || envelope.BroadcastRequest != nil {
+			// Those in flight are few, except for the thrown signals whose starts are postponed.
+			dest.passedOver++
 		}
-		if dest.load >= window || passedOver == maxPassedOver {
+		if dest.load >= window || dest.passedOver >= maxPassedOver {
 			dest.scanning = true
 			dest.cursor = shard.OutboxKey(envelope)
 		}

@@ -1916,7 +1916,11 @@ type Receipt struct {
 	// Answers an update of the start events.
 	StartEvents *StartEventsProgress `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
 	// From the catalog, with its answer to a deployment or a deletion.
-	Rollout       *Rollout `protobuf:"bytes,61,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Rollout *Rollout `protobuf:"bytes,61,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// Answers a signal whose name has deliveries left to make.
+	Backlog *SignalBacklog `protobuf:"bytes,160,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// Added by the sender of a signal, if its window to that shard was full.
+	Crowded       bool `protobuf:"varint,161,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2021,6 +2025,75 @@ func (x *Receipt) GetRollout() *Rollout {
 	return nil
 }
 
+func (x *Receipt) GetBacklog() *SignalBacklog {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
+func (x *Receipt) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
+}
+
+// SignalBacklog is a shard's estimate for one name, in microseconds.
+type SignalBacklog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long the fan-outs that it has will take.
+	Wait int64 `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"`
+	// How long one of them takes.
+	Cost          int64 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignalBacklog) Reset() {
+	*x = SignalBacklog{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignalBacklog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignalBacklog) ProtoMessage() {}
+
+func (x *SignalBacklog) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignalBacklog.ProtoReflect.Descriptor instead.
+func (*SignalBacklog) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SignalBacklog) GetWait() int64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
+
+func (x *SignalBacklog) GetCost() int64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
 // PastSignals is the signals that a name had when a shard joined its directory.
 type PastSignals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2034,7 +2107,7 @@ type PastSignals struct {
 
 func (x *PastSignals) Reset() {
 	*x = PastSignals{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2119,7 @@ func (x *PastSignals) String() string {
 func (*PastSignals) ProtoMessage() {}
 
 func (x *PastSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2132,7 @@ func (x *PastSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastSignals.ProtoReflect.Descriptor instead.
 func (*PastSignals) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PastSignals) GetIds() []uint64 {
@@ -2101,7 +2174,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2186,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2199,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Subscription) GetInstance() uint64 {
@@ -2216,7 +2289,7 @@ type SubscriptionUpdate struct {
 
 func (x *SubscriptionUpdate) Reset() {
 	*x = SubscriptionUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2301,7 @@ func (x *SubscriptionUpdate) String() string {
 func (*SubscriptionUpdate) ProtoMessage() {}
 
 func (x *SubscriptionUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2314,7 @@ func (x *SubscriptionUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionUpdate.ProtoReflect.Descriptor instead.
 func (*SubscriptionUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SubscriptionUpdate) GetName() string {
@@ -2335,7 +2408,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2420,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2433,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Offer) GetName() string {
@@ -2439,7 +2512,7 @@ type FollowingMessage struct {
 
 func (x *FollowingMessage) Reset() {
 	*x = FollowingMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2524,7 @@ func (x *FollowingMessage) String() string {
 func (*FollowingMessage) ProtoMessage() {}
 
 func (x *FollowingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2537,7 @@ func (x *FollowingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowingMessage.ProtoReflect.Descriptor instead.
 func (*FollowingMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FollowingMessage) GetMessage() uint64 {
@@ -2509,7 +2582,7 @@ type StartedInstanceEnded struct {
 
 func (x *StartedInstanceEnded) Reset() {
 	*x = StartedInstanceEnded{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2594,7 @@ func (x *StartedInstanceEnded) String() string {
 func (*StartedInstanceEnded) ProtoMessage() {}
 
 func (x *StartedInstanceEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2607,7 @@ func (x *StartedInstanceEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartedInstanceEnded.ProtoReflect.Descriptor instead.
 func (*StartedInstanceEnded) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StartedInstanceEnded) GetName() string {
@@ -2580,15 +2653,19 @@ type InterestUpdate struct {
 	FirstSlot uint32                 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
 	LastSlot  uint32                 `protobuf:"varint,3,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	// The highest epoch is the latest update.
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Withdrawn     bool   `protobuf:"varint,5,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Epoch     uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Withdrawn bool   `protobuf:"varint,5,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// Only in a directory's row: until when that shard is busy with the name's signals, as a Unix time,
+	// and what each adds to that. Both are in microseconds.
+	BusyUntil     int64 `protobuf:"varint,6,opt,name=busy_until,json=busyUntil,proto3" json:"busy_until,omitempty"`
+	Cost          int64 `protobuf:"varint,7,opt,name=cost,proto3" json:"cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InterestUpdate) Reset() {
 	*x = InterestUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2677,7 @@ func (x *InterestUpdate) String() string {
 func (*InterestUpdate) ProtoMessage() {}
 
 func (x *InterestUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2690,7 @@ func (x *InterestUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestUpdate.ProtoReflect.Descriptor instead.
 func (*InterestUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *InterestUpdate) GetName() string {
@@ -2651,6 +2728,20 @@ func (x *InterestUpdate) GetWithdrawn() bool {
 	return false
 }
 
+func (x *InterestUpdate) GetBusyUntil() int64 {
+	if x != nil {
+		return x.BusyUntil
+	}
+	return 0
+}
+
+func (x *InterestUpdate) GetCost() int64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
 // Signal has no key if it is a fallback broadcast, which bypasses the shard of its name.
 type Signal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2664,7 +2755,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2767,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2780,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -2737,7 +2828,7 @@ type BroadcastRequest struct {
 
 func (x *BroadcastRequest) Reset() {
 	*x = BroadcastRequest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2840,7 @@ func (x *BroadcastRequest) String() string {
 func (*BroadcastRequest) ProtoMessage() {}
 
 func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2853,7 @@ func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BroadcastRequest.ProtoReflect.Descriptor instead.
 func (*BroadcastRequest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BroadcastRequest) GetName() string {
@@ -2822,7 +2913,7 @@ type SeenSignal struct {
 
 func (x *SeenSignal) Reset() {
 	*x = SeenSignal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2925,7 @@ func (x *SeenSignal) String() string {
 func (*SeenSignal) ProtoMessage() {}
 
 func (x *SeenSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2938,7 @@ func (x *SeenSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenSignal.ProtoReflect.Descriptor instead.
 func (*SeenSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SeenSignal) GetKey() uint64 {
@@ -2888,14 +2979,16 @@ type FanoutResult struct {
 	Name      string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	RequestId string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// As in Receipt.
-	Declined      bool `protobuf:"varint,6,opt,name=declined,proto3" json:"declined,omitempty"`
+	Declined bool `protobuf:"varint,6,opt,name=declined,proto3" json:"declined,omitempty"`
+	// How long such a fan-out takes, in microseconds, unless that is negligible.
+	Cost          int64 `protobuf:"varint,7,opt,name=cost,proto3" json:"cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FanoutResult) Reset() {
 	*x = FanoutResult{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3000,7 @@ func (x *FanoutResult) String() string {
 func (*FanoutResult) ProtoMessage() {}
 
 func (x *FanoutResult) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3013,7 @@ func (x *FanoutResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FanoutResult.ProtoReflect.Descriptor instead.
 func (*FanoutResult) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FanoutResult) GetSignal() uint64 {
@@ -2972,6 +3065,13 @@ func (x *FanoutResult) GetDeclined() bool {
 	return false
 }
 
+func (x *FanoutResult) GetCost() int64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
 // Meta is the shard's one row about itself.
 type Meta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3010,13 +3110,15 @@ type Meta struct {
 	StartEventsBegun   uint64 `protobuf:"varint,61,opt,name=start_events_begun,json=startEventsBegun,proto3" json:"start_events_begun,omitempty"`
 	// As the last DiskState said.
 	DiskNearlyFull bool `protobuf:"varint,155,opt,name=disk_nearly_full,json=diskNearlyFull,proto3" json:"disk_nearly_full,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Signals with subscribers are refused until this Unix time, in microseconds.
+	SignalsRefusedUntil int64 `protobuf:"varint,160,opt,name=signals_refused_until,json=signalsRefusedUntil,proto3" json:"signals_refused_until,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3130,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3143,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Meta) GetSetAside() []uint64 {
@@ -3184,6 +3286,13 @@ func (x *Meta) GetDiskNearlyFull() bool {
 	return false
 }
 
+func (x *Meta) GetSignalsRefusedUntil() int64 {
+	if x != nil {
+		return x.SignalsRefusedUntil
+	}
+	return 0
+}
+
 // Answer is what a request id was first answered with.
 type Answer struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -3198,7 +3307,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3319,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3332,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -3278,7 +3387,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3399,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3412,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Mailbox) GetStartsDue() bool {
@@ -3380,7 +3489,7 @@ type BufferedMessage struct {
 
 func (x *BufferedMessage) Reset() {
 	*x = BufferedMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3501,7 @@ func (x *BufferedMessage) String() string {
 func (*BufferedMessage) ProtoMessage() {}
 
 func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3514,7 @@ func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferedMessage.ProtoReflect.Descriptor instead.
 func (*BufferedMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BufferedMessage) GetPosition() uint64 {
@@ -3492,7 +3601,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3613,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3626,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Consumer) GetProcessId() string {
@@ -3643,7 +3752,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3764,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3777,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -3708,7 +3817,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3829,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3842,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Message) GetName() string {
@@ -3840,7 +3949,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +3961,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +3974,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -3933,13 +4042,15 @@ type Broadcast struct {
 	// The definitions that it has yet to start, and meanwhile the variables for them.
 	Unstarted      []uint64 `protobuf:"varint,140,rep,packed,name=unstarted,proto3" json:"unstarted,omitempty"`
 	StartVariables []byte   `protobuf:"bytes,141,opt,name=start_variables,json=startVariables,proto3" json:"start_variables,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Some row of its directory had a cost.
+	Charged       bool `protobuf:"varint,160,opt,name=charged,proto3" json:"charged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3951,7 +4062,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3964,7 +4075,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Broadcast) GetName() string {
@@ -4065,6 +4176,13 @@ func (x *Broadcast) GetStartVariables() []byte {
 	return nil
 }
 
+func (x *Broadcast) GetCharged() bool {
+	if x != nil {
+		return x.Charged
+	}
+	return false
+}
+
 // Span is the slots from first to last, inclusive.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4076,7 +4194,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4088,7 +4206,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4101,7 +4219,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -4136,13 +4254,24 @@ type Fanout struct {
 	// may be after it has walked to the end.
 	LeadsToSignalWait bool `protobuf:"varint,8,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
 	Walked            bool `protobuf:"varint,9,opt,name=walked,proto3" json:"walked,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Names take turns. In the oldest fan-out of a name, these are the serial and the time at which its
+	// last turn ended. The times and the cost here are in microseconds.
+	Turn    uint64 `protobuf:"varint,10,opt,name=turn,proto3" json:"turn,omitempty"`
+	TurnAt  int64  `protobuf:"varint,11,opt,name=turn_at,json=turnAt,proto3" json:"turn_at,omitempty"`
+	BegunAt int64  `protobuf:"varint,12,opt,name=begun_at,json=begunAt,proto3" json:"begun_at,omitempty"`
+	// The deliveries so far, and their work by the meter.
+	Deliveries int64 `protobuf:"varint,13,opt,name=deliveries,proto3" json:"deliveries,omitempty"`
+	Work       int64 `protobuf:"varint,14,opt,name=work,proto3" json:"work,omitempty"`
+	// How long all its deliveries are expected to take, and when that was estimated.
+	Cost          int64 `protobuf:"varint,15,opt,name=cost,proto3" json:"cost,omitempty"`
+	EstimatedAt   int64 `protobuf:"varint,16,opt,name=estimated_at,json=estimatedAt,proto3" json:"estimated_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4283,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4296,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -4231,6 +4360,55 @@ func (x *Fanout) GetWalked() bool {
 		return x.Walked
 	}
 	return false
+}
+
+func (x *Fanout) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *Fanout) GetTurnAt() int64 {
+	if x != nil {
+		return x.TurnAt
+	}
+	return 0
+}
+
+func (x *Fanout) GetBegunAt() int64 {
+	if x != nil {
+		return x.BegunAt
+	}
+	return 0
+}
+
+func (x *Fanout) GetDeliveries() int64 {
+	if x != nil {
+		return x.Deliveries
+	}
+	return 0
+}
+
+func (x *Fanout) GetWork() int64 {
+	if x != nil {
+		return x.Work
+	}
+	return 0
+}
+
+func (x *Fanout) GetCost() int64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *Fanout) GetEstimatedAt() int64 {
+	if x != nil {
+		return x.EstimatedAt
+	}
+	return 0
 }
 
 var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
@@ -4405,7 +4583,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
 	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x14\n" +
-	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xf0\x02\n" +
+	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xc9\x03\n" +
 	"\aReceipt\x123\n" +
 	"\x04past\x18\x01 \x01(\v2\x1f.millrace.record.v1.PastSignalsR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
@@ -4416,7 +4594,12 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05early\x18\x05 \x01(\bR\x05early\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12J\n" +
 	"\fstart_events\x18< \x01(\v2'.millrace.record.v1.StartEventsProgressR\vstartEvents\x125\n" +
-	"\arollout\x18= \x01(\v2\x1b.millrace.record.v1.RolloutR\arollout\"F\n" +
+	"\arollout\x18= \x01(\v2\x1b.millrace.record.v1.RolloutR\arollout\x12<\n" +
+	"\abacklog\x18\xa0\x01 \x01(\v2!.millrace.record.v1.SignalBacklogR\abacklog\x12\x19\n" +
+	"\acrowded\x18\xa1\x01 \x01(\bR\acrowded\"7\n" +
+	"\rSignalBacklog\x12\x12\n" +
+	"\x04wait\x18\x01 \x01(\x03R\x04wait\x12\x12\n" +
+	"\x04cost\x18\x02 \x01(\x03R\x04cost\"F\n" +
 	"\vPastSignals\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
 	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xa5\x02\n" +
@@ -4469,14 +4652,17 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x03 \x01(\tR\tprocessId\x12\x1a\n" +
 	"\binstance\x18\x04 \x01(\x06R\binstance\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x03R\x05since\"\x94\x01\n" +
+	"\x05since\x18\x05 \x01(\x03R\x05since\"\xc7\x01\n" +
 	"\x0eInterestUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1c\n" +
-	"\twithdrawn\x18\x05 \x01(\bR\twithdrawn\"o\n" +
+	"\twithdrawn\x18\x05 \x01(\bR\twithdrawn\x12\x1d\n" +
+	"\n" +
+	"busy_until\x18\x06 \x01(\x03R\tbusyUntil\x12\x12\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"o\n" +
 	"\x06Signal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -4496,7 +4682,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
 	"\areached\x18\x03 \x01(\x04R\areached\x12\x12\n" +
-	"\x04slot\x18F \x01(\rR\x04slot\"\xcf\x01\n" +
+	"\x04slot\x18F \x01(\rR\x04slot\"\xe3\x01\n" +
 	"\fFanoutResult\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\x06R\x06signal\x12\x1d\n" +
 	"\n" +
@@ -4506,7 +4692,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
-	"\bdeclined\x18\x06 \x01(\bR\bdeclined\"\xc3\x05\n" +
+	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x12\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"\xf8\x05\n" +
 	"\x04Meta\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
@@ -4533,7 +4720,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rbarrier_paths\x18\x1e \x01(\rR\fbarrierPaths\x120\n" +
 	"\x14start_events_version\x18< \x01(\x04R\x12startEventsVersion\x12,\n" +
 	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegun\x12)\n" +
-	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\"{\n" +
+	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\x123\n" +
+	"\x15signals_refused_until\x18\xa0\x01 \x01(\x03R\x13signalsRefusedUntil\"{\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +
@@ -4611,7 +4799,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"review_due\x18\x03 \x01(\bR\treviewDue\x12\x1c\n" +
 	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12/\n" +
 	"\x14leads_to_signal_wait\x18\x05 \x01(\bR\x11leadsToSignalWait\x12#\n" +
-	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\"\xbe\x03\n" +
+	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\"\xd9\x03\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -4632,10 +4820,11 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"starts_due\x18  \x01(\bR\tstartsDue\x12\x1c\n" +
 	"\tcontested\x18! \x01(\bR\tcontested\x12\x1d\n" +
 	"\tunstarted\x18\x8c\x01 \x03(\x04R\tunstarted\x12(\n" +
-	"\x0fstart_variables\x18\x8d\x01 \x01(\fR\x0estartVariablesJ\x04\b\a\x10\b\"0\n" +
+	"\x0fstart_variables\x18\x8d\x01 \x01(\fR\x0estartVariables\x12\x19\n" +
+	"\acharged\x18\xa0\x01 \x01(\bR\achargedJ\x04\b\a\x10\b\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\rR\x04last\"\x95\x02\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\"\xc8\x03\n" +
 	"\x06Fanout\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -4645,7 +4834,17 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\areached\x18\x06 \x01(\x04R\areached\x12\x12\n" +
 	"\x04slot\x18\a \x01(\rR\x04slot\x12/\n" +
 	"\x14leads_to_signal_wait\x18\b \x01(\bR\x11leadsToSignalWait\x12\x16\n" +
-	"\x06walked\x18\t \x01(\bR\x06walkedB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	"\x06walked\x18\t \x01(\bR\x06walked\x12\x12\n" +
+	"\x04turn\x18\n" +
+	" \x01(\x04R\x04turn\x12\x17\n" +
+	"\aturn_at\x18\v \x01(\x03R\x06turnAt\x12\x19\n" +
+	"\bbegun_at\x18\f \x01(\x03R\abegunAt\x12\x1e\n" +
+	"\n" +
+	"deliveries\x18\r \x01(\x03R\n" +
+	"deliveries\x12\x12\n" +
+	"\x04work\x18\x0e \x01(\x03R\x04work\x12\x12\n" +
+	"\x04cost\x18\x0f \x01(\x03R\x04cost\x12!\n" +
+	"\festimated_at\x18\x10 \x01(\x03R\vestimatedAtB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_shard_proto_rawDescOnce sync.Once
@@ -4660,7 +4859,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),            // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),            // 1: millrace.record.v1.Binding.Kind
@@ -4686,36 +4885,37 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*StartTimer)(nil),           // 21: millrace.record.v1.StartTimer
 	(*Confirmation)(nil),         // 22: millrace.record.v1.Confirmation
 	(*Receipt)(nil),              // 23: millrace.record.v1.Receipt
-	(*PastSignals)(nil),          // 24: millrace.record.v1.PastSignals
-	(*Subscription)(nil),         // 25: millrace.record.v1.Subscription
-	(*SubscriptionUpdate)(nil),   // 26: millrace.record.v1.SubscriptionUpdate
-	(*Offer)(nil),                // 27: millrace.record.v1.Offer
-	(*FollowingMessage)(nil),     // 28: millrace.record.v1.FollowingMessage
-	(*StartedInstanceEnded)(nil), // 29: millrace.record.v1.StartedInstanceEnded
-	(*InterestUpdate)(nil),       // 30: millrace.record.v1.InterestUpdate
-	(*Signal)(nil),               // 31: millrace.record.v1.Signal
-	(*BroadcastRequest)(nil),     // 32: millrace.record.v1.BroadcastRequest
-	(*SeenSignal)(nil),           // 33: millrace.record.v1.SeenSignal
-	(*FanoutResult)(nil),         // 34: millrace.record.v1.FanoutResult
-	(*Meta)(nil),                 // 35: millrace.record.v1.Meta
-	(*Answer)(nil),               // 36: millrace.record.v1.Answer
-	(*Mailbox)(nil),              // 37: millrace.record.v1.Mailbox
-	(*BufferedMessage)(nil),      // 38: millrace.record.v1.BufferedMessage
-	(*Consumer)(nil),             // 39: millrace.record.v1.Consumer
-	(*Skip)(nil),                 // 40: millrace.record.v1.Skip
-	(*Message)(nil),              // 41: millrace.record.v1.Message
-	(*Interest)(nil),             // 42: millrace.record.v1.Interest
-	(*Broadcast)(nil),            // 43: millrace.record.v1.Broadcast
-	(*Span)(nil),                 // 44: millrace.record.v1.Span
-	(*Fanout)(nil),               // 45: millrace.record.v1.Fanout
-	(*api.Request)(nil),          // 46: millrace.v1.Request
-	(*api.Definition)(nil),       // 47: millrace.v1.Definition
-	(*api.Requirements)(nil),     // 48: millrace.v1.Requirements
-	(*api.Decision)(nil),         // 49: millrace.v1.Decision
-	(*api.Delivery)(nil),         // 50: millrace.v1.Delivery
+	(*SignalBacklog)(nil),        // 24: millrace.record.v1.SignalBacklog
+	(*PastSignals)(nil),          // 25: millrace.record.v1.PastSignals
+	(*Subscription)(nil),         // 26: millrace.record.v1.Subscription
+	(*SubscriptionUpdate)(nil),   // 27: millrace.record.v1.SubscriptionUpdate
+	(*Offer)(nil),                // 28: millrace.record.v1.Offer
+	(*FollowingMessage)(nil),     // 29: millrace.record.v1.FollowingMessage
+	(*StartedInstanceEnded)(nil), // 30: millrace.record.v1.StartedInstanceEnded
+	(*InterestUpdate)(nil),       // 31: millrace.record.v1.InterestUpdate
+	(*Signal)(nil),               // 32: millrace.record.v1.Signal
+	(*BroadcastRequest)(nil),     // 33: millrace.record.v1.BroadcastRequest
+	(*SeenSignal)(nil),           // 34: millrace.record.v1.SeenSignal
+	(*FanoutResult)(nil),         // 35: millrace.record.v1.FanoutResult
+	(*Meta)(nil),                 // 36: millrace.record.v1.Meta
+	(*Answer)(nil),               // 37: millrace.record.v1.Answer
+	(*Mailbox)(nil),              // 38: millrace.record.v1.Mailbox
+	(*BufferedMessage)(nil),      // 39: millrace.record.v1.BufferedMessage
+	(*Consumer)(nil),             // 40: millrace.record.v1.Consumer
+	(*Skip)(nil),                 // 41: millrace.record.v1.Skip
+	(*Message)(nil),              // 42: millrace.record.v1.Message
+	(*Interest)(nil),             // 43: millrace.record.v1.Interest
+	(*Broadcast)(nil),            // 44: millrace.record.v1.Broadcast
+	(*Span)(nil),                 // 45: millrace.record.v1.Span
+	(*Fanout)(nil),               // 46: millrace.record.v1.Fanout
+	(*api.Request)(nil),          // 47: millrace.v1.Request
+	(*api.Definition)(nil),       // 48: millrace.v1.Definition
+	(*api.Requirements)(nil),     // 49: millrace.v1.Requirements
+	(*api.Decision)(nil),         // 50: millrace.v1.Decision
+	(*api.Delivery)(nil),         // 51: millrace.v1.Delivery
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	46, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	47, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	13, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	22, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	10, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -4726,17 +4926,17 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	8,  // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	3,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
 	5,  // 10: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
-	47, // 11: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	48, // 12: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	49, // 13: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	26, // 14: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
-	27, // 15: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
-	30, // 16: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
-	31, // 17: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
-	34, // 18: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
-	29, // 19: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
-	32, // 20: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
-	26, // 21: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
+	48, // 11: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	49, // 12: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	50, // 13: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	27, // 14: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
+	28, // 15: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
+	31, // 16: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
+	32, // 17: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
+	35, // 18: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
+	30, // 19: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
+	33, // 20: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
+	27, // 21: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
 	14, // 22: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
 	17, // 23: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
 	18, // 24: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
@@ -4750,28 +4950,29 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	11, // 32: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
 	21, // 33: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
 	23, // 34: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	24, // 35: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
+	25, // 35: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
 	6,  // 36: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
 	7,  // 37: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
-	25, // 38: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
-	25, // 39: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
-	25, // 40: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
-	28, // 41: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
-	12, // 42: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	38, // 43: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	39, // 44: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
-	25, // 45: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	40, // 46: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	25, // 47: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	50, // 48: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	25, // 49: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
-	44, // 50: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	31, // 51: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	24, // 38: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
+	26, // 39: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
+	26, // 40: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
+	26, // 41: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
+	29, // 42: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
+	12, // 43: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	39, // 44: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	40, // 45: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	26, // 46: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	41, // 47: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	26, // 48: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
+	51, // 49: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	26, // 50: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
+	45, // 51: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	32, // 52: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -4785,7 +4986,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// listen starts instances on the first shard that take every signal of a name, and run a costly script for each.
+func (c *cluster) listen(name string, count int) []uint64 {
+	c.deploy(name, `
+host: serviceTask; job never
+news: boundaryEvent; on host; non-interrupting; signal `+name+`
+costly: scriptTask; script n =count(for i in 1..10000 return i)
+start -> host
+news -> costly -> end`)
+	defer c.settle()
+	return c.startMany(name, count)
+}
+
+// exchange moves every envelope once, and has no shard do any work of its own.
+func (c *cluster) exchange() {
+	for _, r := range c.shards {
+		for _, m := range r.outbox() {
+			if confirmation := c.deliver(m); confirmation != nil {
+				c.commit(r, confirmation)
+			}
+		}
+	}
+}
+
+// flood sends signals until one is refused, and returns how many were accepted.
+func (c *cluster) flood(name, idPrefix string, between func()) int {
+	for accepted := range 1000 {
+		result := c.submit(c.command(fmt.Sprint(idPrefix, accepted), "", broadcast(name, nil)))
+		if result.Code == api.Code_RESOURCE_EXHAUSTED {
+			return accepted
+		}
+		require.Equal(c.t, api.Code_OK, result.Code, result.Detail)
+		between()
+	}
+	c.t.Fatal("no signal was refused")
+	return 0
+}
+
+func TestOnlyTheFloodedNameIsRefusedAndOnlyForAWhile(t *testing.T) {
+	c := newDayLongCluster(t)
+	flooded := c.listen("s2", 20)
+	other := c.listen("s3", 1)
+	accepted := c.flood("s2", "r", c.exchange)
+	require.Greater(t, accepted, 1)
+
+	c.must("r0", "", broadcast("s2", nil)) // A repeat gets its first answer.
+	c.must("r0", "", broadcast("s3", nil))
+	c.exchange()
+	c.commit(c.shards[0], work(0, 256, 0))
+	c.commit(c.shards[0], work(0, 256, 0))
+	require.Equal(t, 1, c.countEvents(other[0], "SIGNAL_RECEIVED"))
+	require.True(t, c.shards[0].Backlog().Delivering)
+
+	c.settle()
+	require.Equal(t, accepted, c.countEvents(flooded[19], "SIGNAL_RECEIVED"), "the refused signal has had no effect")
+	c.now += 5 * second
+	c.must(fmt.Sprint("r", accepted), "", broadcast("s2", nil))
+	c.mustLeaveNothing()
+}
+
+func TestABurstOfACostlyNameIsLimitedBeforeAnyReceipt(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.listen("s2", 20)
+	c.must("first", "", broadcast("s2", nil))
+	c.settle()
+	c.now += minute
+	require.Less(t, c.flood("s2", "r", func() {}), 100)
+}
+
+func TestAThrownSignalThatIsRefusedWaitsInItsOutbox(t *testing.T) {
+	c := newDayLongCluster(t)
+	listener := c.listen("s2", 20)[0]
+	c.deploy("thrower", "shout: endEvent; signal s2\nstart -> shout")
+	accepted := c.flood("s2", "r", c.exchange)
+	c.must("t", "k3", start("thrower", "", nil))
+	c.exchange()
+	require.Len(t, c.shards[2].outbox(), 1)
+
+	c.now += 5 * second
+	c.settle()
+	require.Equal(t, accepted+1, c.countEvents(listener, "SIGNAL_RECEIVED"))
+	c.mustLeaveNothing()
+}
+
+func TestASmallBacklogAfterAnOutageRefusesNothing(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "news: intermediateCatchEvent; signal s1\nstart -> news -> news")
+	c.startMany("p", 40)
+	c.settle()
+	c.must("before", "", broadcast("s1", nil))
+	require.True(t, c.shards[0].Backlog().Delivering)
+	c.now += minute
+	for n := range 3 {
+		c.must(fmt.Sprint("after", n), "", broadcast("s1", nil))
+	}
+}
+
+func TestEnvelopesThatAreLateInAFullWindowGetAllSignalsRefused(t *testing.T) {
+	for _, crowded := range []bool{false, true} {
+		c := newDayLongCluster(t)
+		c.listen("s2", 1)
+		c.must("r", "", broadcast("s2", nil))
+		c.now += 4 * second
+		c.commit(c.shards[1], &record.Command{Confirmations: []*record.Confirmation{Confirmation(c.shards[1].outbox()[0], &record.Receipt{Crowded: crowded})}})
+		require.Equal(t, crowded, c.submit(c.command("next", "", broadcast("s2", nil))).Code == api.Code_RESOURCE_EXHAUSTED)
+		require.Equal(t, crowded, c.shards[1].meta.SignalsRefusedUntil > 0)
+	}
+}
+
+// The start is the first to wait for its name, so its commit ends a barrier, which any fan-out might be waiting for.
+func TestAStartCostsTheSameBesideManyFanouts(t *testing.T) {
+	cost := func(names int) int {
+		c := newDayLongCluster(t)
+		c.deploy("p", "news: intermediateCatchEvent; signal =name\nstart -> news -> news")
+		for n := range names * (firstBatch + 1) {
+			c.must(fmt.Sprint(n), "k1", start("p", "", fmt.Appendf(nil, `{"name":"n%d"}`, n%names)))
+		}
+		c.settle()
+		for n := range names {
+			c.must("r", "", broadcast(fmt.Sprint("n", n), nil))
+		}
+		c.exchange()
+		require.True(t, c.shards[0].Backlog().Delivering)
+		total := 0
+		c.committed = func(_ *replica, _ entry, _ []Result, effects *Effects) { total = effects.Cost.Work }
+		c.must("other", "k1", start("p", "", []byte(`{"name":"s1"}`)))
+		return total
+	}
+	require.Less(t, cost(300), cost(20)*3/2)
+}

@@ -1,0 +1,64 @@
+package shardhost
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// A receiver stands for the shard that calls go to. It counts the calls of each process.
+type receiver struct {
+	Node
+	calls map[string]int
+	// answer is given each call to the process "flooded". All others are logged.
+	answer func(done func(*record.Receipt, Outcome))
+}
+
+func (r *receiver) Deliver(_ uint32, binding *record.Binding, _ []byte, done func(*record.Receipt, Outcome)) {
+	r.calls[binding.GetId()]++
+	if binding.GetId() == "flooded" {
+		r.answer(done)
+	} else {
+		done(nil, Logged)
+	}
+}
+
+// call starts instances that each call a process, and waits for one commit.
+func (r *rig) call(process string, count int) {
+	for range count {
+		r.requests++
+		start := &api.Start{Variables: fmt.Appendf(nil, `{"child":%q}`, process)}
+		request := &api.Request{RequestId: fmt.Sprint(r.requests), Op: &api.Request_Start{Start: start}}
+		r.log(&record.Command{Request: request, Fingerprint: 1, Definitions: []uint64{2}})
+	}
+	r.clock.Advance(roundTrip + time.Millisecond)
+}
+
+func TestTheCallsOfOneProcessDoNotHoldUpThoseOfAnother(t *testing.T) {
+	for name, answer := range map[string]func(func(*record.Receipt, Outcome)){
+		"postponed":  func(done func(*record.Receipt, Outcome)) { done(nil, Postponed) },
+		"unanswered": func(func(*record.Receipt, Outcome)) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			to := &receiver{Node: r.host.Node, calls: map[string]int{}, answer: answer}
+			r.host.Node = to
+			r.log(&record.Command{Model: &record.Model{
+				Definition: &api.Definition{Key: 2, ProcessId: "caller", Version: 1},
+				Xml:        bpmntest.Sketch("caller", "call: callActivity; call =child\nstart -> call"),
+			}})
+			r.call("flooded", window)
+			r.call("other", 1)
+			require.Equal(t, 1, to.calls["other"])
+
+			r.call("flooded", window)
+			require.LessOrEqual(t, to.calls["flooded"], window)
+		})
+	}
+}
