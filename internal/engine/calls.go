@@ -18,6 +18,9 @@ import (
 // a part of it, so that running instances can go on when that part is full.
 const maxLoad, maxLoadForStarts = 100_000, 40_000
 
+// maxReadLoad bounds the reads in the same way. They are counted apart, so that they cannot crowd out writes.
+const maxReadLoad = 40_000
+
 // retryBusyAfter is the pause before a call that a shard had no room for is tried again.
 const retryBusyAfter = 100 * time.Millisecond
 
@@ -26,8 +29,10 @@ const retryBusyAfter = 100 * time.Millisecond
 type caller struct {
 	*core
 	// load is the weight of the requests that are in flight or wait for the catalog.
-	load    atomic.Int64
-	shedder shedder
+	load atomic.Int64
+	// readLoad is the same for reads, which load leaves out.
+	readLoad atomic.Int64
+	shedder  shedder
 	// installing has the calls that wait for a shard to log a model.
 	installing map[installation][]*call
 }
@@ -62,7 +67,7 @@ func (r *caller) begin(c *call, to router.Address, kind wire.Call_Kind, body []b
 	c.caller = r
 	c.weight = weigh(len(body))
 	c.Request = router.Request{To: to, Kind: kind, Body: body, Deadline: deadline, Done: c.replied}
-	if load := r.load.Add(c.weight); load > maxLoad || kind == wire.Call_START && load > maxLoadForStarts {
+	if load := c.counter().Add(c.weight); load > maxLoad || kind == wire.Call_READ && load > maxReadLoad || kind == wire.Call_START && load > maxLoadForStarts {
 		c.finish(tooManyRequests(c.isWrite()))
 		return
 	}
@@ -86,10 +91,18 @@ func tooManyRequests(isWrite bool) *api.Response {
 
 func (c *call) isWrite() bool { return c.Kind == wire.Call_WRITE || c.Kind == wire.Call_START }
 
+// counter returns the load that the call is part of.
+func (c *call) counter() *atomic.Int64 {
+	if c.Kind == wire.Call_READ {
+		return &c.caller.readLoad
+	}
+	return &c.caller.load
+}
+
 func (c *call) attempt() { c.caller.router.Send(&c.Request) }
 
 func (c *call) finish(response *api.Response) {
-	if load := c.caller.load.Add(-c.weight); load < 0 {
+	if load := c.counter().Add(-c.weight); load < 0 {
 		panic(fmt.Sprintf("a call of weight %d leaves the node with a load of %d, so some request was answered twice", c.weight, load))
 	}
 	c.done(response)

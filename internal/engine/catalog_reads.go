@@ -10,12 +10,13 @@ import (
 // readCatalog answers a read of what is deployed. It first refreshes the node's cache, which may have
 // missed a change that another node has already shown. Reads that arrive together share one call to the
 // catalog.
-func (f *frontend) readCatalog(answer func(*catalog.Map) *api.Response, done func(*api.Response)) {
+func (f *frontend) readCatalog(flow, bytes int, answer func(*catalog.Map) *api.Response, done func(*api.Response)) {
+	weight := weigh(bytes)
 	finish := func(response *api.Response) {
-		f.calls.load.Add(-1)
+		f.calls.readLoad.Add(-weight)
 		done(response)
 	}
-	if f.calls.load.Add(1) > maxLoadForStarts {
+	if f.calls.readLoad.Add(weight) > maxReadLoad {
 		finish(tooManyRequests(false))
 		return
 	}
@@ -26,7 +27,7 @@ func (f *frontend) readCatalog(answer func(*catalog.Map) *api.Response, done fun
 				return
 			}
 			m := f.catalog.Map()
-			f.background.Post(func() { finish(withCatalogVersion(answer(m), m)) })
+			f.localReads.run(flow, bytes, func() *api.Response { return withCatalogVersion(answer(m), m) }, finish)
 		})
 	})
 }
@@ -37,17 +38,18 @@ func withCatalogVersion(response *api.Response, m *catalog.Map) *api.Response {
 }
 
 func (f *frontend) searchDefinitions(op *api.Search, done func(*api.Response)) {
-	f.readCatalog(func(m *catalog.Map) *api.Response {
+	f.readCatalog(definitionSearchFlow, op.SizeVT(), func(m *catalog.Map) *api.Response {
 		if m.Version() < op.MinCatalogVersion {
 			return api.Failure(api.Code_INVALID_ARGUMENT, "minPosition names version %d of the catalog, which is at %d: send a position that this cluster gave",
 				op.MinCatalogVersion, m.Version())
 		}
-		return found(matchingDefinitions(m, op))
+		return matchingDefinitions(m, op)
 	}, done)
 }
 
-func matchingDefinitions(m *catalog.Map, op *api.Search) *api.Found {
-	filter := search.NewFilter(op.Conditions)
+func matchingDefinitions(m *catalog.Map, op *api.Search) *api.Response {
+	meter := &search.Meter{Limit: maxDefinitionSearchCost}
+	filter := search.NewMeteredFilter(op.Conditions, meter)
 	matches := &api.Found{Exact: true}
 	for key := uint64(1); m.Definition(key) != nil; key++ {
 		d := m.Definition(key).Definition
@@ -60,9 +62,12 @@ func matchingDefinitions(m *catalog.Map, op *api.Search) *api.Found {
 			matches.Items = append(matches.Items, &api.Item{Place: place, Instance: &api.View{Definition: d}})
 		}
 	}
+	if meter.Exceeded() {
+		return search.TooCostly()
+	}
 	page := &api.Found{Exact: true}
 	search.MergeFound(op, page, matches)
-	return page
+	return found(page)
 }
 
 func ofListing(d *api.Definition, latest bool) search.Facts {
@@ -90,8 +95,8 @@ func (f *frontend) getDefinition(key uint64, done func(*api.Response)) {
 		return found(&api.Found{Items: []*api.Item{{Instance: &api.View{Definition: d.Definition}, Xml: d.XML}}})
 	}
 	if m := f.catalog.Map(); m.Definition(key) != nil {
-		done(answer(m))
+		f.localReads.run(resourceFlow, 0, func() *api.Response { return answer(m) }, done)
 		return
 	}
-	f.readCatalog(answer, done)
+	f.readCatalog(resourceFlow, 0, answer, done)
 }

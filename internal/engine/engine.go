@@ -362,6 +362,7 @@ func (e *Engine) makeParts() {
 	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures, version: e.Version}
 	e.frontend = &frontend{
 		core: &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
+		localReads:  newLocalReads(e.runtime, e.background),
 		broadcaster: &broadcaster{core: &e.core, calls: calls, fallback: fallbackSender{core: &e.core, shards: map[uint64]*nameShard{}}},
 	}
 	e.frontend.parking = &parking{core: &e.core, load: &calls.load, write: e.frontend.write}

@@ -36,6 +36,7 @@ type frontend struct {
 	dispatcher  *dispatch.Dispatcher
 	surveyor    *surveyor
 	backups     *backups
+	localReads  *localReads
 
 	// A request without an id gets this prefix and the next number.
 	idPrefix string

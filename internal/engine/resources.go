@@ -28,7 +28,7 @@ func (l resourceQuery) notFound() *api.Response {
 
 // readResource answers a read, which must not show what another node has shown to be replaced or deleted.
 func (f *frontend) readResource(l resourceQuery, done func(*api.Response)) {
-	f.readCatalog(func(m *catalog.Map) *api.Response {
+	f.readCatalog(resourceFlow, 0, func(m *catalog.Map) *api.Response {
 		if r := l.find(m); r != nil {
 			return l.answer(r)
 		}
@@ -36,26 +36,31 @@ func (f *frontend) readResource(l resourceQuery, done func(*api.Response)) {
 	}, done)
 }
 
-// withResource answers a request that runs a resource, on the caller's goroutine if it can. As for a
-// start, the node's cache will do, and only the catalog can say that there is no such thing.
-func (f *frontend) withResource(l resourceQuery, weight int64, done func(*api.Response)) {
-	if r := l.find(f.catalog.Map()); r != nil && f.settled.Load() {
-		done(l.answer(r))
-		return
-	}
+// withResource answers a request of some size that runs a resource. As for a start, the node's cache
+// will do, and only the catalog can say that there is no such thing.
+func (f *frontend) withResource(l resourceQuery, bytes int, done func(*api.Response)) {
+	weight := weigh(bytes)
 	finish := func(response *api.Response) {
-		f.calls.load.Add(-weight)
+		f.calls.readLoad.Add(-weight)
 		done(response)
 	}
-	if f.calls.load.Add(weight) > maxLoadForStarts {
+	if f.calls.readLoad.Add(weight) > maxReadLoad {
 		finish(tooManyRequests(false))
+		return
+	}
+	run := func(r *catalog.Resource) {
+		flow := firstDecisionFlow + int(xxhash.Sum64String(l.what)%decisionFlows)
+		f.localReads.run(flow, bytes, func() *api.Response { return l.answer(r) }, finish)
+	}
+	if r := l.find(f.catalog.Map()); r != nil && f.settled.Load() {
+		run(r)
 		return
 	}
 	f.loop.Post(func() {
 		f.gossip.Refresh(func(fresh bool) {
 			switch r := l.find(f.catalog.Map()); {
 			case r != nil && (fresh || f.settled.Load()):
-				f.background.Post(func() { finish(l.answer(r)) })
+				run(r)
 			case fresh:
 				finish(l.notFound())
 			default:
@@ -76,7 +81,7 @@ func (f *frontend) evaluateDecision(op *api.EvaluateDecision, done func(*api.Res
 		},
 		answer: func(r *catalog.Resource) *api.Response { return f.evaluate(r, op.Variables) },
 	}
-	f.withResource(l, weigh(len(op.Variables)), done)
+	f.withResource(l, len(op.Variables), done)
 }
 
 // A requestScope is the variables of a request to evaluate a decision.
