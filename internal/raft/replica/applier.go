@@ -61,6 +61,8 @@ type applier struct {
 	clockOffset     atomic.Int64
 	lateness        atomic.Int64
 	writeSetEntries atomic.Uint64
+	// lastRun is the last entry whose commands were run. The control loop hears of that only after a whole batch.
+	lastRun atomic.Uint64
 }
 
 type committedEntry struct {
@@ -232,6 +234,7 @@ func (a *applier) applyCommitted(e committedEntry) {
 		return
 	}
 	a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+	a.lastRun.Store(e.GetIndex())
 	a.recorder.onApplied(e.Entry)
 	if e.lead && !a.decision.Sealed {
 		a.machine.Lead()

@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	// A disk counts as slow for slowFor after two slow syncs in a row, and during or after one that is stuck.
-	slowSync, stuckSync = 250 * time.Millisecond, time.Second
-	slowFor             = 5 * time.Second
-
 	// The disk is nearly full when less than reserveBytes, and less than one reserveShare-th of it, would
 	// be free if the stores wrote all that they hold in memory.
 	reserveBytes, reserveShare = 1 << 30, 10
@@ -29,8 +25,8 @@ func (h *Host) LogWrites() LogWrites { return h.disk.LogWrites }
 
 type diskWatch struct {
 	LogWrites
-	writeBegan, slowUntil time.Duration
-	wasSlow               bool
+	writeBegan time.Duration
+	recent     syncMedian
 	// nearlyFull is shared with the other loops.
 	nearlyFull atomic.Bool
 	// room is the bytes that were free beyond the reserve at the last look, and unwritten the bytes of the
@@ -38,11 +34,8 @@ type diskWatch struct {
 	room, unwritten atomic.Int64
 }
 
-func (d *diskWatch) wrote(took, now time.Duration) {
-	if took > stuckSync || took > slowSync && d.wasSlow {
-		d.slowUntil = now + slowFor
-	}
-	d.wasSlow = took > slowSync
+func (d *diskWatch) wrote(took time.Duration) {
+	d.recent.add(took)
 	d.Syncs++
 	d.SyncTime += took
 }
@@ -68,7 +61,14 @@ func (d *diskWatch) addUnwritten(bytes int) {
 	d.nearlyFull.Store(d.unwritten.Add(int64(bytes)) > d.room.Load())
 }
 
-func (h *Host) diskIsSlow() bool {
-	now := h.Runtime.Now()
-	return now < h.disk.slowUntil || h.writing && now-h.disk.writeBegan > stuckSync
+// SyncTime returns how long a write to the log usually takes now: the median of the last few, each with its fsync.
+func (h *Host) SyncTime() time.Duration { return h.disk.recent.median }
+
+// reportedSyncTime is what the node says of its disk. A sync that does not end would never move the median,
+// so the time for which one has been under way counts too, less one tick in which a busy node may not notice its end.
+func (h *Host) reportedSyncTime() time.Duration {
+	if !h.writing {
+		return h.SyncTime()
+	}
+	return max(h.SyncTime(), h.Runtime.Now()-h.disk.writeBegan-tick)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -55,6 +56,10 @@ type election struct {
 	healthyTicks int
 	// transferCooldown counts a leader's ticks down to its next transfer, and then on below zero.
 	transferCooldown int
+
+	// disk and applyLoop watch for the slowness that makes a replica unfit; see slowness.go.
+	disk      diskComparison
+	applyLoop hangDetector
 }
 
 func (e *election) preferred() bool { return e.place == 0 }
@@ -161,9 +166,45 @@ func (rn *raftNode) tickFollower() {
 	if campaign {
 		rn.campaign()
 	}
-	if rn.election.tickReclaim(rn.replica.whyNotReady() == "") {
+	if rn.election.tickReclaim(rn.replica.whyNotReady() == "" && nearlyAsQuick(rn.host.reportedSyncTime(), rn.peerSyncTimes[rn.leader])) {
 		rn.raft.TransferLeader(rn.host.Self)
 	}
+}
+
+// judgeFitness runs at each tick.
+func (rn *raftNode) judgeFitness() {
+	if other, known := rn.rivalSyncTime(); known {
+		rn.election.disk.tick(rn.host.reportedSyncTime(), other)
+	} else if rn.leading {
+		rn.election.disk = diskComparison{}
+	}
+	rn.election.applyLoop.tick(rn.applying(), max(rn.applied, rn.replica.applier.lastRun.Load()))
+	rn.election.fit = rn.fit()
+}
+
+// rivalSyncTime returns the sync time of the replica that would lead if this one did not: a follower's
+// leader, or a leader's quickest follower that is fit.
+func (rn *raftNode) rivalSyncTime() (quickest time.Duration, known bool) {
+	if !rn.leading {
+		return rn.peerSyncTimes[rn.leader], rn.leader != 0
+	}
+	for _, id := range rn.replica.Replicas {
+		if rn.canTakeOver(id) && (!known || rn.peerSyncTimes[id] < quickest) {
+			quickest = rn.peerSyncTimes[id]
+			known = true
+		}
+	}
+	return quickest, known
+}
+
+func (rn *raftNode) canTakeOver(follower uint64) bool {
+	return rn.peerTraits[follower]&fitToLead != 0 && !rn.host.Mesh.Suspect(follower)
+}
+
+// fellBehindAsLeader reports whether any backlog of entries is of the replica's own term as leader. That comes
+// from the load, and would only move with the lead.
+func (rn *raftNode) fellBehindAsLeader() bool {
+	return rn.serving && rn.replica.applier.lastRun.Load() >= rn.leadership.firstIndex
 }
 
 func (rn *raftNode) fit() bool { return rn.whyUnfit() == "" }
@@ -177,9 +218,11 @@ func (rn *raftNode) whyUnfit() string {
 		return "it has stopped after a panic"
 	case rn.host.resigned:
 		return "its node is stopping"
-	case rn.host.diskIsSlow():
-		return "its disk is slow"
-	case rn.flow.tooFarBehindToLead():
+	case rn.election.disk.slow:
+		return "its disk is much slower than another replica's"
+	case rn.election.applyLoop.hung():
+		return "it has stopped applying the log"
+	case rn.flow.tooFarBehindToLead() && !rn.fellBehindAsLeader():
 		return "it is behind in applying the log"
 	case rn.leadership.ticksWithoutTime > stuckTicks:
 		return "it cannot find a quorum of clocks that agree"
@@ -194,7 +237,8 @@ func (rn *raftNode) transferLeadership() {
 	best := uint64(0)
 	most := rn.replica.last().Index
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if rn.peerTraits[id]&fitToLead != 0 && p.Match >= most && !rn.host.Mesh.Suspect(id) {
+		noQuicker := rn.election.disk.slow && nearlyAsQuick(rn.host.reportedSyncTime(), rn.peerSyncTimes[id])
+		if rn.canTakeOver(id) && !noQuicker && p.Match >= most {
 			best = id
 			most = p.Match
 		}

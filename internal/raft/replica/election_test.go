@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -35,6 +36,33 @@ func TestWhenAFollowerCampaigns(t *testing.T) {
 		c.event(&e)
 		require.Equal(t, c.want, ticksUntilCampaign(&e), c.name)
 	}
+}
+
+func TestADiskOnTheEdgeKeepsItsVerdict(t *testing.T) {
+	const other, edge = 10 * time.Millisecond, 40 * time.Millisecond
+	var c diskComparison
+	slowAfter := func(ticks int, own time.Duration) bool {
+		for range ticks {
+			c.tick(own, other)
+		}
+		return c.slow
+	}
+	require.False(t, slowAfter(100, edge))
+	require.False(t, slowAfter(slowerTicks-1, time.Second))
+	require.False(t, slowAfter(1, other))
+	require.True(t, slowAfter(slowerTicks, 60*time.Millisecond))
+	require.True(t, slowAfter(100, edge))
+	require.False(t, slowAfter(1, other))
+}
+
+func TestAFewSlowSyncsDoNotMoveTheSyncTime(t *testing.T) {
+	var m syncMedian
+	for _, millis := range []time.Duration{1, 1, 1, 1, 1, 1, 900, 900, 900} {
+		m.add(millis * time.Millisecond)
+		require.Equal(t, time.Millisecond, m.median)
+	}
+	m.add(60 * time.Millisecond)
+	require.Equal(t, 60*time.Millisecond, m.median)
 }
 
 func TestThePreferredReplicaReclaimsTheLeadOnlyAfterUnbrokenHealth(t *testing.T) {

@@ -310,7 +310,7 @@ func (h *Host) write(batch *wal.Batch) {
 	took := h.Runtime.Now() - began
 	h.Loop.Post(func() {
 		h.Log.Finish(batch)
-		h.disk.wrote(took, h.Runtime.Now())
+		h.disk.wrote(took)
 		// A callback may append further ones, which must run after those that are already waiting.
 		for i := 0; i < len(h.afterBatch); i++ {
 			h.afterBatch[i]()

@@ -14,6 +14,9 @@ type leadership struct {
 	reads     readQueue
 	control   proposedControl
 
+	// firstIndex is the term's first entry, or zero until that is committed.
+	firstIndex uint64
+
 	// lastFlush is when the last batch was flushed, and flushScheduled says that a timer is set for the next.
 	lastFlush      time.Duration
 	flushScheduled bool

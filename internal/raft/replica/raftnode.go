@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -44,8 +45,9 @@ type raftNode struct {
 	serving bool
 	// appended is the last index given to the log. On a follower that is behind, committed is greater.
 	appended, committed, applied uint64
-	// peerTraits has what each of the others last said about itself.
-	peerTraits map[uint64]traits
+	// peerTraits and peerSyncTimes have what each of the others last said about itself.
+	peerTraits    map[uint64]traits
+	peerSyncTimes map[uint64]time.Duration
 
 	election   election
 	leadership leadership
@@ -72,7 +74,8 @@ func (r *Replica) startRaft() {
 		replica: r, host: r.host, log: r.log, logger: r.logger,
 		raft: node, term: status.GetTerm(),
 		appended: r.last().Index, committed: status.GetCommit(), applied: r.durable.Index,
-		peerTraits: map[uint64]traits{}, backlog: backlog{handed: r.durable.Index},
+		peerTraits: map[uint64]traits{}, peerSyncTimes: map[uint64]time.Duration{},
+		backlog: backlog{handed: r.durable.Index},
 	}
 	r.node.flow.node = r.node
 	r.node.beginElections()
@@ -146,7 +149,7 @@ func (rn *raftNode) observe() {
 func (rn *raftNode) tick() {
 	rn.workOffBacklog()
 	rn.flow.tick()
-	rn.election.fit = rn.fit()
+	rn.judgeFitness()
 	if rn.leading {
 		rn.tickLeader()
 	} else {
@@ -197,6 +200,7 @@ func (rn *raftNode) apply(m *raftpb.Message) {
 		e := committedEntry{Entry: entry, replies: rn.leadership.proposals.onCommitted(entry.GetIndex())}
 		if rn.leading && !rn.serving && entry.GetTerm() == rn.term {
 			rn.serving = true
+			rn.leadership.firstIndex = entry.GetIndex()
 			e.lead = true
 			rn.readClock()
 		}
@@ -217,7 +221,7 @@ func priorityOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 }
 
 // send puts a header before a Raft message: the group, the sender's commit index (which Raft does not
-// show a follower that lags), how much of the log every replica has, and the sender's traits.
+// show a follower that lags), how much of the log every replica has, and the sender's sync time and traits.
 func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	if rn.replica.recovery.Fences(m.GetTo()) {
 		return
@@ -227,7 +231,9 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	}
 	rn.host.Mesh.SendBytes(m.GetTo(), mesh.Raft, priority, func(frame []byte) []byte {
 		frame = binary.AppendUvarint(binary.AppendUvarint(frame, rn.replica.ID), rn.committed)
-		frame = append(binary.AppendUvarint(frame, rn.replica.replicated), byte(rn.ownTraits()))
+		frame = binary.AppendUvarint(frame, rn.replica.replicated)
+		frame = binary.AppendUvarint(frame, uint64(rn.host.reportedSyncTime()/time.Millisecond))
+		frame = append(frame, byte(rn.ownTraits()))
 		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
 		return frame
 	})
@@ -235,8 +241,8 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 
 func (h *Host) receiveRaft(from uint64, whole []byte) {
 	payload := whole
-	var id, committed, replicated uint64
-	for _, field := range [...]*uint64{&id, &committed, &replicated} {
+	var id, committed, replicated, syncMillis uint64
+	for _, field := range [...]*uint64{&id, &committed, &replicated, &syncMillis} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 || n == len(payload) {
 			return
@@ -251,6 +257,7 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 	}
 	rn := r.node
 	rn.committed = max(rn.committed, committed)
+	rn.peerSyncTimes[from] = time.Duration(syncMillis) * time.Millisecond
 	if from == rn.leader && msg.GetType() == raftpb.MsgHeartbeat {
 		rn.replica.replicated = replicated
 	}

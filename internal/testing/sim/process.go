@@ -143,6 +143,8 @@ func (l *serial) latency() time.Duration {
 	switch {
 	case l.kind == loop.Background:
 		return l.diskTime(4)
+	case l.kind == loop.Apply && l.node.slowApply > 0:
+		return l.node.slowApply
 	case l.kind == loop.Apply && l.chance(0.02):
 		return l.diskTime(1)
 	case l.kind == loop.Apply:

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// underLoad runs a script on three nodes that get a start every 20 ms. The script is given the node that
+// leads the first shard. Its answers are not judged, because some of the scripts overload the cluster.
+func underLoad(t *testing.T, seed uint64, script func(w *world, leader *node)) {
+	w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		w.sleep(5 * time.Second)
+		w.spawn(func() {
+			for {
+				w.sleep(20 * time.Millisecond)
+				w.spawn(func() { w.call(w.anyNode(), w.waiter()) })
+			}
+		})
+		w.sleep(time.Second)
+		script(w, w.groups()[1].nodes[0])
+	})
+	require.Empty(t, w.failures)
+}
+
+func (n *node) leadsAnyGroup() bool {
+	health, _ := n.health()
+	for _, r := range health.Replicas {
+		if r.Leading {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *node) slowSyncsFor(syncTime, d, now time.Duration) {
+	n.slowSync = syncTime
+	n.slowUntil = now + d
+}
+
+func TestALeaderWithASlowerDiskHandsOverUntilItRecovers(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "60ms", func(t *testing.T, seed uint64) {
+		underLoad(t, seed, func(w *world, leader *node) {
+			leader.slowSyncsFor(100*time.Millisecond, 18*time.Second, w.now) // That is 60 ms on average.
+			w.must(w.eventually(5*time.Second, func() bool { return !leader.leadsAnyGroup() }), "the slow node still leads")
+			w.sleep(time.Second)
+			elections := len(w.elections)
+			w.sleep(leader.slowUntil - w.now)
+			w.must(len(w.elections) == elections, "there were %d more elections while it was slow", len(w.elections)-elections)
+			w.must(w.eventually(8*time.Second, leader.leadsAnyGroup), "it did not take the lead back")
+		})
+	})
+}
+
+func TestWhatWouldSlowAnyLeaderCausesNoElection(t *testing.T) {
+	t.Parallel()
+	for name, slow := range map[string]func(w *world, n *node){
+		"60ms-disks":  func(w *world, n *node) { n.slowSyncsFor(100*time.Millisecond, time.Hour, w.now) },
+		"400ms-disks": func(w *world, n *node) { n.slowSyncsFor(600*time.Millisecond, time.Hour, w.now) },
+		// Followers take their leader's write sets, so it is the leader of a busy shard that falls behind.
+		"busy-shard": func(w *world, n *node) {
+			if n == w.groups()[1].nodes[0] {
+				n.slowApply = 150 * time.Millisecond
+			}
+		},
+	} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			underLoad(t, seed, func(w *world, _ *node) {
+				elections := len(w.elections)
+				for _, n := range w.nodes {
+					slow(w, n)
+				}
+				w.sleep(12 * time.Second)
+				w.must(len(w.elections) == elections, "there were %d elections", len(w.elections)-elections)
+			})
+		})
+	}
+}
+
+func TestALeaderThatAppliesNothingHandsOver(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		underLoad(t, seed, func(w *world, leader *node) {
+			leader.slowApply = time.Minute
+			elections := len(w.elections)
+			w.must(w.eventually(3*time.Second, func() bool { return len(w.elections) > elections }), "there was no election")
+		})
+	})
+}
