@@ -93,9 +93,9 @@ func (s Summary) View(key uint64) *api.View {
 
 // Describe returns the instance's variables, its waits and then its incidents. A job in back-off
 // appears as a timer with the job's key and retries. A job with an incident shows its retries in
-// the incident.
-func (inst *Instance) Describe() *api.Instance {
-	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.root.visible(), Elements: inst.countElements()}
+// the incident. If any variables are named to fetch, the others are left out.
+func (inst *Instance) Describe(fetch ...string) *api.Instance {
+	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.Variables(fetch), Elements: inst.countElements()}
 	for _, w := range inst.waits {
 		if w.Pending {
 			continue // A reader would take it for open, and send a signal that it misses.

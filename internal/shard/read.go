@@ -92,8 +92,8 @@ func (it *instanceTable) describe(i *instance, req *api.GetInstance) *api.Respon
 			return refusal
 		}
 	}
-	described := inst.Describe()
-	described.Variables = bytes.Clone(inst.Variables(req.Await.GetFetchVariables()))
+	described := inst.Describe(req.Await.GetFetchVariables()...)
+	described.Variables = bytes.Clone(described.Variables)
 	described.Summary.Definition = it.models.process(inst.DefinitionKey).definition
 	return &api.Response{Result: &api.Response_Instance{Instance: described}}
 }
