@@ -128,4 +128,4 @@ func (a *applier) reportCosts(e committedEntry, took time.Duration) {
 }
 
 // commitDiskDelay is how long a commit waits for disks: for the sync under way, and then for its own.
-func (h *Host) commitDiskDelay() time.Duration { return 2 * h.disk.usualSync }
+func (h *Host) commitDiskDelay() time.Duration { return 2 * h.SyncTime() }
