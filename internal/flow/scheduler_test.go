@@ -190,3 +190,48 @@ func TestLateTimersStopTheStartsOfTheirProcess(t *testing.T) {
 	s.Drain(func(int) {})
 	require.Empty(t, s.Add(Ticket{Flow: heavyStarts}, 0, maxWait))
 }
+
+func TestAHiccupRefusesNoStart(t *testing.T) {
+	l := newLeader()
+	starts := job{flow: ID{Start, 1}, cost: 100 * time.Microsecond}
+	load := func() { l.offer(10, starts) }
+	l.run(3*time.Second, load)
+	l.coreFreeAt = l.now + 400*ms
+	l.run(3*time.Second, load)
+	require.Empty(t, l.refused)
+}
+
+func TestABurstIsWelcomeOnceAnOverloadHasEnded(t *testing.T) {
+	l := newLeader()
+	starts := job{flow: ID{Start, 1}, cost: 100 * time.Microsecond}
+	l.run(5*time.Second, func() { l.offer(300, starts) })
+	require.NotEmpty(t, l.refused)
+	l.run(10*time.Second, func() { l.offer(1, starts) })
+	l.forget()
+	l.offer(1000, starts)
+	l.run(time.Second, func() {})
+	require.Empty(t, l.refused)
+	require.GreaterOrEqual(t, l.done[starts.flow], 1000)
+}
+
+func TestQueuedBytesAreBoundedAndGivenBack(t *testing.T) {
+	s := NewScheduler[int](0)
+	ticket := Ticket{Flow: ID{Live, 1}, Bytes: 1 << 20}
+	for _, empty := range []func(){
+		func() { s.Drain(func(int) {}) },
+		func() { s.Tick(2*maxWait, 0, func(int) {}) },
+		func() {
+			for s.Len() > 0 {
+				s.Take()
+			}
+		},
+	} {
+		for s.Add(ticket, 0, 0) == "" {
+			require.LessOrEqual(t, s.bytes, maxFlowBytes+ticket.Bytes)
+		}
+		require.Greater(t, s.bytes, maxFlowBytes)
+		empty()
+		require.Zero(t, s.bytes)
+		require.Zero(t, s.flows[ticket.Flow].bytes)
+	}
+}

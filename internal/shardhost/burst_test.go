@@ -14,7 +14,7 @@ func TestABurstKeepsSeveralBatchesOnTheirWay(t *testing.T) {
 	r.store(burst)
 	r.clock.Advance(midnight + 4*roundTrip)
 	require.True(t, r.timersLeft(), "requests have had no turn")
-	r.clock.Advance(7 * roundTrip)
+	r.clock.Advance(6 * roundTrip)
 	require.False(t, r.timersLeft())
 	require.NotZero(t, r.bursts)
 
@@ -58,10 +58,10 @@ func TestOrdinaryJobsHaveNoRateLimit(t *testing.T) {
 	require.Equal(t, commits*each, r.work(time.Millisecond))
 }
 
-func TestTheTimersOfAHiccupAreNoBurst(t *testing.T) {
+func TestTimersThatAreOnlyHeldUpAreNoBurst(t *testing.T) {
 	r := newRig(t)
 	r.crowded = true
-	const commits, each = 100, 20
+	const commits, each = 100, 200
 	for range commits {
 		r.store(each)
 	}

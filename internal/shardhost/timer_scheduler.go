@@ -14,7 +14,7 @@ const (
 	timersPerBatch, deliveriesPerBatch, sweepsPerBatch = 512, 256, 256
 	// A flow with a backlog keeps so many batches on their way, which is more than the scheduler's window holds.
 	backlogBatches = 10
-	// A backlog is a burst once so many batches in a row have left work behind. Fewer follow any hiccup.
+	// A backlog is no burst until so many batches in a row have left work behind. Fewer follow any hiccup.
 	burstAfter = 4
 )
 
@@ -52,6 +52,11 @@ type batches struct {
 	// behind counts the batches in a row that have left work, and cost is that of the last of them.
 	behind int
 	cost   flow.Work
+	// firstLateness is how late the next timer was after the first of those batches, in milliseconds.
+	firstLateness int64
+	// burst says that the backlog is deliveries, or timers that have fallen further behind since.
+	// Timers that were merely held up are no burst, because they catch up.
+	burst bool
 }
 
 func newTimerScheduler(l *leaderState) *timerScheduler {
@@ -112,7 +117,7 @@ func (t *timerScheduler) topUp(ticket flow.Ticket, batch *record.Work) {
 				t.poll()
 			}
 			if state.inFlight == 0 {
-				t.setBehind(ticket.Flow, state, 0)
+				t.caughtUp(state)
 				delete(t.busy, ticket.Flow)
 			}
 		})
@@ -138,11 +143,13 @@ func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
 	}
 	id := sweepFlow
 	left := t.shard.Backlog().NextSweep < t.shard.Passed()
+	var lateness int64
 	switch {
 	case batch.Timers > 0:
 		id = flow.ID{Class: flow.Due, Source: batch.Process}
 		// An instance that has paused is due again at once, so it is not late and no reason to hurry.
-		left = t.shard.NextTimer(batch.Process) < t.shard.Passed()
+		lateness = t.shard.Passed() - min(t.shard.NextTimer(batch.Process), t.shard.Passed())
+		left = lateness > 0
 	case batch.Deliveries > 0:
 		id = deliveryFlow
 		left = t.shard.Backlog().Delivering
@@ -151,24 +158,35 @@ func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
 	switch {
 	case state == nil: // An earlier leader proposed it.
 	case left:
-		t.setBehind(id, state, state.behind+1)
+		t.fellBehind(id, state, lateness)
 		state.cost = max(1, flow.Work(cost.Work))
 	default:
-		t.setBehind(id, state, 0)
+		t.caughtUp(state)
 	}
 	if t.bursting() {
 		t.env.ReportBurst()
 	}
 }
 
-func (t *timerScheduler) setBehind(id flow.ID, state *batches, behind int) {
-	if id.Class == flow.Due && state.behind >= burstAfter {
-		t.bursts--
+// fellBehind records that a batch has left work behind.
+func (t *timerScheduler) fellBehind(id flow.ID, state *batches, lateness int64) {
+	if state.behind == 0 {
+		state.firstLateness = lateness
 	}
-	state.behind = behind
-	if id.Class == flow.Due && state.behind >= burstAfter {
+	state.behind++
+	growing := id == deliveryFlow || lateness > state.firstLateness
+	if !state.burst && state.behind >= burstAfter && growing {
+		state.burst = true
 		t.bursts++
 	}
+}
+
+func (t *timerScheduler) caughtUp(state *batches) {
+	if state.burst {
+		t.bursts--
+	}
+	state.burst = false
+	state.behind = 0
 }
 
 func (t *timerScheduler) bursting() bool { return t.bursts > 0 }

@@ -24,7 +24,12 @@ func acceptedStartsAreKept(h *history, t *tally) {
 }
 
 func shedStartsCostNothing(h *history, t *tally) {
-	for _, c := range where(h.Calls, func(c *record.Call) bool { return c.Title == exhausted && h.wouldStart(c) }) {
+	// This includes a message or a signal whose start event was deployed only later.
+	shed := func(c *record.Call) bool {
+		named := c.Op == record.Publish || c.Op == record.Signal
+		return c.Title == exhausted && (h.wouldStart(c) || named && h.startedByName[c.Name] != nil)
+	}
+	for _, c := range where(h.Calls, shed) {
 		r := h.byToken[c.Token]
 		prompt := c.Done.Sub(c.Sent) <= deadline || !h.live.throughout(h.live.served[c.Node], c.Sent, c.Done)
 		t.expect(prompt && (r.offered != record.Never || len(r.effects) == 0), c.Done, "%s was shed by %s, with effects %v", r, &c.Exchange, r.effects)
