@@ -112,6 +112,7 @@ func Open(env replica.Env, config Config) (*Host, error) {
 	h := &Host{Config: config, env: env, loop: env.Loop(), shard: state, view: view.Open(state, env.Store()), leases: map[uint64]lease{}}
 	h.scheduleView()
 	h.inheritLeases()
+	h.resumeLeases()
 	if env.Store().Durable().Index > 0 {
 		h.loop.Post(h.purge)
 	}

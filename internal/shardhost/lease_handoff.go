@@ -1,6 +1,7 @@
 package shardhost
 
 import (
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -9,8 +10,22 @@ import (
 
 // A LeaseHandoff passes a sealed shard's job leases to its successors on the same node. Leases are not
 // logged, so without it a move would hand out jobs that workers still hold. It is safe on any loop.
+//
+// It also keeps them while the replica is reopened, since a leader whose store is rebuilt may be elected again at once.
 type LeaseHandoff struct {
-	leases atomic.Pointer[map[uint64]lease]
+	// leases is set by the seal, and current by each opening of the replica.
+	leases, current atomic.Pointer[map[uint64]lease]
+}
+
+// resumeLeases takes over the leases that this replica had before it was reopened.
+func (h *Host) resumeLeases() {
+	if h.Leaves == nil {
+		return
+	}
+	leases := h.leases
+	if earlier := h.Leaves.current.Swap(&leases); earlier != nil {
+		maps.Copy(leases, *earlier)
+	}
 }
 
 // inheritLeases takes over the predecessor's leases of the jobs in this shard's slots.
