@@ -11,11 +11,12 @@ import (
 type ActiveElement struct{ token *token }
 
 // Breadth returns how many elements and waits are open.
-func (inst *Instance) Breadth() int { return len(inst.tokens) + len(inst.waits) }
+func (inst *Instance) Breadth() int { return inst.tokenCount() + inst.waitCount() }
 
 // ActiveElements yields the active elements, oldest first.
 func (inst *Instance) ActiveElements() iter.Seq[ActiveElement] {
 	return func(yield func(ActiveElement) bool) {
+		inst.loadAll()
 		for _, t := range inst.tokens {
 			if !yield(ActiveElement{t}) {
 				return

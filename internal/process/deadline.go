@@ -49,7 +49,7 @@ func (r *Runner) reportMissable(deadline *Wait) {
 	if !r.inst.Awaits(MessageWait) {
 		return
 	}
-	waits := slices.DeleteFunc(deadline.token.appendMessageWaits(nil), deadline.spares)
+	waits := slices.DeleteFunc(r.inst.appendMessageWaits(nil, deadline.token), deadline.spares)
 	slices.SortFunc(waits, func(a, b *Wait) int { return cmp.Compare(a.ID, b.ID) })
 	for _, w := range waits {
 		r.reportIfUnanswered(w)
@@ -63,14 +63,15 @@ func (r *Runner) reportIfUnanswered(w *Wait) {
 }
 
 // appendMessageWaits appends the message waits of t and of all the tokens inside it.
-func (t *token) appendMessageWaits(waits []*Wait) []*Wait {
+func (inst *Instance) appendMessageWaits(waits []*Wait, t *token) []*Wait {
+	inst.loadChildren(t)
 	for w := t.waits; w != nil; w = w.next {
 		if w.Kind == MessageWait {
 			waits = append(waits, w)
 		}
 	}
 	for child := t.newestChild; child != nil; child = child.older {
-		waits = child.appendMessageWaits(waits)
+		waits = inst.appendMessageWaits(waits, child)
 	}
 	return waits
 }

@@ -95,6 +95,7 @@ func (s Summary) View(key uint64) *api.View {
 // appears as a timer with the job's key and retries. A job with an incident shows its retries in
 // the incident. If any variables are named to fetch, the others are left out.
 func (inst *Instance) Describe(fetch ...string) *api.Instance {
+	inst.loadAll()
 	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.Variables(fetch), Elements: inst.countElements()}
 	for _, w := range inst.waits {
 		if w.Pending {

@@ -145,7 +145,7 @@ func (r *Runner) leave(t *token) (f *failure) {
 	return nil
 }
 
-func (inst *Instance) load() int { return len(inst.tokens) + len(inst.waits) + len(inst.arrivals) }
+func (inst *Instance) load() int { return inst.Breadth() + len(inst.arrivals) }
 
 func (inst *Instance) admit(more int) *failure {
 	if inst.load()+more <= maxLoad {

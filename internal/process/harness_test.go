@@ -81,6 +81,7 @@ func end(w *Wait, doc []byte) input {
 
 // A harness runs one instance and checks the package's promises at every step.
 type harness struct {
+	paged pagedReplicas
 	quietHost
 	t     testing.TB
 	model *bpmn.Process
@@ -159,7 +160,8 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 		restored = h.restore(before)
 	}
 	inst, step, refusal := in(h.runner, h.live, c)
-	_, restoredStep, restoredRefusal := in(NewRunner(quietHost{}), restored, c)
+	restoredRunner := NewRunner(quietHost{})
+	_, restoredStep, restoredRefusal := in(restoredRunner, restored, c)
 	require.Equal(h.t, refusal, restoredRefusal)
 	if h.mayResume() {
 		_, resumedStep, _ := in(NewRunner(quietHost{}), h.bookmarked(), c)
@@ -169,6 +171,9 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 	if refusal != nil {
 		require.True(h.t, h.live == nil || bytes.Equal(before, h.live.Snapshot()), "a refusal changed the instance")
 		return nil, refusal
+	}
+	if inst == h.live {
+		h.paged.check(h, in, c, step, restoredRunner.Work())
 	}
 	h.live = inst
 	events := h.follow(step)

@@ -56,6 +56,7 @@ func (r *Runner) mayJoin(scope *token, gateway *bpmn.Element) bool {
 	}
 	upstream := upstreamOf(empty)
 	r.work += feelStepWork*len(upstream) + scope.children
+	r.inst.loadChildren(scope)
 	for t := scope.newestChild; t != nil; t = t.older {
 		if upstream[t.element] {
 			return false

@@ -56,6 +56,8 @@ type Instance struct {
 	root token
 	execution
 	arena arena
+	// paging is nil unless the instance has been saved.
+	paging *paging
 	// closings is set while a step runs.
 	closings *closings
 }
@@ -81,7 +83,7 @@ func allocate[T any](room *[]T) *T {
 
 // execution is the part of an instance that is dropped when it ends.
 type execution struct {
-	// tokens and waits are in ID order, which is the order of their creation.
+	// tokens and waits are those in memory, in ID order, which is the order of their creation.
 	tokens []*token
 	waits  []*Wait
 	// arrivals are the flows taken whose targets are yet to be activated, oldest
@@ -148,20 +150,27 @@ func (inst *Instance) init(key uint64, model *bpmn.Process) {
 // so replicas must not decide anything by it.
 func (inst *Instance) Size() int {
 	const instanceSize, tokenSize, waitSize, arrivalSize = 700, 260, 160, 16
-	return instanceSize + inst.root.variables.bound + inst.localBytes + inst.incidentBytes +
-		len(inst.tokens)*tokenSize + len(inst.waits)*waitSize + len(inst.arrivals)*arrivalSize
+	const pageSize = 250
+	data := inst.root.variables.bound + inst.localBytes + inst.incidentBytes
+	if p := inst.paging; p != nil {
+		data = max(0, data-max(0, p.absentBytes)) + len(p.pages)*pageSize
+	}
+	return instanceSize + data + len(inst.tokens)*tokenSize + len(inst.waits)*waitSize + len(inst.arrivals)*arrivalSize
 }
+
+// elementWeight is what each token, wait and arrival adds to the weight.
+const elementWeight = 200
 
 // Weight estimates the instance's memory more roughly than Size, but is the same on every replica,
 // so replicated decisions may depend on it.
 func (inst *Instance) Weight() int {
-	const elementSize = 200
 	// A store that is larger than its layers can be has an index, and then its bound is exact.
 	rootVariables := max(0, inst.root.variables.bound-maxLayerBytes)
-	return rootVariables + inst.localBytes + inst.incidentBytes + inst.load()*elementSize
+	return rootVariables + inst.localBytes + inst.incidentBytes + inst.load()*elementWeight
 }
 
 func (inst *Instance) end(state api.State, now int64) {
+	inst.touchAll()
 	for len(inst.waits) > 0 {
 		inst.closeWait(inst.waits[len(inst.waits)-1])
 	}

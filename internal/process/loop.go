@@ -2,6 +2,7 @@ package process
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -27,18 +28,88 @@ type loop struct {
 	// whole for every item.
 	results     [][]byte
 	resultBytes int
+
+	// later has the pieces of the list that follow items, which is never empty while there are any.
+	// laterBytes counts them, each with the comma before it.
+	later      []*blob
+	laterBytes int
+	// unsaved has the results that came after the last Save. saved is nil unless there are others.
+	// While resultsAbsent is set, those are only in their rows, and results is empty.
+	unsaved       []itemResult
+	saved         *savedResults
+	resultsAbsent bool
+}
+
+type itemResult struct {
+	item  int
+	value []byte
+}
+
+// savedResults says where the results of a loop are stored.
+type savedResults struct {
+	paging *paging
+	bodyID uint64
+}
+
+func (l *loop) queuePiece(piece *blob) {
+	l.later = append(l.later, piece)
+	l.laterBytes += len(",") + piece.size
+}
+
+// takeItem removes the next item from the list.
+func (l *loop) takeItem() (item []byte) {
+	item, l.items = variables.CutItem(l.items)
+	if len(l.items) == 0 && len(l.later) > 0 {
+		l.items = l.later[0].load()
+		l.later = l.later[1:]
+		l.laterBytes -= len(",") + len(l.items)
+	}
+	return item
+}
+
+func (l *loop) allItems() []byte {
+	items := slices.Clip(l.items)
+	for _, piece := range l.later {
+		items = append(append(items, ','), piece.load()...)
+	}
+	return items
+}
+
+func (l *loop) loadResults() {
+	saved := l.saved
+	if saved == nil {
+		return
+	}
+	saved.paging.rows.Charge(PageKey{resultRow, saved.bodyID, 0}, l.completed, l.resultBytes)
+	if !l.resultsAbsent {
+		return
+	}
+	l.resultsAbsent = false
+	saved.paging.absentBytes -= l.resultBytes
+	saved.paging.rows.Scan(resultRow, saved.bodyID, func(item uint64, value []byte) { l.setResult(int(item), value) })
+	for _, result := range l.unsaved {
+		l.setResult(result.item, result.value)
+	}
+}
+
+func (l *loop) setResult(item int, value []byte) {
+	for len(l.results) < item {
+		l.results = append(l.results, nil)
+	}
+	l.results[item-1] = value
 }
 
 func (l *loop) size() int {
 	if l == nil {
 		return 0
 	}
-	return len(l.items) + l.resultBytes
+	return len(l.items) + l.laterBytes + l.resultBytes
 }
 
 // collection returns the results as a list, with null for those to come. If item
 // is not zero, result stands in that one's place.
 func (l *loop) collection(item int32, result []byte) []byte {
+	l.loadResults()
 	list := append(make([]byte, 0, l.resultBytes+len("null,")*l.total+2), '[')
 	for i := range l.total {
 		if i > 0 {
@@ -139,9 +210,9 @@ func (inst *Instance) applyLoopStart(t *token, doc []byte) bool {
 func (inst *Instance) beginItem(t *token) {
 	l := t.parent.loop
 	model := t.parent.element.Loop
-	item, rest := variables.CutItem(l.items)
-	inst.localBytes -= len(l.items) - len(rest)
-	l.items = rest
+	before := l.size()
+	item := l.takeItem()
+	inst.localBytes -= before - l.size()
 	l.begun++
 	t.item = int32(l.begun)
 
@@ -231,21 +302,25 @@ func (inst *Instance) applyResultOfItem(t *token, doc []byte) bool {
 	return true
 }
 
+// collect adds the result of an item, which has had none before.
 func (inst *Instance) collect(l *loop, item int, result []byte) {
-	for len(l.results) < item {
-		l.results = append(l.results, nil)
+	if !l.resultsAbsent {
+		l.setResult(item, result)
 	}
-	growth := len(result) - len(l.results[item-1])
-	l.results[item-1] = result
-	l.resultBytes = l.resultBytes + growth
-	inst.localBytes = inst.localBytes + growth
+	if len(result) > 0 {
+		l.unsaved = append(l.unsaved, itemResult{item, result})
+	}
+	l.resultBytes += len(result)
+	inst.localBytes += len(result)
 }
 
 func (inst *Instance) applyCompletionCondition(t *token) bool {
 	if t.loop == nil {
 		return false
 	}
-	inst.localBytes -= len(t.loop.items)
+	inst.localBytes -= len(t.loop.items) + t.loop.laterBytes
 	t.loop.items = nil
+	t.loop.later = nil
+	t.loop.laterBytes = 0
 	return true
 }

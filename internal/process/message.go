@@ -52,6 +52,9 @@ func (r *Runner) Send(inst *Instance, c Cause, req *api.SendMessage) ([]byte, *R
 	}
 	r.begin(inst, &c)
 	e := event{kind: messageReceived, name: req.Name, variables: req.Variables}
+	if inst.Awaits(MessageWait) {
+		inst.loadAll()
+	}
 	i := slices.IndexFunc(inst.waits, func(w *Wait) bool { return w.Kind == MessageWait && w.Name == req.Name })
 	// A paused or overfull instance can have both an open wait and older messages for it. Those go
 	// first, so this one joins the inbox.
@@ -79,6 +82,7 @@ func (r *Runner) drainInbox() {
 	if len(r.inst.inbox) == 0 || !r.inst.Awaits(MessageWait) {
 		return
 	}
+	r.inst.loadAll()
 	r.work += len(r.inst.waits)
 	var receiver *Wait
 	var oldest inboxMessage

@@ -30,6 +30,7 @@ func (r *Runner) Migrate(inst *Instance, c Cause, req *api.Migrate) ([]byte, *Re
 	if inst.State != api.State_ACTIVE {
 		return nil, inst.hasEnded()
 	}
+	inst.loadAll()
 	p, refusal := inst.planMigration(req)
 	if refusal != nil {
 		return nil, refusal
@@ -112,6 +113,7 @@ func (inst *Instance) applyMigration(e *event) bool {
 	if len(inst.arrivals) > 0 {
 		return false
 	}
+	inst.touchAll()
 	p := newMigrationPlan(inst.Model, inst.Models(e.key))
 	for source, target := range variables.All(e.variables) {
 		p.add(string(source), idOf(target))

@@ -198,16 +198,19 @@ func (r *Runner) reportWaits() {
 	inst := r.inst
 	closed := r.closings.waits
 	inst.closings = nil
-	r.closings.waits = closed[:0]
 	slices.SortFunc(closed, func(a, b *Wait) int { return cmp.Compare(a.ID, b.ID) })
 	for _, w := range closed {
 		r.host.WaitClosed(inst, w)
 	}
 	clear(closed)
 	firstNew, _ := inst.waitIndex(r.closings.before + 1)
-	for _, w := range inst.waits[firstNew:] {
+	// The list is copied, because the host may bring older waits into memory.
+	opened := append(closed[:0], inst.waits[firstNew:]...)
+	r.closings.waits = opened[:0]
+	for _, w := range opened {
 		r.host.WaitOpened(inst, w)
 	}
+	clear(opened)
 }
 
 // withKeys gives a job's or an incident's event its key, and the token one too

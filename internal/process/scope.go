@@ -85,7 +85,7 @@ func (r *Runner) spread(scope *token, doc []byte) []write {
 		r.earlierWork += len(doc) / bytesPerWork
 		var local, rest []byte
 		for name, value := range variables.All(doc) {
-			if scope.variables.get(string(name)) != nil {
+			if scope.variables.sizeOf(string(name)) > 0 {
 				local = variables.Append(local, name, value)
 			} else {
 				rest = variables.Append(rest, name, value)

@@ -10,27 +10,20 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// Snapshot encodes the state, so that loading a long journal need not fold all
-// of it. Equal states give equal bytes, however they were reached.
+// Snapshot encodes the whole state in one piece. Equal states give equal bytes, however they were reached.
 func (inst *Instance) Snapshot() []byte {
-	b := make([]byte, 0, inst.Size())
+	inst.loadAll()
+	return inst.appendState(make([]byte, 0, inst.Size()), inst.tokens, inst.waits, nil)
+}
+
+// appendState appends the state with some of its tokens and waits. pages is nil for a snapshot.
+func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, pages *pageWriter) []byte {
 	b = appendNumbers(b, formatVersion, inst.DefinitionKey, inst.Version, uint64(inst.State),
 		uint64(inst.StartedAt), uint64(inst.EndedAt), inst.lastKey^inst.Key)
 	b = appendBytes(appendBytes(appendBytes(b, inst.BusinessID), inst.StartMessage), inst.StartCorrelationKey)
-	b = inst.root.appendScope(b)
+	b = inst.root.appendScope(b, pages)
 
-	b = appendNumbers(b, uint64(len(inst.tokens)))
-	for _, t := range inst.tokens {
-		b = t.append(b)
-	}
-	b = appendNumbers(b, uint64(len(inst.waits)))
-	for _, w := range inst.waits {
-		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
-		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
-		if w.Kind == ChildWait {
-			b = appendNumbers(b, w.Child)
-		}
-	}
+	b = appendTokensAndWaits(b, tokens, waits, pages)
 	b = appendNumbers(b, uint64(len(inst.arrivals)))
 	for _, a := range inst.arrivals {
 		b = appendNumbers(b, a.scope.id, uint64(a.flow.Index))
@@ -42,12 +35,28 @@ func (inst *Instance) Snapshot() []byte {
 			b = appendBytes(appendNumbers(b, l.version), l.variables)
 		}
 	}
-	b = inst.root.appendRest(b, inst.migrations)
-	for _, t := range inst.tokens {
-		b = t.appendRest(b, nil)
+	b = inst.root.appendRest(b, inst.migrations, pages)
+	for _, t := range tokens {
+		b = t.appendRest(b, nil, pages)
 	}
 	if c := inst.Caller; c.Instance != 0 {
 		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), bit(c.HasDeadline), c.Top.Instance, c.Top.Wait)
+	}
+	return b
+}
+
+func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageWriter) []byte {
+	b = appendNumbers(b, uint64(len(tokens)))
+	for _, t := range tokens {
+		b = t.append(b, pages)
+	}
+	b = appendNumbers(b, uint64(len(waits)))
+	for _, w := range waits {
+		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
+		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
+		if w.Kind == ChildWait {
+			b = appendNumbers(b, w.Child)
+		}
 	}
 	return b
 }
@@ -56,7 +65,7 @@ func (inst *Instance) Snapshot() []byte {
 const callerMark = math.MaxUint64
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
-func (t *token) appendRest(b []byte, migrations []migration) []byte {
+func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
 	leaving := t.incident != nil && t.incident.leaving
 	if !leaving && !t.interrupted && t.item == 0 && t.loop == nil && len(t.undo)+len(migrations) == 0 {
 		return b
@@ -70,9 +79,13 @@ func (t *token) appendRest(b []byte, migrations []migration) []byte {
 		b = appendNumbers(b, m.version, m.from)
 	}
 	b = appendNumbers(b, bit(t.loop != nil))
+	if t.loop != nil && pages != nil {
+		return pages.appendLoop(b, t)
+	}
 	if t.loop != nil {
 		l := t.loop
-		b = appendNumbers(appendBytes(b, l.items), uint64(l.total), uint64(l.begun), uint64(l.completed), uint64(len(l.results)))
+		l.loadResults()
+		b = appendNumbers(appendBytes(b, l.allItems()), uint64(l.total), uint64(l.begun), uint64(l.completed), uint64(len(l.results)))
 		for _, result := range l.results {
 			b = appendBytes(b, result)
 		}
@@ -80,17 +93,22 @@ func (t *token) appendRest(b []byte, migrations []migration) []byte {
 	return b
 }
 
-func (t *token) appendScope(b []byte) []byte {
-	b = appendNumbers(appendBytes(b, t.variables.document()), uint64(len(t.joined)))
+func (t *token) appendScope(b []byte, pages *pageWriter) []byte {
+	if pages == nil {
+		b = appendBytes(b, t.variables.document())
+	} else {
+		b = pages.appendScope(b, t)
+	}
+	b = appendNumbers(b, uint64(len(t.joined)))
 	for _, flow := range slices.Sorted(maps.Keys(t.joined)) {
 		b = appendNumbers(b, uint64(flow), uint64(t.joined[flow]))
 	}
 	return b
 }
 
-func (t *token) append(b []byte) []byte {
-	b = appendNumbers(b, t.id, t.parent.id, uint64(t.element.Index), t.key, bit(t.finished))
-	b = appendBytes(t.appendScope(b), t.held)
+func (t *token) append(b []byte, pages *pageWriter) []byte {
+	b = appendNumbers(b, t.id, pages.parentID(t), uint64(t.element.Index), t.key, bit(t.finished))
+	b = appendBytes(t.appendScope(b, pages), t.held)
 	b = appendNumbers(b, t.job.key)
 	if t.job.key != 0 {
 		b = appendNumbers(appendBytes(b, t.job.kind), uint64(t.job.retries))
@@ -108,8 +126,17 @@ func (t *token) append(b []byte) []byte {
 
 // Restore undoes Snapshot, given the model that the instance had then.
 func Restore(key uint64, model *bpmn.Process, snapshot []byte) (*Instance, error) {
-	inst := New(key, model)
-	r := restorer{reader{data: snapshot}, inst}
+	r := restorer{reader: reader{data: snapshot}, inst: New(key, model)}
+	r.instance()
+	if r.failed {
+		return nil, fmt.Errorf("snapshot of instance %d: %w", key, errCorrupt)
+	}
+	return r.inst, nil
+}
+
+// instance undoes appendState.
+func (r *restorer) instance() {
+	inst := r.inst
 	if r.uint() != formatVersion {
 		r.fail()
 	}
@@ -118,7 +145,7 @@ func Restore(key uint64, model *bpmn.Process, snapshot []byte) (*Instance, error
 	inst.State = api.State(r.below(len(api.State_name)))
 	inst.StartedAt = int64(r.uint())
 	inst.EndedAt = int64(r.uint())
-	inst.lastKey = r.uint() ^ key
+	inst.lastKey = r.uint() ^ inst.Key
 	inst.BusinessID = r.string()
 	inst.StartMessage = r.string()
 	inst.StartCorrelationKey = r.string()
@@ -127,17 +154,17 @@ func Restore(key uint64, model *bpmn.Process, snapshot []byte) (*Instance, error
 	r.repeat(r.wait)
 	r.repeat(r.arrival)
 	r.repeat(r.inbox)
+	r.rests()
+}
+
+func (r *restorer) rests() {
 	for r.more() {
 		if id := r.uint(); id == callerMark {
-			inst.Caller = Caller{r.uint(), r.uint(), r.uint(), uint32(r.uint()), r.uint() != 0, CallID{r.uint(), r.uint()}}
+			r.inst.Caller = Caller{r.uint(), r.uint(), r.uint(), uint32(r.uint()), r.uint() != 0, CallID{r.uint(), r.uint()}}
 		} else {
 			r.rest(r.tokenWithID(id))
 		}
 	}
-	if r.failed {
-		return nil, fmt.Errorf("snapshot of instance %d: %w", key, errCorrupt)
-	}
-	return inst, nil
 }
 
 // A restorer builds the state with the fold's own operations, so counts and
@@ -145,6 +172,8 @@ func Restore(key uint64, model *bpmn.Process, snapshot []byte) (*Instance, error
 type restorer struct {
 	reader
 	inst *Instance
+	// paging is nil for a snapshot.
+	paging *paging
 }
 
 func (r *restorer) repeat(read func()) {
@@ -168,7 +197,11 @@ func (r *restorer) tokenWithID(id uint64) *token {
 }
 
 func (r *restorer) scope(t *token, to destination) {
-	r.inst.put(t, to, r.bytes())
+	if r.paging == nil {
+		r.inst.put(t, to, r.bytes())
+	} else {
+		r.pagedScope(t, to)
+	}
 	r.repeat(func() { t.addJoined(r.below(len(r.inst.Model.Flows)), r.below(math.MaxInt)) })
 }
 
@@ -216,7 +249,11 @@ func (r *restorer) rest(t *token) {
 	l := &loop{items: r.bytes(), total: r.below(maxItems + 1), begun: r.below(maxItems + 1), completed: r.below(maxItems + 1)}
 	t.loop = l
 	r.inst.localBytes = r.inst.localBytes + l.size()
-	r.repeat(func() { r.inst.collect(l, len(l.results)+1, r.bytes()) })
+	if r.paging == nil {
+		r.repeat(func() { r.inst.collect(l, len(l.results)+1, r.bytes()) })
+	} else {
+		r.pagedLoop(t)
+	}
 	if t.element.Loop == nil {
 		r.fail()
 	}

@@ -21,7 +21,7 @@ func (t *token) spawns() bool { return t.loop != nil || t.element.Kind == bpmn.C
 // mustDefer reports whether a spawner's child has to wait for room. It never defers an only child,
 // since nothing would make room for it.
 func (inst *Instance) mustDefer(a arrival) bool {
-	return a.scope.spawns() && a.scope.newestChild != nil && (inst.load() >= maxLoad-spareLoad || !inst.hasRoom(spareBytes))
+	return a.scope.spawns() && a.scope.hasChildTokens() && (inst.load() >= maxLoad-spareLoad || !inst.hasRoom(spareBytes))
 }
 
 // queueChild sends a spawner's next child on its way, if one is to go now.
@@ -30,7 +30,7 @@ func (inst *Instance) queueChild(t *token) {
 	case t.arrivals > 0:
 	case t.loop == nil && len(t.undo) > 0:
 		inst.addArrival(t, t.undo.next().Entry)
-	case t.loop != nil && len(t.loop.items) > 0 && (!t.element.Loop.Sequential || t.newestChild == nil):
+	case t.loop != nil && len(t.loop.items) > 0 && (!t.element.Loop.Sequential || !t.hasChildTokens()):
 		inst.addArrival(t, t.element.Loop.Activity.Entry)
 	}
 }

@@ -20,6 +20,9 @@ func (t *token) isStopped() bool {
 // stop is arrive for an instance that must stop.
 func (r *Runner) stop(a arrival) {
 	target := a.flow.Target
+	if a.scope.spawns() {
+		r.inst.loadChildren(a.scope)
+	}
 	switch {
 	case a.mustJoin():
 		r.arrive(a)

@@ -42,8 +42,25 @@ type index struct {
 }
 
 type entry struct {
+	// value is nil while it is only in the blob.
 	value   []byte
 	written uint64
+	// blob is set once Save has given the value a row of its own.
+	blob *blob
+}
+
+// get returns a variable's value, or nil. It reads the value's blob if it must.
+func (x *index) get(name string) []byte {
+	e := x.entries[name]
+	if e.blob == nil {
+		return e.value
+	}
+	e.blob.paging.rows.Charge(e.blob.key, 1, e.blob.size)
+	if e.value == nil {
+		e.value = e.blob.load()
+		x.entries[name] = e
+	}
+	return e.value
 }
 
 func (s *store) set(doc []byte) {
@@ -76,7 +93,7 @@ func (s *store) setIndexed(doc []byte) {
 		s.bound += s.growthBy(name, value)
 		s.index.writes++
 		// A copy, or one small variable could keep a large dead document alive.
-		s.index.entries[string(name)] = entry{bytes.Clone(value), s.index.writes}
+		s.index.entries[string(name)] = entry{value: bytes.Clone(value), written: s.index.writes}
 	}
 }
 
@@ -89,9 +106,17 @@ func (s *store) get(name string) []byte {
 		}
 	}
 	if s.index != nil {
-		return s.index.entries[name].value
+		return s.index.get(name)
 	}
 	return newest(s.layers, name)
+}
+
+// sizeOf returns the length of a variable's raw value, or zero. It reads no blob.
+func (s *store) sizeOf(name string) int {
+	if s.index != nil && s.index.entries[name].blob != nil {
+		return s.index.entries[name].blob.size
+	}
+	return len(s.get(name))
 }
 
 func newest(layers [][]byte, name string) []byte {
@@ -136,10 +161,15 @@ func (s *store) all() iter.Seq2[[]byte, []byte] {
 
 func nameBit(name []byte) uint64 { return 1 << (xxhash.Sum64(name) % 64) }
 
-func (x *index) all(yield func(name, value []byte) bool) {
+// names returns the names in the order in which they were last written.
+func (x *index) names() []string {
 	byAge := func(a, b string) int { return cmp.Compare(x.entries[a].written, x.entries[b].written) }
-	for _, name := range slices.SortedFunc(maps.Keys(x.entries), byAge) {
-		if !yield([]byte(name), x.entries[name].value) {
+	return slices.SortedFunc(maps.Keys(x.entries), byAge)
+}
+
+func (x *index) all(yield func(name, value []byte) bool) {
+	for _, name := range x.names() {
+		if !yield([]byte(name), x.get(name)) {
 			return
 		}
 	}
@@ -184,8 +214,8 @@ func (s *store) growth(doc []byte) (growth int) {
 }
 
 func (s *store) growthBy(name, value []byte) int {
-	if old := s.get(string(name)); old != nil {
-		return len(value) - len(old)
+	if old := s.sizeOf(string(name)); old > 0 {
+		return len(value) - old
 	}
 	return variables.Size(name, value)
 }

@@ -83,6 +83,7 @@ func (r *Runner) terminate(t *token) {
 // empty terminates everything in a scope, except for one child if that is not nil.
 func (r *Runner) empty(scope, except *token) {
 	r.discardFlows(scope)
+	r.inst.loadChildren(scope)
 	for child := scope.newestChild; child != nil; {
 		older := child.older
 		if child != except {
@@ -93,6 +94,7 @@ func (r *Runner) empty(scope, except *token) {
 }
 
 func (r *Runner) terminateTree(t *token) {
+	r.inst.loadChildren(t)
 	for t.newestChild != nil {
 		r.terminateTree(t.newestChild)
 	}

@@ -23,6 +23,10 @@ type token struct {
 	newestChild, older, newer *token
 	// children counts the tokens, arrivals and joined arrivals in this scope.
 	children, arrivals int
+	// absentChildren counts the child tokens that are not in memory, and so not in that list. Only a
+	// crowded token has any. See paging for this, and for touched.
+	absentChildren   int
+	crowded, touched bool
 	// joined counts, by flow index, the arrivals that wait at gateways.
 	joined map[int]int
 
@@ -60,6 +64,34 @@ func (t *token) within(scope *token) bool {
 	return t != nil
 }
 
+func (t *token) hasChildTokens() bool { return t.newestChild != nil || t.absentChildren > 0 }
+
+// childTokens counts the tokens in this scope, whether or not they are in memory.
+func (t *token) childTokens() int {
+	count := t.children - t.arrivals
+	for _, joined := range t.joined {
+		count -= joined
+	}
+	return count
+}
+
+// linkAsNewest puts t at the head of its parent's list.
+func (t *token) linkAsNewest() {
+	t.newer = nil
+	t.older = t.parent.newestChild
+	if t.older != nil {
+		t.older.newer = t
+	}
+	t.parent.newestChild = t
+}
+
+func (inst *Instance) tokenCount() int {
+	if inst.paging == nil {
+		return len(inst.tokens)
+	}
+	return len(inst.tokens) + inst.paging.absentTokens
+}
+
 func (t *token) localBytes() int {
 	return t.variables.size() + len(t.held) + len(t.task) + t.loop.size()
 }
@@ -75,10 +107,15 @@ func (inst *Instance) token(id uint64) *token {
 	if id == 0 {
 		return &inst.root
 	}
-	if i, ok := inst.tokenIndex(id); ok {
-		return inst.tokens[i]
+	i, found := inst.tokenIndex(id)
+	if !found && inst.loadToken(id) {
+		i, found = inst.tokenIndex(id)
 	}
-	return nil
+	if !found {
+		return nil
+	}
+	inst.touch(inst.tokens[i])
+	return inst.tokens[i]
 }
 
 // fewTokens is the number of tokens up to which a scan is quicker than an index.
@@ -98,6 +135,14 @@ func (t *token) has(key uint64) bool {
 
 // tokenWith returns the token that has a key, or whose job or incident has, or nil.
 func (inst *Instance) tokenWith(key uint64) *token {
+	t := inst.loadedTokenWith(key)
+	if t == nil && inst.loadIndexed(keyIndexRow, key) {
+		return inst.loadedTokenWith(key)
+	}
+	return t
+}
+
+func (inst *Instance) loadedTokenWith(key uint64) *token {
 	if len(inst.tokens) <= fewTokens {
 		for _, t := range inst.tokens {
 			if t.has(key) {
@@ -112,8 +157,8 @@ func (inst *Instance) tokenWith(key uint64) *token {
 			inst.index(t)
 		}
 	}
-	if t := inst.token(inst.byKey[key]); t != nil && t != &inst.root && t.has(key) {
-		return t
+	if i, found := inst.tokenIndex(inst.byKey[key]); found && inst.tokens[i].has(key) {
+		return inst.tokens[i]
 	}
 	return nil
 }
@@ -142,12 +187,9 @@ func (inst *Instance) addToken(id uint64, element *bpmn.Element, parent *token) 
 	t.element = element
 	t.parent = parent
 	inst.spare = nil
-	if older := parent.newestChild; older != nil {
-		t.older = older
-		older.newer = t
-	}
-	parent.newestChild = t
+	t.linkAsNewest()
 	parent.children++
+	inst.touch(t)
 	inst.tokens = append(inst.tokens, t)
 	return t
 }
@@ -165,7 +207,7 @@ func (inst *Instance) finish(t *token) {
 // removeToken removes t from the tree. It reports false, and does nothing, if something is still
 // running inside t.
 func (inst *Instance) removeToken(t *token) bool {
-	if t.newestChild != nil || t.arrivals > 0 {
+	if t.hasChildTokens() || t.arrivals > 0 {
 		return false
 	}
 	inst.finish(t)
@@ -215,6 +257,7 @@ func (a arrival) uncount() {
 func (inst *Instance) takeArrival() arrival {
 	a := inst.arrivals[0]
 	a.uncount()
+	inst.touch(a.scope)
 	if len(inst.arrivals) == 1 {
 		inst.arrivals = inst.arrivals[:0] // Keeps the array for the next flow.
 	} else {

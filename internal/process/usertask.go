@@ -83,7 +83,7 @@ func (inst *Instance) UserTask(key uint64) *api.UserTask {
 // UserTasks yields all open user tasks, oldest first.
 func (inst *Instance) UserTasks() iter.Seq[*api.UserTask] {
 	return func(yield func(*api.UserTask) bool) {
-		for _, w := range inst.waits {
+		for w := range inst.Waits() {
 			if w.Kind == UserTaskWait && !yield(describeTask(w.token.task, inst.Key, w.element, w.token.key)) {
 				return
 			}

@@ -73,16 +73,29 @@ func (w *Wait) Resumes() bool { return w.element.Kind == bpmn.Root }
 
 // Wait returns the wait with an ID, or nil if it is over.
 func (inst *Instance) Wait(id uint64) *Wait {
-	if i, ok := inst.waitIndex(id); ok {
-		return inst.waits[i]
+	i, found := inst.waitIndex(id)
+	if !found && inst.loadIndexed(idIndexRow, id) {
+		i, found = inst.waitIndex(id)
 	}
-	return nil
+	if !found {
+		return nil
+	}
+	inst.touch(inst.waits[i].token)
+	return inst.waits[i]
+}
+
+func (inst *Instance) waitCount() int {
+	if inst.paging == nil {
+		return len(inst.waits)
+	}
+	return len(inst.waits) + inst.paging.absentWaits
 }
 
 // Waits yields the waits in ID order. Steps may run meanwhile: it skips the waits
 // that they close, and goes on to those that they open.
 func (inst *Instance) Waits() iter.Seq[*Wait] {
 	return func(yield func(*Wait) bool) {
+		inst.loadAll()
 		for i := 0; i < len(inst.waits); {
 			w := inst.waits[i]
 			if !yield(w) {

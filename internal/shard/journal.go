@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -28,7 +27,8 @@ import (
 //     instance.
 //  3. Once the chunks since the last snapshot outweigh that snapshot, the instance's state is written
 //     as a new one. A load begins there. This is an instance snapshot, which has nothing to do with
-//     the snapshots that Raft's replicas send to each other.
+//     the snapshots that Raft's replicas send to each other. A load reads only its core, and a step
+//     then reads the pages that it uses, so a step costs no more on a wide instance either.
 //
 // The invariant: the chunks and the tail together hold each version exactly once, and head.snapshot
 // <= head.chunked <= the instance's version.
@@ -52,6 +52,12 @@ type instanceTable struct {
 const (
 	maxTail        = 4 << 10
 	minReplayBytes = 16 << 10
+	// An instance is wide if it has more than wideBreadth elements and waits, or its snapshot has more
+	// elements than that in pages. Replaying one of its steps may read a page, so its tail is shorter, and
+	// any chunk may earn a snapshot.
+	wideBreadth, maxWideTail = 128, 1 << 10
+	// wideReplayWork is the work of replaying one byte of a wide instance's journal.
+	wideReplayWork = 8
 	// stepRoom is left after a row for the step that it was loaded for.
 	stepRoom = 192
 )
@@ -60,7 +66,8 @@ const (
 const (
 	annexChunk        = 'c' // last version → first version, steps
 	annexGrowth       = 'g' // → its bucket; see diskGuard
-	annexSnapshot     = 's'
+	annexSnapshot     = 's' // → its core
+	annexPage         = 'p' // a process.PageKey; see pageRows
 	annexAlias        = 'x' // block of keys
 	annexReceipt      = 'y' // target, request id → fingerprint
 	annexTook         = 't' // wait → its answer to the last offer that it accepted, while it stays open
@@ -86,6 +93,8 @@ type instance struct {
 	head     head
 	// replayBuffer is the memory into which the chunks since the snapshot were loaded.
 	replayBuffer []byte
+	// coreBytes is the size of the snapshot's core.
+	coreBytes int
 	// nears is the goals that the instance was near after its last recorded step; see ackBarriers.
 	nears bpmn.Goals
 	// reportedVersion is the last version that the change log has for it.
@@ -108,6 +117,8 @@ type head struct {
 func (h *head) fields() [4]*uint64 {
 	return [4]*uint64{&h.definition, &h.chunked, &h.snapshot, &h.replayBytes}
 }
+
+func (i *instance) wide() bool { return max(i.Breadth(), i.PagedTokens()) > wideBreadth }
 
 func (i *instance) tail() []byte { return i.row[i.tailAt:] }
 
@@ -167,13 +178,10 @@ func (it *instanceTable) load(key uint64) *instance {
 
 // replay rebuilds an instance's state from its snapshot, the chunks since, and its tail.
 func (it *instanceTable) replay(i *instance, key uint64) {
-	m := it.models.process(i.head.definition).Process
 	if i.head.snapshot == 0 {
-		i.Reset(key, m)
+		i.Reset(key, it.models.process(i.head.definition).Process)
 	} else {
-		var err error
-		i.Instance, err = process.Restore(key, m, bytes.Clone(it.rows.Unmetered.Get(annex(key, annexSnapshot))))
-		rows.Check(err)
+		i.Instance, i.coreBytes = it.openSnapshot(key, i.head.definition)
 	}
 	i.Models = it.models.processOf
 	if i.head.chunked > i.head.snapshot {
@@ -229,7 +237,7 @@ func (it *instanceTable) create(i *instance, step []byte) *instance {
 // journal's deletion, and tells the mailbox or the parent that started the instance.
 func (it *instanceTable) record(i *instance, step []byte) {
 	first := i.head.chunked == 0 && len(i.tail()) == 0
-	if len(i.tail())+len(step) > maxTail {
+	if size := len(i.tail()) + len(step); size > maxTail || size > maxWideTail && i.wide() {
 		it.spill(i, step)
 	} else {
 		i.row = append(i.row, step...)
@@ -287,14 +295,11 @@ func (it *instanceTable) spill(i *instance, step []byte) {
 	it.fileReceipts(i.Key, it.encoded[8:])
 	it.disk.addChunk(i.Key, len(i.tail())+len(step))
 	i.head.chunked = i.Version
-	before := i.head.replayBytes
 	i.head.replayBytes += uint64(len(i.tail()) + len(step))
-	// Instance.Size cannot decide when to take a snapshot: it is an estimate, and may differ between an
-	// instance that ran here and one that was loaded. The last snapshot's size is the same on every
-	// replica. Learning it means reading the snapshot, so that is done only when replayBytes has doubled.
-	if i.head.replayBytes >= minReplayBytes && bits.Len64(i.head.replayBytes) > bits.Len64(before) &&
-		i.head.replayBytes > uint64(len(it.rows.Get(annex(i.Key, annexSnapshot)))) {
-		it.rows.Put(annex(i.Key, annexSnapshot), i.Snapshot())
+	if i.head.replayBytes > uint64(i.coreBytes) && (i.head.replayBytes >= minReplayBytes || i.wide()) {
+		core := i.Save(pageRows{it, i.Key}, pageLimits)
+		it.rows.Put(annex(i.Key, annexSnapshot), core)
+		i.coreBytes = len(core)
 		i.head.snapshot = i.Version
 		i.head.replayBytes = 0
 		i.head.definition = i.DefinitionKey
@@ -363,9 +368,17 @@ func (it *instanceTable) activeAndCaughtUp(key uint64) *instance {
 // charge charges for an instance as if it had not been cached. A short one is replayed for each
 // use. A long one stays in the cache until the entry ends, and so is charged once.
 func (it *instanceTable) charge(i *instance) {
-	if !i.long() {
-		it.meter.ChargeLoad(len(i.row) + int(i.head.replayBytes))
-	} else if it.meter.FirstUse(i.Key) {
-		it.meter.ChargeLoad(len(i.row) + int(i.head.replayBytes) + i.Weight())
+	replayed := len(i.row) + int(i.head.replayBytes)
+	switch {
+	case !i.long():
+		it.meter.ChargeLoad(replayed)
+	case !it.meter.FirstUse(i.Key):
+	case i.head.snapshot == 0:
+		it.meter.ChargeLoad(replayed + i.Weight())
+	case i.wide():
+		it.meter.ChargeLoad(replayed + i.coreBytes)
+		it.meter.ChargeWork(replayed * wideReplayWork)
+	default:
+		it.meter.ChargeLoad(replayed + i.coreBytes)
 	}
 }

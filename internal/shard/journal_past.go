@@ -21,16 +21,22 @@ func (it *instanceTable) past(i *instance, version uint64) (*process.Instance, *
 	room := maxPastBytes
 	if i.head.snapshot != 0 && version >= i.head.snapshot {
 		// Every load replays what follows the snapshot, so that needs no bound here.
-		var err error
-		then, err = process.Restore(i.Key, it.models.processOf(i.head.definition), bytes.Clone(it.rows.Get(annex(i.Key, annexSnapshot))))
-		rows.Check(err)
+		then, _ = it.openSnapshot(i.Key, i.head.definition)
 	}
 	then.Models = it.models.processOf
-	it.chunks(i.Key, then.Version+1, func(_ uint64, steps []byte) bool {
-		rows.Check(then.ReplayUntil(steps, version))
+	// The chunks are replayed after the scan, because a replay may scan the snapshot's pages.
+	var chunks [][]byte
+	it.chunks(i.Key, then.Version+1, func(first uint64, steps []byte) bool {
+		if first > version {
+			return false
+		}
+		chunks = append(chunks, steps)
 		room -= len(steps)
-		return then.Version < version && (room > 0 || version >= i.head.snapshot)
+		return room > 0 || version >= i.head.snapshot
 	})
+	for _, steps := range chunks {
+		rows.Check(then.ReplayUntil(steps, version))
+	}
 	if then.Version < min(version, i.head.chunked) {
 		return nil, api.Failure(api.Code_TOO_LARGE,
 			"version %d lies too deep in a long journal: ask for one up to %d or from %d on, or read the journal", version, then.Version, i.head.snapshot)

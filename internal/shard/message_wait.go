@@ -92,8 +92,12 @@ func (mw *messageWaits) migrate(inst *process.Instance, cause process.Cause, op 
 	return step, nil
 }
 
-// hasOtherMessageWait reports whether an instance has a message wait that opened before w.
+// hasOtherMessageWait reports whether an instance has a message wait that opened before w. For a wide
+// instance it reports whether there may be one, because looking would read all its pages.
 func hasOtherMessageWait(inst *process.Instance, w *process.Wait) bool {
+	if inst.Breadth() > wideBreadth {
+		return inst.Count(process.MessageWait) > 1
+	}
 	for other := range inst.Waits() {
 		if other.Kind == process.MessageWait {
 			return other.OpenedAt < w.OpenedAt // None is older than the first.

@@ -83,26 +83,30 @@ func (b *batch) appendEntry(inst *process.Instance) {
 		b.terms = append(b.terms, index.NewTerm(kind, inst.DefinitionKey, uint64(value)))
 	}
 	add(index.State, int(inst.State))
-	hasIncident := false
-	for active := range inst.ActiveElements() {
-		add(index.Element, active.Element().Index)
-		if active.HasIncident() {
-			add(index.Incident, active.Element().Index)
-			hasIncident = true
-		}
-	}
-	if hasIncident {
+	if inst.Summary().HasIncident {
 		add(index.HasIncident, 0)
 	}
-	for w := range inst.Waits() {
-		switch w.Kind {
-		case process.TimerWait:
-			b.terms = append(b.terms, index.NewTerm(index.Timer, 0, uint64(max(w.DueAt, w.OpenedAt)/hour)))
-		case process.UserTaskWait:
-			add(index.Task, w.Holder().Element().Index)
+	inst.CountFacts(func(fact process.Fact, count int) {
+		term := termFor(fact, inst.DefinitionKey)
+		for range count {
+			b.terms = append(b.terms, term)
 		}
-	}
+	})
 	b.entries = index.AppendEntry(b.entries, inst.StartedAt, inst.EndedAt, inst.DefinitionKey, b.terms)
+}
+
+func termFor(fact process.Fact, definition uint64) index.Term {
+	value := uint64(fact.Value)
+	switch fact.Kind {
+	case process.ElementActive:
+		return index.NewTerm(index.Element, definition, value)
+	case process.IncidentOpen:
+		return index.NewTerm(index.Incident, definition, value)
+	case process.UserTaskOpen:
+		return index.NewTerm(index.Task, definition, value)
+	default:
+		return index.NewTerm(index.Timer, 0, value)
+	}
 }
 
 // updates returns the newest entry of each instance, oldest instance first.

@@ -256,7 +256,7 @@ func (s *Search) promising(key uint64, entry index.Entry) bool {
 func (s *Search) examine(key uint64) {
 	s.paused = false
 	s.view.shard.Visit(key, func(kept shard.Kept) {
-		s.chargeLoad(kept.Size())
+		s.chargeLoad(max(kept.Size(), kept.Weight())) // A search may read all its pages.
 		s.loadedAt = s.Spent
 		for item := range s.items(kept) {
 			// The first item that does not fit marks where the next page begins.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/client"
@@ -32,6 +33,9 @@ type flood struct {
 	prepare func(*run)
 	// send makes one attempt at the request for an item. It returns the key in the answer.
 	send func(*run, endpoint, item) (int64, error)
+	// probe, if set, takes the place of send once the flood is over. It is for a request so heavy that
+	// probesPerSecond of them would be another flood.
+	probe func(*run, endpoint, item) (int64, error)
 	// audit, if set, is given each request that was acknowledged, with the time at which it was planned.
 	audit func(r *run, m *meter, it item, key int64, planned time.Time)
 }
@@ -72,6 +76,10 @@ func (f flood) measure(r *run) *meter {
 func (f flood) timeRecovery(r *run, m *meter, probes *cohort) {
 	floodEnd := m.Start.Add(m.Duration)
 	calmSince := floodEnd
+	send := f.send
+	if f.probe != nil {
+		send = f.probe
+	}
 	for i, next := 0, floodEnd; r.sleepUntil(next) && time.Since(calmSince) < calmSeconds*time.Second; i++ {
 		if time.Since(floodEnd) > stallTimeout {
 			m.add(countUnrecovered, 1)
@@ -79,7 +87,7 @@ func (f flood) timeRecovery(r *run, m *meter, probes *cohort) {
 		}
 		sent := time.Now()
 		next = sent.Add(time.Second / probesPerSecond)
-		if _, err := f.send(r, r.endpoints[i%len(r.endpoints)], probes.item(i)); err != nil || time.Since(sent) > bystanderLimit {
+		if _, err := send(r, r.endpoints[i%len(r.endpoints)], probes.item(i)); err != nil || time.Since(sent) > bystanderLimit {
 			calmSince = time.Now()
 		}
 	}
@@ -135,6 +143,33 @@ turn: task
 start -> turn -> again
 again -> turn if =now() < until
 again -> end by default`, 50)
+
+// wideChildren is how many children each parent of the wide flood has.
+const wideChildren = 2000
+
+// wideFlood starts parents with large items. Their children end evenly over 8 s, so the results for all
+// the parents are mixed.
+var wideFlood = flood{
+	models: map[string]string{
+		"wide-parent": `
+each: callActivity; call wide-child propagateAllParentVariables false propagateAllChildVariables false; each item =items
+start -> each -> end`,
+		"wide-child": `
+nap: intermediateCatchEvent; duration =duration("PT0.004S") * loopCounter
+start -> nap -> end`,
+	},
+	ratePerNode: 2,
+	send:        startParentOf(wideChildren),
+	probe:       startParentOf(10),
+}
+
+func startParentOf(children int) func(*run, endpoint, item) (int64, error) {
+	return func(r *run, d endpoint, it item) (int64, error) {
+		variables := map[string]any{"items": slices.Repeat([]string{strings.Repeat("x", 400)}, children)}
+		started, err := d.Start(r.ctx, client.StartRequest{ProcessID: "wide-parent", RequestID: r.id(it, stepStart), Variables: variables})
+		return started.InstanceKey, err
+	}
+}
 
 // Each signal of the signal flood is for one of many names, whose listeners go on listening.
 const floodedNames, listenersPerName = 2000, 40

@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// pageLimits keep the core of a snapshot to a few KiB for most instances.
+var pageLimits = process.PageLimits{Children: 16, Bytes: 4 << 10}
+
+// pageRows implements process.PageStore with the annex rows of kind annexPage. They belong to an
+// instance's latest snapshot, and are read on demand.
+type pageRows struct {
+	table    *instanceTable
+	instance uint64
+}
+
+func (p pageRows) group(kind byte, group uint64) rows.Key {
+	return annex(p.instance, annexPage).Kind(kind).Number(group)
+}
+
+func (p pageRows) key(key process.PageKey) rows.Key {
+	return p.group(key.Kind, key.Group).Number(key.Number)
+}
+
+func (p pageRows) Get(key process.PageKey) []byte {
+	return bytes.Clone(p.table.rows.Unmetered.Get(p.key(key)))
+}
+
+func (p pageRows) Scan(kind byte, group uint64, visit func(number uint64, value []byte)) {
+	prefix := p.group(kind, group)
+	p.table.rows.Unmetered.Scan(prefix, p.group(kind, group).End(), func(key, value []byte) bool {
+		visit(rows.Number(key[len(prefix):]), bytes.Clone(value))
+		return true
+	})
+}
+
+func (p pageRows) Put(key process.PageKey, value []byte) { p.table.rows.Put(p.key(key), value) }
+
+func (p pageRows) Delete(key process.PageKey) { p.table.rows.Delete(p.key(key)) }
+
+// pageRowWork is the work of visiting one of the rows.
+const pageRowWork = 40
+
+// Charge charges once in an entry, because the instance then stays in the cache until the entry ends. The
+// meter knows each use by a hash, with a bit that no instance's key has.
+func (p pageRows) Charge(key process.PageKey, count, size int) {
+	if p.table.meter.FirstUse(xxhash.Sum64(p.key(key)) | 1<<63) {
+		p.table.meter.ChargeLoad(size)
+		p.table.meter.ChargeWork(count * pageRowWork)
+	}
+}
+
+// openSnapshot returns an instance as of its latest snapshot, and the size of that snapshot's core.
+func (it *instanceTable) openSnapshot(key, definition uint64) (*process.Instance, int) {
+	core := bytes.Clone(it.rows.Unmetered.Get(annex(key, annexSnapshot)))
+	inst, err := process.Open(key, it.models.processOf(definition), core, pageRows{it, key})
+	rows.Check(err)
+	return inst, len(core)
+}

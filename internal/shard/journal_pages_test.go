@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// wideShapes are multi-instance activities, each with a way to end item n once those before it have
+// ended. That item has the correlation key n, and its timer is due after n seconds.
+var wideShapes = map[string]struct {
+	activity string
+	end      func(c *cluster, n int)
+}{
+	"jobs":            {"serviceTask; job work", completeOldestJob},
+	"sequential jobs": {"serviceTask; job work; sequential", completeOldestJob},
+	"timers":          {"subProcess", func(c *cluster, _ int) { c.now += second }},
+	"messages":        {"receiveTask; message news =item.n", publishNews},
+	"calls":           {"callActivity; call child propagateAllParentVariables false", publishNews},
+}
+
+func completeOldestJob(c *cluster, n int) {
+	var job uint64
+	c.shards[0].Jobs("work", JobPlace{}, func(place JobPlace, _ uint64) bool {
+		job = place.Key
+		return false
+	})
+	c.must(fmt.Sprint(n), "", complete(job, nil))
+}
+
+func publishNews(c *cluster, n int) {
+	c.must(fmt.Sprint(n), "", publish("news", fmt.Sprint(n), hour, nil))
+}
+
+func startWide(c *cluster, activity string, items int) uint64 {
+	inside := ""
+	if activity == "subProcess" {
+		inside = "  nap: intermediateCatchEvent; duration =duration(\"PT1S\") * item.n\n  inner-start -> nap\n"
+	}
+	c.deploy("child", "wait: receiveTask; message news =item.n\nstart -> wait -> end")
+	c.deploy("p", "each: "+activity+"; each item =items; collect results =item.n\n"+inside+"start -> each -> end")
+	list := make([]string, items)
+	for n := range list {
+		list[n] = fmt.Sprintf(`{"n":%d,"pad":%q}`, n+1, strings.Repeat("x", 200))
+	}
+	key := c.must("r", "k1", start("p", "", []byte(`{"items":[`+strings.Join(list, ",")+`]}`)))
+	c.settle()
+	return key
+}
+
+// Each commit begins with an empty cache. What it loads is measured by what the cache then holds.
+func TestAStepOnAWideInstanceLoadsLittleOfIt(t *testing.T) {
+	const items, ended, mostBytes = 3000, 300, 200 << 10
+	for name, shape := range wideShapes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newDayLongCluster(t)
+			parent := startWide(c, shape.activity, items)
+			before := c.version(parent)
+			c.committing = func(r *replica) { r.Reload() }
+			c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
+				require.Less(t, effects.Cost.Loaded, mostBytes)
+				r.Visit(parent, func(kept Kept) { require.Less(t, kept.Size(), mostBytes) })
+			}
+			for n := 1; n <= ended; n++ {
+				shape.end(c, n)
+				c.settle()
+			}
+			require.Greater(t, c.version(parent), before+2*ended)
+			c.home(parent).mustFold(parent)
+		})
+	}
+}
+
+func TestAWideInstanceEndsWithAllItsResultsAndLeavesNoPages(t *testing.T) {
+	const items = 400
+	for name, shape := range wideShapes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newDayLongCluster(t)
+			parent := startWide(c, shape.activity, items)
+			var want []string
+			for n := 1; n <= items; n++ {
+				if n%50 == 0 {
+					c.home(parent).restart()
+				}
+				shape.end(c, n)
+				c.settle()
+				want = append(want, fmt.Sprint(n))
+			}
+			require.Equal(t, api.State_COMPLETED, c.describe(parent).Summary.State)
+			require.Contains(t, string(c.describe(parent).Variables), `"results":[`+strings.Join(want, ",")+"]")
+			c.home(parent).mustFold(parent)
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+func TestWhatIsCachedOfAWideInstanceChangesNoRowAndNoCost(t *testing.T) {
+	const items = 300
+	for name, shape := range wideShapes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run := func(cold bool) (costs []Cost, digest uint64) {
+				c := newDayLongCluster(t)
+				c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
+					costs = append(costs, effects.Cost)
+					if cold {
+						r.Reload()
+					}
+				}
+				parent := startWide(c, shape.activity, items)
+				for n := 1; n <= items/2; n++ {
+					shape.end(c, n)
+					c.settle()
+					if n%40 == 0 {
+						c.must(fmt.Sprint("note", n), "", send(parent, "note", nil))
+					}
+				}
+				c.must("stop", "", cancel(parent))
+				c.settle()
+				digest, err := c.home(parent).store.Digest()()
+				require.NoError(t, err)
+				return costs, digest
+			}
+			warmCosts, warmDigest := run(false)
+			coldCosts, coldDigest := run(true)
+			require.Equal(t, warmCosts, coldCosts)
+			require.Equal(t, warmDigest, coldDigest)
+		})
+	}
+}

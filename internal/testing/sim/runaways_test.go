@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+func (w *world) startWith(processID, variables string) uint64 {
+	return w.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: processID, Variables: []byte(variables)}}}).Key
+}
+
+func (w *world) describe(key uint64) *api.Instance {
+	_, response := w.ask(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}})
+	return response.GetInstance()
+}
+
+// The children of all the parents end in mixed order, while each node loses power in turn. The caches hold
+// nothing, and closing the run compares the replicas' rows.
+func TestWideParentsCollectEveryResultWhileNodesLosePower(t *testing.T) {
+	t.Parallel()
+	const parents, children = 3, 150
+	var items, doubled []string
+	for n := 1; n <= children; n++ {
+		items = append(items, fmt.Sprintf(`{"n":%d,"pad":%q}`, n, strings.Repeat("x", 60)))
+		doubled = append(doubled, fmt.Sprint(2*n))
+	}
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		p := reliablePlan(seed, 3)
+		p.sizes.InstanceCache = 0
+		w := simulate(t, p, logs(), func(w *world) {
+			w.open()
+			w.awaitReady()
+			w.deploy(sketched("parent", `
+each: callActivity; call child propagateAllParentVariables false; each item =items; collect all =twice
+start -> each -> end`), sketched("child", `
+nap: intermediateCatchEvent; duration =duration("PT0.2S") * modulo(item.n * 37, 150)
+double: scriptTask; script twice =2 * item.n
+start -> nap -> double -> end`))
+			var keys []uint64
+			for range parents {
+				keys = append(keys, w.startWith("parent", `{"items":[`+strings.Join(items, ",")+`]}`))
+			}
+			for _, n := range w.nodes {
+				w.sleep(4 * time.Second)
+				restart := w.stop(record.Reboot, n)
+				w.sleep(3 * time.Second)
+				restart()
+				w.awaitReady()
+			}
+			w.sleep(20 * time.Second)
+			for _, key := range keys {
+				parent := w.describe(key)
+				w.must(parent.GetSummary().GetState() == api.State_COMPLETED, "parent %d is %v", key, parent.GetSummary())
+				w.must(strings.Contains(string(parent.Variables), `"all":[`+strings.Join(doubled, ",")+"]"), "parent %d has other results", key)
+			}
+			w.close()
+		})
+		require.Empty(t, w.failures)
+		require.Len(t, w.history.Instances, parents*(1+children))
+	})
+}
+
+func TestALoopIsStoppedWhileTheDisksAreNearlyFull(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+			w.open()
+			w.awaitReady()
+			w.deploy(sketched("loop", "nap: intermediateCatchEvent; duration PT1S\ncopy: scriptTask; script copy =document\nstart -> nap -> copy -> nap"))
+			key := w.startWith("loop", fmt.Sprintf(`{"document":%q}`, strings.Repeat("x", 20_000)))
+			w.sleep(5 * time.Second)
+			for _, n := range w.nodes {
+				n.space.scarce = true
+			}
+			w.sleep(5 * time.Second)
+			waits := w.describe(key).GetWaits()
+			w.must(len(waits) == 1 && waits[0].Name == "DISK_NEARLY_FULL", "the loop waits for %v", waits)
+
+			w.command(&api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
+			w.sleep(3 * time.Second)
+			w.must(w.describe(key) == nil, "the loop's journal is still kept")
+			for _, n := range w.nodes {
+				n.space.scarce = false
+			}
+			w.close()
+		})
+		require.Empty(t, w.failures)
+	})
+}
