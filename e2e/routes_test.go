@@ -60,6 +60,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	require.Equal(t, []rest.Key{key}, d.census())
 	useNodeRoutes(d)
 	useRepairRoutes(d)
+	useBatchRoutes(d)
 	useDecisionRoutes(d)
 	useFormRoutes(d)
 	backup := answer[rest.Backup](d, post(nil, "/api/v1/backups")).ID

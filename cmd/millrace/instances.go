@@ -5,10 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,9 +17,9 @@ func init() { root.AddCommand(instancesCommand()) }
 
 // An instanceList gathers the pages of a search.
 type instanceList struct {
-	process, state, businessID, element string
-	incident, oldestFirst               bool
-	limit                               int
+	filter      instanceFilter
+	oldestFirst bool
+	limit       int
 
 	Items []rest.View `json:"items"`
 	// More says that the limit cut the list short.
@@ -36,19 +34,12 @@ func instancesCommand() *cobra.Command {
 		Args:  cobra.MaximumNArgs(1),
 	}
 	list := &instanceList{Items: []rest.View{}, MissingShards: []uint64{}}
-	cmd.Flags().StringVar(&list.process, "process", "", "only instances of this process")
-	cmd.Flags().StringVar(&list.state, "state", "", "only instances that are active, completed or terminated")
-	cmd.Flags().StringVar(&list.businessID, "business-id", "", "only instances that were started with this business id")
-	cmd.Flags().StringVar(&list.element, "element", "", "only instances in which this element is active")
-	cmd.Flags().BoolVar(&list.incident, "incident", false, "only instances that have an incident")
+	list.filter.addFlags(cmd)
 	cmd.Flags().BoolVar(&list.oldestFirst, "oldest-first", false, "begin with the instances that started first")
 	cmd.Flags().IntVar(&list.limit, "limit", 50, "the most to list, or 0 for all")
 	remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		if len(args) == 1 {
 			return r.showInstance(ctx, args[0])
-		}
-		if !slices.Contains([]string{"", "active", "completed", "terminated"}, strings.ToLower(list.state)) {
-			return fmt.Errorf("--state is %q: give active, completed or terminated", list.state)
 		}
 		if err := list.fill(ctx, r); err != nil {
 			return err
@@ -61,12 +52,7 @@ func instancesCommand() *cobra.Command {
 	return cmd
 }
 
-func (l *instanceList) search() map[string]any {
-	filter := map[string]any{"processDefinitionId": l.process, "state": strings.ToUpper(l.state), "businessId": l.businessID, "elementId": l.element}
-	maps.DeleteFunc(filter, func(_ string, value any) bool { return value == "" })
-	if l.incident {
-		filter["hasIncident"] = true
-	}
+func (l *instanceList) search(filter map[string]any) map[string]any {
 	search := map[string]any{"filter": filter}
 	if !l.oldestFirst {
 		search["sort"] = []any{map[string]any{"field": "startDate", "order": "DESC"}}
@@ -76,7 +62,11 @@ func (l *instanceList) search() map[string]any {
 
 func (l *instanceList) fill(ctx context.Context, r *remote) error {
 	const largestPage = 1000
-	search := l.search()
+	filter, err := l.filter.members()
+	if err != nil {
+		return err
+	}
+	search := l.search(filter)
 	limit := cmp.Or(max(0, l.limit), math.MaxInt)
 	var page rest.InstancePage
 	for l.More = true; l.More && len(l.Items) < limit; l.More = page.Page.HasMore {

@@ -57,6 +57,10 @@ func fingerprint(req *api.Request) uint64 {
 		f = f.number(17).encoding(op.UpdateUserTask)
 	case *api.Request_DeleteResource:
 		f = f.number(18).number(op.DeleteResource.ResourceKey)
+	case *api.Request_CreateBatch:
+		f = f.number(170).encoding(op.CreateBatch)
+	case *api.Request_Erase:
+		f = f.number(173)
 	case *api.Request_BeginBackup:
 		f = f.number(80)
 	case *api.Request_Deploy:

@@ -69,6 +69,8 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, done func(*api.
 		f.search(op.Search, done)
 	case *api.Request_Count:
 		f.count(req, done)
+	case *api.Request_GetBatches:
+		batchCoordinator{f.calls}.get(op.GetBatches.BatchKey, done)
 	case *api.Request_GetDefinition:
 		f.getDefinition(op.GetDefinition.DefinitionKey, done)
 	case *api.Request_ReadFeed:
@@ -129,6 +131,16 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 			return
 		}
 		cmd.Slot = keys.Slot(op.Migrate.InstanceKey)
+	case *api.Request_CreateBatch:
+		if want := wantedDefinition(req); want != nil && !bindDefinition(cmd, m, want, fresh) {
+			f.parking.park(req, deadline, done)
+		} else {
+			batchCoordinator{f.calls}.create(cmd, deadline, done)
+		}
+		return
+	case *api.Request_SteerBatch:
+		batchCoordinator{f.calls}.steer(req.RequestId, op.SteerBatch, deadline, done)
+		return
 	case *api.Request_Publish:
 		// The shard decides what a message starts. This node's cache of the catalog only decides how it is admitted.
 		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Publish.CorrelationKey, req.RequestId))

@@ -139,6 +139,9 @@ func wantedDefinition(req *api.Request) *api.Start {
 	if migrate := req.GetMigrate(); migrate != nil {
 		return &api.Start{DefinitionKey: migrate.DefinitionKey}
 	}
+	if target := req.GetCreateBatch().GetDefinitionKey(); target != 0 {
+		return &api.Start{DefinitionKey: target}
+	}
 	return req.GetStart()
 }
 

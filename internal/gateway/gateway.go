@@ -127,6 +127,14 @@ func (c *check) op() {
 		c.modify(op.Modify)
 	case *api.Request_Migrate:
 		c.migrate(op.Migrate)
+	case *api.Request_CreateBatch:
+		c.batchPlan(op.CreateBatch)
+	case *api.Request_SteerBatch:
+		c.steerBatch(op.SteerBatch)
+	case *api.Request_GetBatches:
+		c.position("batch operation key", op.GetBatches.BatchKey)
+	case *api.Request_Erase:
+		c.key("instance key", op.Erase.InstanceKey)
 	case *api.Request_CompleteUserTask:
 		c.key("user task key", op.CompleteUserTask.UserTaskKey)
 		c.variables(&op.CompleteUserTask.Variables)

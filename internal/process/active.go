@@ -46,6 +46,14 @@ func (a ActiveElement) Version() uint64 { return a.token.id }
 // Key returns the key by which clients address it, or zero.
 func (a ActiveElement) Key() uint64 { return a.token.key }
 
+// IsItem reports whether this is one item of a multi-instance activity, and not the activity as a whole.
+func (a ActiveElement) IsItem() bool { return a.token.item != 0 }
+
+// LacksRetries reports whether the element's job needs retries before its incident can be resolved.
+func (a ActiveElement) LacksRetries() bool {
+	return a.HasIncident() && a.token.incident.kind == jobNoRetries && a.token.job.retries == 0
+}
+
 // HasIncident reports whether the element has an open incident.
 func (a ActiveElement) HasIncident() bool { return a.token.incident != nil }
 

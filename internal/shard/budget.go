@@ -17,7 +17,7 @@ func classOf(cmd *record.Command) rows.Class {
 	switch {
 	case cmd.Request != nil:
 		return rows.ClientRequests
-	case cmd.Work != nil || cmd.Schedules != nil:
+	case cmd.Work != nil || cmd.Schedules != nil || cmd.BatchSlice != nil:
 		return rows.OwnWork
 	default:
 		return rows.Envelopes

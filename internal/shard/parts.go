@@ -29,6 +29,8 @@ type parts struct {
 	sweeps       sweepQueue
 	sweeper      sweeper
 	splitRepair  splitRepair
+	eraser       eraser
+	batches      batchOperations
 }
 
 // connectParts resets every part, and gives it the others that it calls.
@@ -98,7 +100,12 @@ func (s *Shard) connectParts() {
 	s.sweeper = sweeper{
 		state: &s.state, instances: &s.instances, changes: &s.changes, starts: &s.starts,
 		calls: &s.calls, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
-		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair,
+		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair, batches: &s.batches,
+	}
+	s.eraser = eraser{state: &s.state, instances: &s.instances, sweeper: &s.sweeper}
+	s.batches = batchOperations{
+		state: &s.state, shard: s, instances: &s.instances, requests: &s.requests, eraser: &s.eraser,
+		fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
 	}
 	s.splitRepair = splitRepair{
 		state: &s.state, signalWaits: &s.signalWaits, fanouts: &s.fanouts, outbox: &s.outbox,

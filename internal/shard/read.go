@@ -51,6 +51,8 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 				Delivered: b.Delivered, Shards: b.Shards, ShardsDone: b.Shards - uint32(len(b.Delivering)),
 			}}
 		}
+	case *api.Request_GetBatches:
+		res.Result = &api.Response_Batches{Batches: s.batches.read(op.GetBatches.BatchKey)}
 	case *api.Request_ListInstances:
 		res.Result = &api.Response_Keys{Keys: &api.Keys{Keys: s.starts.list(op.ListInstances.After)}}
 	}

@@ -16,6 +16,7 @@
 //   - A message: mailboxTable.publish, then messageWaits.onOffer on the shard of the instance.
 //   - A signal: signalDirectory.broadcast, then signalFanouts.onSignal on each shard with
 //     subscribers.
+//   - A batch operation: batchOperations.update, then batchOperations.applySlice.
 //   - Anything between two shards: outbox.send, then inbox.receive.
 package shard
 
@@ -46,6 +47,8 @@ type Config struct {
 	Generation uint32
 	// CacheBytes bounds the instances kept decoded. It never changes a result.
 	CacheBytes int
+	// NewJudge prepares a filter. Only batch operations need it, and package view has the meaning of filters.
+	NewJudge func([]*api.Condition) Judge
 }
 
 // A Result answers a command.
@@ -225,6 +228,10 @@ func (s *Shard) execute(cmd *record.Command) Result {
 		}
 	case cmd.StartEvents != nil:
 		result = s.startEvents.apply(cmd.StartEvents)
+	case cmd.Batch != nil:
+		result = s.batches.update(cmd.Batch)
+	case cmd.BatchSlice != nil:
+		s.batches.applySlice(cmd.BatchSlice)
 	case cmd.SetAside != nil:
 		s.setAside(cmd.SetAside)
 	case cmd.Disk != nil:
@@ -287,6 +294,8 @@ func (s *Shard) request(cmd *record.Command) Result {
 		return s.starts.start(cmd, op.Start)
 	case *api.Request_Publish:
 		return s.mailboxes.publish(cmd, op.Publish)
+	case *api.Request_Erase:
+		return s.eraser.apply(cmd)
 	case *api.Request_Broadcast:
 		return s.directory.broadcast(cmd.Slot, &record.BroadcastRequest{
 			Name: op.Broadcast.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint, Variables: op.Broadcast.Variables,

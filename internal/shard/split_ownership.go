@@ -28,6 +28,7 @@ var tableOwners = map[byte]owner{
 	tableInstance: leadingKey,
 	tableAnnex:    leadingKey,
 	tableAlias:    leadingKey,
+	tableErased:   leadingKey,
 	tableStart:    leadingSlot,
 	tableCall:     leadingSlot,
 	tableSchedule: leadingSlot,
@@ -54,6 +55,7 @@ var tableOwners = map[byte]owner{
 	tableSignalStart:  leadingName,
 
 	tableCancelledTree: copied,
+	tableBatch:         copied, // See BatchPart.slot.
 
 	tableOutbox: sender,
 }
@@ -69,6 +71,7 @@ var sweepOwners = map[byte]owner{
 	sweepInterest:   copied,
 	sweepInherited:  copied,
 	sweepChanges:    copied,
+	sweepBatch:      copied,
 	sweepCall:       argumentRow,
 	sweepReferral:   argumentRow,
 	sweepSubscription: func(c *Config, _, argument []byte) uint32 {

@@ -34,6 +34,7 @@ const (
 	sweepInherited    = 'N' // the key of the next interest
 	sweepSubscription = 't' // the update about a wait's opening
 	sweepChanges      = 'c' // the last change to go
+	sweepBatch        = 'O' // batch operation
 	sweepCall         = 'k' // its row
 	sweepReferral     = 'r' // its row
 

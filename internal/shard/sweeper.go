@@ -22,6 +22,7 @@ type sweeper struct {
 	fanouts     *signalFanouts
 	sweeps      *sweepQueue
 	splitRepair *splitRepair
+	batches     *batchOperations
 }
 
 // runBatch works through due rows until it has deleted about limit things.
@@ -84,6 +85,8 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 		deleted = sp.splitRepair.reviewInherited(argument)
 	case sweepSubscription:
 		sp.mailboxes.reviewSubscription(argument)
+	case sweepBatch:
+		sp.batches.forget(rows.Number(argument))
 	case sweepCall:
 		sp.calls.forgetCall(argument)
 	case sweepCancelledTree:
@@ -105,13 +108,20 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 // forgetJournal deletes an ended instance. Its request ids stay for what is left
 // of the dedup window.
 func (sp *sweeper) forgetJournal(key uint64) {
-	sp.meta.IdsOutliveJournals = true
 	i := sp.instances.get(key)
 	if i == nil {
-		return // It has been set aside.
+		sp.rows.Delete(erasedKey(key)) // It has been erased or set aside.
+		return
 	}
+	sp.deleteJournal(i, i.EndedAt+sp.meta.Settings.DedupWindow)
+}
+
+// deleteJournal deletes an ended instance, and keeps its request ids until idsEnd.
+func (sp *sweeper) deleteJournal(i *instance, idsEnd int64) {
+	key := i.Key
+	sp.meta.IdsOutliveJournals = true
 	ids := append(rows.NumberValue(key), sp.starts.startRow(i)...)
-	if idsEnd := i.EndedAt + sp.meta.Settings.DedupWindow; idsEnd <= sp.meta.Passed {
+	if idsEnd <= sp.meta.Passed {
 		sp.sweep(sweepIDs, ids)
 	} else {
 		sp.instances.fileReceipts(key, i.tail())

@@ -25,6 +25,7 @@ const (
 	tableInstance    = 12 // instance
 	tableCall        = 30 // slot, parent, wait
 	tableSchedule    = 31 // slot, process
+	tableErased      = 40 // instance
 
 	tableCancelledTree = 32 // the instance and the wait of its top call
 
@@ -43,6 +44,7 @@ const (
 	tableFanoutBarrier       = store.Ordered | 13 // fan-out, instance
 	tableMessageStart        = store.Ordered | 20 // name
 	tableSignalStart         = store.Ordered | 21 // name
+	tableBatch               = store.Ordered | 40 // kind, ...
 )
 
 // instanceAndWait reads the last two fields of the key of a timer or a signal subscription.

@@ -107,6 +107,7 @@ func Open(env replica.Env, config Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{Config: config, env: env, loop: env.Loop(), shard: state, view: view.Open(state, env.Store()), leases: map[uint64]lease{}}
+	state.NewJudge = h.view.NewJudge
 	h.scheduleView()
 	h.inheritLeases()
 	if env.Store().Durable().Index > 0 {

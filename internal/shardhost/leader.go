@@ -32,6 +32,7 @@ type leaderState struct {
 	versionWaiters *versionWaiters
 	reads          *readScheduler
 	endWaiters     *endWaiters
+	batches        *batchRunner
 
 	startEvents *startEventSync
 	disk        *diskReporter
@@ -46,6 +47,7 @@ func newLeaderState(s *Host) *leaderState {
 	l.versionWaiters = &versionWaiters{leaderState: l}
 	l.reads = newReadScheduler(l)
 	l.endWaiters = &endWaiters{leaderState: l, waiting: map[uint64][]endWaiter{}}
+	l.batches = &batchRunner{leader: l}
 	l.startEvents = &startEventSync{leader: l}
 	l.disk = &diskReporter{leader: l}
 	l.tick()
@@ -92,6 +94,7 @@ func (l *leaderState) tick() {
 	l.jobs.expire(now)
 	l.versionWaiters.expire(now)
 	l.endWaiters.expire(now)
+	l.batches.poll()
 	l.after(tick, l.tick)
 }
 

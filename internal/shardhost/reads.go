@@ -92,7 +92,7 @@ func (r *readScheduler) readNow(req *api.Request, reply replica.Reply) {
 func (r *readScheduler) readObject(req *api.Request, reply replica.Reply, answer func() *api.Response) {
 	drop := func(why fair.Reason) { reply(replyToDropped(why)) }
 	slice := func() (time.Duration, bool) { return sendAnswer(reply, answer()), true }
-	if req.GetListInstances() != nil {
+	if req.GetListInstances() != nil || req.GetGetBatches() != nil {
 		r.large.Add(listingFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: drop})
 		return
 	}

@@ -95,7 +95,8 @@ func (r *FeedRead) fill() (complete bool) {
 				continue
 			}
 			r.folds++
-			if !v.shard.Visit(c.Instance, func(kept shard.Kept) { r.add(kept, c) }) {
+			// The events of an erased instance are meant to be gone, and must not stop a reader.
+			if !v.shard.Visit(c.Instance, func(kept shard.Kept) { r.add(kept, c) }) && !v.shard.Erased(c.Instance) {
 				r.page.Lost = true
 			}
 			if int(at.Steps) < len(v.changes) && r.stepIsOver() {

@@ -104,6 +104,13 @@ func Sample(req *api.Request) *api.Response {
 		if op.ListInstances.Shard == 2 && op.ListInstances.After < Key {
 			resp.Result = &api.Response_Keys{Keys: &api.Keys{Keys: []uint64{Key}}}
 		}
+	case *api.Request_CreateBatch:
+		resp.Result = &api.Response_Batches{Batches: &api.Batches{Batches: []*api.Batch{{Key: 8, Plan: op.CreateBatch}}}}
+	case *api.Request_GetBatches:
+		resp.Result = &api.Response_Batches{Batches: &api.Batches{Batches: []*api.Batch{{
+			Key: 8, Plan: &api.BatchPlan{Type: api.BatchPlan_RESOLVE_INCIDENT}, State: api.Batch_COMPLETED, CreatedAt: Time, EndedAt: Time + 1000,
+			Expected: 9, Completed: 6, Failed: 1, Failures: []*api.BatchFailure{{InstanceKey: Key, Detail: "refused"}},
+		}}}}
 	case *api.Request_BeginBackup:
 		resp.Result = &api.Response_Backup{Backup: &api.Backup{Id: 5, Name: "c1-5", Shards: 2}}
 	case *api.Request_GetBackup:

@@ -60,8 +60,6 @@ type mappingInstruction struct {
 func migrate(c *call, b *migrationRequest) *api.Request {
 	return &api.Request{Op: &api.Request_Migrate{Migrate: &api.Migrate{
 		InstanceKey: c.path("key"), DefinitionKey: uint64(b.TargetProcessDefinitionKey),
-		Mappings: list(b.MappingInstructions, func(m mappingInstruction) *api.ElementMapping {
-			return &api.ElementMapping{SourceId: m.SourceElementID, TargetId: m.TargetElementID}
-		}),
+		Mappings: mappingsOf(b.MappingInstructions),
 	}}}
 }

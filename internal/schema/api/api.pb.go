@@ -312,6 +312,125 @@ func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67, 0}
 }
 
+// These are Camunda's names.
+type BatchPlan_Type int32
+
+const (
+	BatchPlan_UNSPECIFIED              BatchPlan_Type = 0
+	BatchPlan_CANCEL_PROCESS_INSTANCE  BatchPlan_Type = 1
+	BatchPlan_RESOLVE_INCIDENT         BatchPlan_Type = 2
+	BatchPlan_MIGRATE_PROCESS_INSTANCE BatchPlan_Type = 3
+	BatchPlan_MODIFY_PROCESS_INSTANCE  BatchPlan_Type = 4
+	BatchPlan_DELETE_PROCESS_INSTANCE  BatchPlan_Type = 5
+)
+
+// Enum value maps for BatchPlan_Type.
+var (
+	BatchPlan_Type_name = map[int32]string{
+		0: "UNSPECIFIED",
+		1: "CANCEL_PROCESS_INSTANCE",
+		2: "RESOLVE_INCIDENT",
+		3: "MIGRATE_PROCESS_INSTANCE",
+		4: "MODIFY_PROCESS_INSTANCE",
+		5: "DELETE_PROCESS_INSTANCE",
+	}
+	BatchPlan_Type_value = map[string]int32{
+		"UNSPECIFIED":              0,
+		"CANCEL_PROCESS_INSTANCE":  1,
+		"RESOLVE_INCIDENT":         2,
+		"MIGRATE_PROCESS_INSTANCE": 3,
+		"MODIFY_PROCESS_INSTANCE":  4,
+		"DELETE_PROCESS_INSTANCE":  5,
+	}
+)
+
+func (x BatchPlan_Type) Enum() *BatchPlan_Type {
+	p := new(BatchPlan_Type)
+	*p = x
+	return p
+}
+
+func (x BatchPlan_Type) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BatchPlan_Type) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_v1_api_proto_enumTypes[5].Descriptor()
+}
+
+func (BatchPlan_Type) Type() protoreflect.EnumType {
+	return &file_millrace_v1_api_proto_enumTypes[5]
+}
+
+func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BatchPlan_Type.Descriptor instead.
+func (BatchPlan_Type) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78, 0}
+}
+
+type Batch_State int32
+
+const (
+	// Some shard has not logged it.
+	Batch_CREATED   Batch_State = 0
+	Batch_ACTIVE    Batch_State = 1
+	Batch_SUSPENDED Batch_State = 2
+	Batch_CANCELED  Batch_State = 3
+	Batch_COMPLETED Batch_State = 4
+	// A shard has given up, because the filter is too costly. A failure without an instance says so.
+	Batch_FAILED Batch_State = 5
+)
+
+// Enum value maps for Batch_State.
+var (
+	Batch_State_name = map[int32]string{
+		0: "CREATED",
+		1: "ACTIVE",
+		2: "SUSPENDED",
+		3: "CANCELED",
+		4: "COMPLETED",
+		5: "FAILED",
+	}
+	Batch_State_value = map[string]int32{
+		"CREATED":   0,
+		"ACTIVE":    1,
+		"SUSPENDED": 2,
+		"CANCELED":  3,
+		"COMPLETED": 4,
+		"FAILED":    5,
+	}
+)
+
+func (x Batch_State) Enum() *Batch_State {
+	p := new(Batch_State)
+	*p = x
+	return p
+}
+
+func (x Batch_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Batch_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_v1_api_proto_enumTypes[6].Descriptor()
+}
+
+func (Batch_State) Type() protoreflect.EnumType {
+	return &file_millrace_v1_api_proto_enumTypes[6]
+}
+
+func (x Batch_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Batch_State.Descriptor instead.
+func (Batch_State) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82, 0}
+}
+
 type RequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -456,6 +575,10 @@ type Request struct {
 	//	*Request_Drain
 	//	*Request_EvaluateDecision
 	//	*Request_GetResource
+	//	*Request_CreateBatch
+	//	*Request_SteerBatch
+	//	*Request_GetBatches
+	//	*Request_Erase
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -843,6 +966,42 @@ func (x *Request) GetGetResource() *GetResource {
 	return nil
 }
 
+func (x *Request) GetCreateBatch() *BatchPlan {
+	if x != nil {
+		if x, ok := x.Op.(*Request_CreateBatch); ok {
+			return x.CreateBatch
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSteerBatch() *SteerBatch {
+	if x != nil {
+		if x, ok := x.Op.(*Request_SteerBatch); ok {
+			return x.SteerBatch
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetBatches() *GetBatches {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetBatches); ok {
+			return x.GetBatches
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetErase() *Erase {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Erase); ok {
+			return x.Erase
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -991,6 +1150,22 @@ type Request_GetResource struct {
 	GetResource *GetResource `protobuf:"bytes,41,opt,name=get_resource,json=getResource,proto3,oneof"`
 }
 
+type Request_CreateBatch struct {
+	CreateBatch *BatchPlan `protobuf:"bytes,170,opt,name=create_batch,json=createBatch,proto3,oneof"`
+}
+
+type Request_SteerBatch struct {
+	SteerBatch *SteerBatch `protobuf:"bytes,171,opt,name=steer_batch,json=steerBatch,proto3,oneof"`
+}
+
+type Request_GetBatches struct {
+	GetBatches *GetBatches `protobuf:"bytes,172,opt,name=get_batches,json=getBatches,proto3,oneof"`
+}
+
+type Request_Erase struct {
+	Erase *Erase `protobuf:"bytes,173,opt,name=erase,proto3,oneof"`
+}
+
 func (*Request_Start) isRequest_Op() {}
 
 func (*Request_Publish) isRequest_Op() {}
@@ -1063,6 +1238,14 @@ func (*Request_EvaluateDecision) isRequest_Op() {}
 
 func (*Request_GetResource) isRequest_Op() {}
 
+func (*Request_CreateBatch) isRequest_Op() {}
+
+func (*Request_SteerBatch) isRequest_Op() {}
+
+func (*Request_GetBatches) isRequest_Op() {}
+
+func (*Request_Erase) isRequest_Op() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -1092,6 +1275,7 @@ type Response struct {
 	//	*Response_Backup
 	//	*Response_Evaluation
 	//	*Response_Resource
+	//	*Response_Batches
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1322,6 +1506,15 @@ func (x *Response) GetResource() *StoredResource {
 	return nil
 }
 
+func (x *Response) GetBatches() *Batches {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Batches); ok {
+			return x.Batches
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -1395,6 +1588,10 @@ type Response_Resource struct {
 	Resource *StoredResource `protobuf:"bytes,41,opt,name=resource,proto3,oneof"`
 }
 
+type Response_Batches struct {
+	Batches *Batches `protobuf:"bytes,170,opt,name=batches,proto3,oneof"`
+}
+
 func (*Response_Definition) isResponse_Result() {}
 
 func (*Response_UserTask) isResponse_Result() {}
@@ -1428,6 +1625,8 @@ func (*Response_Backup) isResponse_Result() {}
 func (*Response_Evaluation) isResponse_Result() {}
 
 func (*Response_Resource) isResponse_Result() {}
+
+func (*Response_Batches) isResponse_Result() {}
 
 type Start struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -6580,6 +6779,520 @@ func (x *Shard) GetTimerLateness() int64 {
 	return 0
 }
 
+// Erase deletes an instance that has ended, with its journal and its variables.
+type Erase struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InstanceKey   uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erase) Reset() {
+	*x = Erase{}
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erase) ProtoMessage() {}
+
+func (x *Erase) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erase.ProtoReflect.Descriptor instead.
+func (*Erase) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *Erase) GetInstanceKey() uint64 {
+	if x != nil {
+		return x.InstanceKey
+	}
+	return 0
+}
+
+// BatchPlan says what a batch operation does, and to which instances. As a request it creates the
+// operation, and is answered by Batches.
+type BatchPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  BatchPlan_Type         `protobuf:"varint,1,opt,name=type,proto3,enum=millrace.v1.BatchPlan_Type" json:"type,omitempty"`
+	// As in a search of instances.
+	Conditions []*Condition `protobuf:"bytes,2,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// The target of a migration.
+	DefinitionKey uint64 `protobuf:"varint,3,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
+	// The mappings of a migration, or the moves of a modification.
+	Mappings      []*ElementMapping `protobuf:"bytes,4,rep,name=mappings,proto3" json:"mappings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchPlan) Reset() {
+	*x = BatchPlan{}
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchPlan) ProtoMessage() {}
+
+func (x *BatchPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchPlan.ProtoReflect.Descriptor instead.
+func (*BatchPlan) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *BatchPlan) GetType() BatchPlan_Type {
+	if x != nil {
+		return x.Type
+	}
+	return BatchPlan_UNSPECIFIED
+}
+
+func (x *BatchPlan) GetConditions() []*Condition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *BatchPlan) GetDefinitionKey() uint64 {
+	if x != nil {
+		return x.DefinitionKey
+	}
+	return 0
+}
+
+func (x *BatchPlan) GetMappings() []*ElementMapping {
+	if x != nil {
+		return x.Mappings
+	}
+	return nil
+}
+
+// SteerBatch suspends, resumes or cancels a batch operation.
+type SteerBatch struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BatchKey uint64                 `protobuf:"varint,1,opt,name=batch_key,json=batchKey,proto3" json:"batch_key,omitempty"`
+	// ACTIVE, SUSPENDED or CANCELED.
+	State         Batch_State `protobuf:"varint,2,opt,name=state,proto3,enum=millrace.v1.Batch_State" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SteerBatch) Reset() {
+	*x = SteerBatch{}
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SteerBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SteerBatch) ProtoMessage() {}
+
+func (x *SteerBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SteerBatch.ProtoReflect.Descriptor instead.
+func (*SteerBatch) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
+}
+
+func (x *SteerBatch) GetBatchKey() uint64 {
+	if x != nil {
+		return x.BatchKey
+	}
+	return 0
+}
+
+func (x *SteerBatch) GetState() Batch_State {
+	if x != nil {
+		return x.State
+	}
+	return Batch_CREATED
+}
+
+// GetBatches is answered by Batches.
+type GetBatches struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero means the newest operations, without their conditions, mappings, orders and failures.
+	BatchKey      uint64 `protobuf:"varint,1,opt,name=batch_key,json=batchKey,proto3" json:"batch_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBatches) Reset() {
+	*x = GetBatches{}
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBatches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBatches) ProtoMessage() {}
+
+func (x *GetBatches) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBatches.ProtoReflect.Descriptor instead.
+func (*GetBatches) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *GetBatches) GetBatchKey() uint64 {
+	if x != nil {
+		return x.BatchKey
+	}
+	return 0
+}
+
+type Batches struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest comes first.
+	Batches       []*Batch  `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	Coverage      *Coverage `protobuf:"bytes,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batches) Reset() {
+	*x = Batches{}
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batches) ProtoMessage() {}
+
+func (x *Batches) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batches.ProtoReflect.Descriptor instead.
+func (*Batches) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *Batches) GetBatches() []*Batch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *Batches) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+// Batch is a batch operation, or one shard's part of it.
+type Batch struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Key         uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	Plan        *BatchPlan             `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	Fingerprint uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Orders      []*BatchOrder          `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
+	State       Batch_State            `protobuf:"varint,5,opt,name=state,proto3,enum=millrace.v1.Batch_State" json:"state,omitempty"`
+	CreatedAt   int64                  `protobuf:"varint,6,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	EndedAt     int64                  `protobuf:"varint,7,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	// How many instances matched when the work began, as far as the index could tell.
+	Expected uint64 `protobuf:"varint,8,opt,name=expected,proto3" json:"expected,omitempty"`
+	// The instances that were changed, and those that refused the change.
+	Completed uint64 `protobuf:"varint,9,opt,name=completed,proto3" json:"completed,omitempty"`
+	Failed    uint64 `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The first few of those that refused.
+	Failures      []*BatchFailure `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *Batch) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Batch) GetPlan() *BatchPlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *Batch) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Batch) GetOrders() []*BatchOrder {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *Batch) GetState() Batch_State {
+	if x != nil {
+		return x.State
+	}
+	return Batch_CREATED
+}
+
+func (x *Batch) GetCreatedAt() int64 {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return 0
+}
+
+func (x *Batch) GetEndedAt() int64 {
+	if x != nil {
+		return x.EndedAt
+	}
+	return 0
+}
+
+func (x *Batch) GetExpected() uint64 {
+	if x != nil {
+		return x.Expected
+	}
+	return 0
+}
+
+func (x *Batch) GetCompleted() uint64 {
+	if x != nil {
+		return x.Completed
+	}
+	return 0
+}
+
+func (x *Batch) GetFailed() uint64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *Batch) GetFailures() []*BatchFailure {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+// BatchOrder records one SteerBatch request.
+type BatchOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of its request id.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// It is higher than that of every order which its node could see.
+	Revision      uint64      `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	State         Batch_State `protobuf:"varint,3,opt,name=state,proto3,enum=millrace.v1.Batch_State" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchOrder) Reset() {
+	*x = BatchOrder{}
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchOrder) ProtoMessage() {}
+
+func (x *BatchOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchOrder.ProtoReflect.Descriptor instead.
+func (*BatchOrder) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *BatchOrder) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BatchOrder) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *BatchOrder) GetState() Batch_State {
+	if x != nil {
+		return x.State
+	}
+	return Batch_CREATED
+}
+
+type BatchFailure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InstanceKey   uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchFailure) Reset() {
+	*x = BatchFailure{}
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchFailure) ProtoMessage() {}
+
+func (x *BatchFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
+func (*BatchFailure) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *BatchFailure) GetInstanceKey() uint64 {
+	if x != nil {
+		return x.InstanceKey
+	}
+	return 0
+}
+
+func (x *BatchFailure) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 var File_millrace_v1_api_proto protoreflect.FileDescriptor
 
 const file_millrace_v1_api_proto_rawDesc = "" +
@@ -6589,7 +7302,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"u\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\x12/\n" +
-	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xc1\x11\n" +
+	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xa6\x13\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -6638,8 +7351,14 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"get_backup\x18Q \x01(\v2\x16.millrace.v1.GetBackupH\x00R\tgetBackup\x12*\n" +
 	"\x05drain\x18F \x01(\v2\x12.millrace.v1.DrainH\x00R\x05drain\x12L\n" +
 	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecision\x12=\n" +
-	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResourceB\x04\n" +
-	"\x02op\"\xf6\a\n" +
+	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResource\x12<\n" +
+	"\fcreate_batch\x18\xaa\x01 \x01(\v2\x16.millrace.v1.BatchPlanH\x00R\vcreateBatch\x12;\n" +
+	"\vsteer_batch\x18\xab\x01 \x01(\v2\x17.millrace.v1.SteerBatchH\x00R\n" +
+	"steerBatch\x12;\n" +
+	"\vget_batches\x18\xac\x01 \x01(\v2\x17.millrace.v1.GetBatchesH\x00R\n" +
+	"getBatches\x12+\n" +
+	"\x05erase\x18\xad\x01 \x01(\v2\x12.millrace.v1.EraseH\x00R\x05eraseB\x04\n" +
+	"\x02op\"\xa9\b\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
@@ -6669,7 +7388,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"evaluation\x18( \x01(\v2\x17.millrace.v1.EvaluationH\x00R\n" +
 	"evaluation\x129\n" +
-	"\bresource\x18) \x01(\v2\x1b.millrace.v1.StoredResourceH\x00R\bresourceB\b\n" +
+	"\bresource\x18) \x01(\v2\x1b.millrace.v1.StoredResourceH\x00R\bresource\x121\n" +
+	"\abatches\x18\xaa\x01 \x01(\v2\x14.millrace.v1.BatchesH\x00R\abatchesB\b\n" +
 	"\x06result\"\xf3\x01\n" +
 	"\x05Start\x12\x1d\n" +
 	"\n" +
@@ -7120,7 +7840,64 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\x04R\breplicas\x12\x1b\n" +
 	"\tfirst_key\x18\x04 \x01(\x04R\bfirstKey\x12\x19\n" +
 	"\blast_key\x18\x05 \x01(\x04R\alastKey\x12%\n" +
-	"\x0etimer_lateness\x18Z \x01(\x03R\rtimerLateness*\xe2\x01\n" +
+	"\x0etimer_lateness\x18Z \x01(\x03R\rtimerLateness\"*\n" +
+	"\x05Erase\x12!\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"\xf9\x02\n" +
+	"\tBatchPlan\x12/\n" +
+	"\x04type\x18\x01 \x01(\x0e2\x1b.millrace.v1.BatchPlan.TypeR\x04type\x126\n" +
+	"\n" +
+	"conditions\x18\x02 \x03(\v2\x16.millrace.v1.ConditionR\n" +
+	"conditions\x12%\n" +
+	"\x0edefinition_key\x18\x03 \x01(\x04R\rdefinitionKey\x127\n" +
+	"\bmappings\x18\x04 \x03(\v2\x1b.millrace.v1.ElementMappingR\bmappings\"\xa2\x01\n" +
+	"\x04Type\x12\x0f\n" +
+	"\vUNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17CANCEL_PROCESS_INSTANCE\x10\x01\x12\x14\n" +
+	"\x10RESOLVE_INCIDENT\x10\x02\x12\x1c\n" +
+	"\x18MIGRATE_PROCESS_INSTANCE\x10\x03\x12\x1b\n" +
+	"\x17MODIFY_PROCESS_INSTANCE\x10\x04\x12\x1b\n" +
+	"\x17DELETE_PROCESS_INSTANCE\x10\x05\"Y\n" +
+	"\n" +
+	"SteerBatch\x12\x1b\n" +
+	"\tbatch_key\x18\x01 \x01(\x04R\bbatchKey\x12.\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x18.millrace.v1.Batch.StateR\x05state\")\n" +
+	"\n" +
+	"GetBatches\x12\x1b\n" +
+	"\tbatch_key\x18\x01 \x01(\x04R\bbatchKey\"j\n" +
+	"\aBatches\x12,\n" +
+	"\abatches\x18\x01 \x03(\v2\x12.millrace.v1.BatchR\abatches\x121\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xe5\x03\n" +
+	"\x05Batch\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
+	"\x04plan\x18\x02 \x01(\v2\x16.millrace.v1.BatchPlanR\x04plan\x12 \n" +
+	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12/\n" +
+	"\x06orders\x18\x04 \x03(\v2\x17.millrace.v1.BatchOrderR\x06orders\x12.\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x18.millrace.v1.Batch.StateR\x05state\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x06 \x01(\x03R\tcreatedAt\x12\x19\n" +
+	"\bended_at\x18\a \x01(\x03R\aendedAt\x12\x1a\n" +
+	"\bexpected\x18\b \x01(\x04R\bexpected\x12\x1c\n" +
+	"\tcompleted\x18\t \x01(\x04R\tcompleted\x12\x16\n" +
+	"\x06failed\x18\n" +
+	" \x01(\x04R\x06failed\x125\n" +
+	"\bfailures\x18\v \x03(\v2\x19.millrace.v1.BatchFailureR\bfailures\"X\n" +
+	"\x05State\x12\v\n" +
+	"\aCREATED\x10\x00\x12\n" +
+	"\n" +
+	"\x06ACTIVE\x10\x01\x12\r\n" +
+	"\tSUSPENDED\x10\x02\x12\f\n" +
+	"\bCANCELED\x10\x03\x12\r\n" +
+	"\tCOMPLETED\x10\x04\x12\n" +
+	"\n" +
+	"\x06FAILED\x10\x05\"h\n" +
+	"\n" +
+	"BatchOrder\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x18.millrace.v1.Batch.StateR\x05state\"I\n" +
+	"\fBatchFailure\x12!\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12\x16\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail*\xe2\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\v\n" +
 	"\aUNKNOWN\x10\x01\x12\x14\n" +
@@ -7155,225 +7932,252 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 	return file_millrace_v1_api_proto_rawDescData
 }
 
-var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(State)(0),                // 1: millrace.v1.State
 	(GetResource_Kind)(0),     // 2: millrace.v1.GetResource.Kind
 	(UserTask_State)(0),       // 3: millrace.v1.UserTask.State
 	(MessageStatus_State)(0),  // 4: millrace.v1.MessageStatus.State
-	(*RequestBatch)(nil),      // 5: millrace.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 6: millrace.v1.ResponseBatch
-	(*Request)(nil),           // 7: millrace.v1.Request
-	(*Response)(nil),          // 8: millrace.v1.Response
-	(*Start)(nil),             // 9: millrace.v1.Start
-	(*Await)(nil),             // 10: millrace.v1.Await
-	(*Publish)(nil),           // 11: millrace.v1.Publish
-	(*Broadcast)(nil),         // 12: millrace.v1.Broadcast
-	(*SendMessage)(nil),       // 13: millrace.v1.SendMessage
-	(*Cancel)(nil),            // 14: millrace.v1.Cancel
-	(*ActivateJobs)(nil),      // 15: millrace.v1.ActivateJobs
-	(*CompleteJob)(nil),       // 16: millrace.v1.CompleteJob
-	(*FailJob)(nil),           // 17: millrace.v1.FailJob
-	(*ThrowError)(nil),        // 18: millrace.v1.ThrowError
-	(*UpdateJob)(nil),         // 19: millrace.v1.UpdateJob
-	(*ResolveIncident)(nil),   // 20: millrace.v1.ResolveIncident
-	(*SetVariables)(nil),      // 21: millrace.v1.SetVariables
-	(*Modify)(nil),            // 22: millrace.v1.Modify
-	(*Activation)(nil),        // 23: millrace.v1.Activation
-	(*ScopedVariables)(nil),   // 24: millrace.v1.ScopedVariables
-	(*Termination)(nil),       // 25: millrace.v1.Termination
-	(*Migrate)(nil),           // 26: millrace.v1.Migrate
-	(*ElementMapping)(nil),    // 27: millrace.v1.ElementMapping
-	(*CompleteUserTask)(nil),  // 28: millrace.v1.CompleteUserTask
-	(*AssignUserTask)(nil),    // 29: millrace.v1.AssignUserTask
-	(*UpdateUserTask)(nil),    // 30: millrace.v1.UpdateUserTask
-	(*Names)(nil),             // 31: millrace.v1.Names
-	(*GetUserTask)(nil),       // 32: millrace.v1.GetUserTask
-	(*DeleteResource)(nil),    // 33: millrace.v1.DeleteResource
-	(*Deploy)(nil),            // 34: millrace.v1.Deploy
-	(*Resource)(nil),          // 35: millrace.v1.Resource
-	(*GetView)(nil),           // 36: millrace.v1.GetView
-	(*GetInstance)(nil),       // 37: millrace.v1.GetInstance
-	(*GetJournal)(nil),        // 38: millrace.v1.GetJournal
-	(*GetMessage)(nil),        // 39: millrace.v1.GetMessage
-	(*GetSignal)(nil),         // 40: millrace.v1.GetSignal
-	(*ListInstances)(nil),     // 41: millrace.v1.ListInstances
-	(*GetCluster)(nil),        // 42: millrace.v1.GetCluster
-	(*BeginBackup)(nil),       // 43: millrace.v1.BeginBackup
-	(*GetBackup)(nil),         // 44: millrace.v1.GetBackup
-	(*Backup)(nil),            // 45: millrace.v1.Backup
-	(*Definition)(nil),        // 46: millrace.v1.Definition
-	(*Deployment)(nil),        // 47: millrace.v1.Deployment
-	(*Requirements)(nil),      // 48: millrace.v1.Requirements
-	(*Decision)(nil),          // 49: millrace.v1.Decision
-	(*Form)(nil),              // 50: millrace.v1.Form
-	(*GetResource)(nil),       // 51: millrace.v1.GetResource
-	(*StoredResource)(nil),    // 52: millrace.v1.StoredResource
-	(*EvaluateDecision)(nil),  // 53: millrace.v1.EvaluateDecision
-	(*Evaluation)(nil),        // 54: millrace.v1.Evaluation
-	(*EvaluatedDecision)(nil), // 55: millrace.v1.EvaluatedDecision
-	(*EvaluatedValue)(nil),    // 56: millrace.v1.EvaluatedValue
-	(*MatchedRule)(nil),       // 57: millrace.v1.MatchedRule
-	(*Jobs)(nil),              // 58: millrace.v1.Jobs
-	(*Job)(nil),               // 59: millrace.v1.Job
-	(*UserTask)(nil),          // 60: millrace.v1.UserTask
-	(*View)(nil),              // 61: millrace.v1.View
-	(*Found)(nil),             // 62: millrace.v1.Found
-	(*Item)(nil),              // 63: millrace.v1.Item
-	(*Counts)(nil),            // 64: millrace.v1.Counts
-	(*DefinitionCount)(nil),   // 65: millrace.v1.DefinitionCount
-	(*Feed)(nil),              // 66: millrace.v1.Feed
-	(*FeedStep)(nil),          // 67: millrace.v1.FeedStep
-	(*Instance)(nil),          // 68: millrace.v1.Instance
-	(*Wait)(nil),              // 69: millrace.v1.Wait
-	(*Journal)(nil),           // 70: millrace.v1.Journal
-	(*Event)(nil),             // 71: millrace.v1.Event
-	(*MessageStatus)(nil),     // 72: millrace.v1.MessageStatus
-	(*Delivery)(nil),          // 73: millrace.v1.Delivery
-	(*SignalStatus)(nil),      // 74: millrace.v1.SignalStatus
-	(*Keys)(nil),              // 75: millrace.v1.Keys
-	(*Drain)(nil),             // 76: millrace.v1.Drain
-	(*Cluster)(nil),           // 77: millrace.v1.Cluster
-	(*Move)(nil),              // 78: millrace.v1.Move
-	(*Node)(nil),              // 79: millrace.v1.Node
-	(*Activity)(nil),          // 80: millrace.v1.Activity
-	(*Shard)(nil),             // 81: millrace.v1.Shard
-	(*Search)(nil),            // 82: millrace.v1.Search
-	(*Count)(nil),             // 83: millrace.v1.Count
-	(*GetDefinition)(nil),     // 84: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 85: millrace.v1.ReadFeed
-	(*Place)(nil),             // 86: millrace.v1.Place
-	(*Coverage)(nil),          // 87: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 88: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 89: millrace.v1.Variable
-	(*HourCount)(nil),         // 90: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 91: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 92: millrace.v1.FeedCursor
+	(BatchPlan_Type)(0),       // 5: millrace.v1.BatchPlan.Type
+	(Batch_State)(0),          // 6: millrace.v1.Batch.State
+	(*RequestBatch)(nil),      // 7: millrace.v1.RequestBatch
+	(*ResponseBatch)(nil),     // 8: millrace.v1.ResponseBatch
+	(*Request)(nil),           // 9: millrace.v1.Request
+	(*Response)(nil),          // 10: millrace.v1.Response
+	(*Start)(nil),             // 11: millrace.v1.Start
+	(*Await)(nil),             // 12: millrace.v1.Await
+	(*Publish)(nil),           // 13: millrace.v1.Publish
+	(*Broadcast)(nil),         // 14: millrace.v1.Broadcast
+	(*SendMessage)(nil),       // 15: millrace.v1.SendMessage
+	(*Cancel)(nil),            // 16: millrace.v1.Cancel
+	(*ActivateJobs)(nil),      // 17: millrace.v1.ActivateJobs
+	(*CompleteJob)(nil),       // 18: millrace.v1.CompleteJob
+	(*FailJob)(nil),           // 19: millrace.v1.FailJob
+	(*ThrowError)(nil),        // 20: millrace.v1.ThrowError
+	(*UpdateJob)(nil),         // 21: millrace.v1.UpdateJob
+	(*ResolveIncident)(nil),   // 22: millrace.v1.ResolveIncident
+	(*SetVariables)(nil),      // 23: millrace.v1.SetVariables
+	(*Modify)(nil),            // 24: millrace.v1.Modify
+	(*Activation)(nil),        // 25: millrace.v1.Activation
+	(*ScopedVariables)(nil),   // 26: millrace.v1.ScopedVariables
+	(*Termination)(nil),       // 27: millrace.v1.Termination
+	(*Migrate)(nil),           // 28: millrace.v1.Migrate
+	(*ElementMapping)(nil),    // 29: millrace.v1.ElementMapping
+	(*CompleteUserTask)(nil),  // 30: millrace.v1.CompleteUserTask
+	(*AssignUserTask)(nil),    // 31: millrace.v1.AssignUserTask
+	(*UpdateUserTask)(nil),    // 32: millrace.v1.UpdateUserTask
+	(*Names)(nil),             // 33: millrace.v1.Names
+	(*GetUserTask)(nil),       // 34: millrace.v1.GetUserTask
+	(*DeleteResource)(nil),    // 35: millrace.v1.DeleteResource
+	(*Deploy)(nil),            // 36: millrace.v1.Deploy
+	(*Resource)(nil),          // 37: millrace.v1.Resource
+	(*GetView)(nil),           // 38: millrace.v1.GetView
+	(*GetInstance)(nil),       // 39: millrace.v1.GetInstance
+	(*GetJournal)(nil),        // 40: millrace.v1.GetJournal
+	(*GetMessage)(nil),        // 41: millrace.v1.GetMessage
+	(*GetSignal)(nil),         // 42: millrace.v1.GetSignal
+	(*ListInstances)(nil),     // 43: millrace.v1.ListInstances
+	(*GetCluster)(nil),        // 44: millrace.v1.GetCluster
+	(*BeginBackup)(nil),       // 45: millrace.v1.BeginBackup
+	(*GetBackup)(nil),         // 46: millrace.v1.GetBackup
+	(*Backup)(nil),            // 47: millrace.v1.Backup
+	(*Definition)(nil),        // 48: millrace.v1.Definition
+	(*Deployment)(nil),        // 49: millrace.v1.Deployment
+	(*Requirements)(nil),      // 50: millrace.v1.Requirements
+	(*Decision)(nil),          // 51: millrace.v1.Decision
+	(*Form)(nil),              // 52: millrace.v1.Form
+	(*GetResource)(nil),       // 53: millrace.v1.GetResource
+	(*StoredResource)(nil),    // 54: millrace.v1.StoredResource
+	(*EvaluateDecision)(nil),  // 55: millrace.v1.EvaluateDecision
+	(*Evaluation)(nil),        // 56: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil), // 57: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),    // 58: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),       // 59: millrace.v1.MatchedRule
+	(*Jobs)(nil),              // 60: millrace.v1.Jobs
+	(*Job)(nil),               // 61: millrace.v1.Job
+	(*UserTask)(nil),          // 62: millrace.v1.UserTask
+	(*View)(nil),              // 63: millrace.v1.View
+	(*Found)(nil),             // 64: millrace.v1.Found
+	(*Item)(nil),              // 65: millrace.v1.Item
+	(*Counts)(nil),            // 66: millrace.v1.Counts
+	(*DefinitionCount)(nil),   // 67: millrace.v1.DefinitionCount
+	(*Feed)(nil),              // 68: millrace.v1.Feed
+	(*FeedStep)(nil),          // 69: millrace.v1.FeedStep
+	(*Instance)(nil),          // 70: millrace.v1.Instance
+	(*Wait)(nil),              // 71: millrace.v1.Wait
+	(*Journal)(nil),           // 72: millrace.v1.Journal
+	(*Event)(nil),             // 73: millrace.v1.Event
+	(*MessageStatus)(nil),     // 74: millrace.v1.MessageStatus
+	(*Delivery)(nil),          // 75: millrace.v1.Delivery
+	(*SignalStatus)(nil),      // 76: millrace.v1.SignalStatus
+	(*Keys)(nil),              // 77: millrace.v1.Keys
+	(*Drain)(nil),             // 78: millrace.v1.Drain
+	(*Cluster)(nil),           // 79: millrace.v1.Cluster
+	(*Move)(nil),              // 80: millrace.v1.Move
+	(*Node)(nil),              // 81: millrace.v1.Node
+	(*Activity)(nil),          // 82: millrace.v1.Activity
+	(*Shard)(nil),             // 83: millrace.v1.Shard
+	(*Erase)(nil),             // 84: millrace.v1.Erase
+	(*BatchPlan)(nil),         // 85: millrace.v1.BatchPlan
+	(*SteerBatch)(nil),        // 86: millrace.v1.SteerBatch
+	(*GetBatches)(nil),        // 87: millrace.v1.GetBatches
+	(*Batches)(nil),           // 88: millrace.v1.Batches
+	(*Batch)(nil),             // 89: millrace.v1.Batch
+	(*BatchOrder)(nil),        // 90: millrace.v1.BatchOrder
+	(*BatchFailure)(nil),      // 91: millrace.v1.BatchFailure
+	(*Search)(nil),            // 92: millrace.v1.Search
+	(*Count)(nil),             // 93: millrace.v1.Count
+	(*GetDefinition)(nil),     // 94: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 95: millrace.v1.ReadFeed
+	(*Place)(nil),             // 96: millrace.v1.Place
+	(*Coverage)(nil),          // 97: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 98: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 99: millrace.v1.Variable
+	(*HourCount)(nil),         // 100: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 101: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 102: millrace.v1.FeedCursor
+	(*Condition)(nil),         // 103: millrace.v1.Condition
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
-	7,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
-	8,   // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
-	9,   // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
-	11,  // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
-	16,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
-	15,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
-	36,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	82,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	83,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	84,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	85,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
-	12,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
-	13,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
-	14,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
-	17,  // 14: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
-	18,  // 15: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
-	19,  // 16: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
-	20,  // 17: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
-	21,  // 18: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
-	22,  // 19: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
-	26,  // 20: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
-	28,  // 21: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
-	29,  // 22: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
-	30,  // 23: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
-	32,  // 24: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
-	33,  // 25: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
-	34,  // 26: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
-	37,  // 27: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
-	38,  // 28: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
-	39,  // 29: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
-	40,  // 30: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
-	41,  // 31: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
-	42,  // 32: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
-	43,  // 33: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
-	44,  // 34: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
-	76,  // 35: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
-	53,  // 36: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
-	51,  // 37: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	0,   // 38: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	46,  // 39: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	60,  // 40: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	58,  // 41: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	61,  // 42: millrace.v1.Response.view:type_name -> millrace.v1.View
-	62,  // 43: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	64,  // 44: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	66,  // 45: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	47,  // 46: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	68,  // 47: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	70,  // 48: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	72,  // 49: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	74,  // 50: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	75,  // 51: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	77,  // 52: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	45,  // 53: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
-	54,  // 54: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	52,  // 55: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	10,  // 56: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	23,  // 57: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	25,  // 58: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	24,  // 59: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	27,  // 60: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	31,  // 61: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	31,  // 62: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	35,  // 63: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	10,  // 64: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	46,  // 65: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	48,  // 66: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	49,  // 67: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	50,  // 68: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	2,   // 69: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
-	50,  // 70: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	49,  // 71: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	55,  // 72: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	49,  // 73: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	56,  // 74: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	57,  // 75: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	56,  // 76: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	59,  // 77: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	46,  // 78: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	3,   // 79: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	46,  // 80: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	1,   // 81: millrace.v1.View.state:type_name -> millrace.v1.State
-	46,  // 82: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	63,  // 83: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	86,  // 84: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	87,  // 85: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	86,  // 86: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	61,  // 87: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	88,  // 88: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	89,  // 89: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	60,  // 90: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	65,  // 91: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	90,  // 92: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	87,  // 93: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	46,  // 94: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	91,  // 95: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	67,  // 96: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	92,  // 97: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	92,  // 98: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	46,  // 99: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	71,  // 100: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	61,  // 101: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	69,  // 102: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	91,  // 103: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
-	71,  // 104: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	60,  // 105: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	4,   // 106: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	73,  // 107: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	79,  // 108: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	81,  // 109: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	78,  // 110: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	81,  // 111: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	81,  // 112: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	80,  // 113: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	5,   // 114: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	6,   // 115: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	115, // [115:116] is the sub-list for method output_type
-	114, // [114:115] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	9,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
+	10,  // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
+	11,  // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
+	13,  // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
+	18,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
+	17,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
+	38,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
+	92,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	93,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	94,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	95,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	14,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
+	15,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
+	16,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
+	19,  // 14: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
+	20,  // 15: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
+	21,  // 16: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
+	22,  // 17: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
+	23,  // 18: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
+	24,  // 19: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
+	28,  // 20: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
+	30,  // 21: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
+	31,  // 22: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
+	32,  // 23: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
+	34,  // 24: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
+	35,  // 25: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
+	36,  // 26: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
+	39,  // 27: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
+	40,  // 28: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
+	41,  // 29: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
+	42,  // 30: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
+	43,  // 31: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
+	44,  // 32: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
+	45,  // 33: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
+	46,  // 34: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
+	78,  // 35: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
+	55,  // 36: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
+	53,  // 37: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
+	85,  // 38: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
+	86,  // 39: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
+	87,  // 40: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
+	84,  // 41: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
+	0,   // 42: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	48,  // 43: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	62,  // 44: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	60,  // 45: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	63,  // 46: millrace.v1.Response.view:type_name -> millrace.v1.View
+	64,  // 47: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	66,  // 48: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	68,  // 49: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	49,  // 50: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	70,  // 51: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	72,  // 52: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	74,  // 53: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	76,  // 54: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	77,  // 55: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	79,  // 56: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	47,  // 57: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
+	56,  // 58: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	54,  // 59: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	88,  // 60: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
+	12,  // 61: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	25,  // 62: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	27,  // 63: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	26,  // 64: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	29,  // 65: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	33,  // 66: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	33,  // 67: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	37,  // 68: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	12,  // 69: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	48,  // 70: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	50,  // 71: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	51,  // 72: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	52,  // 73: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	2,   // 74: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
+	52,  // 75: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	51,  // 76: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	57,  // 77: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	51,  // 78: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	58,  // 79: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	59,  // 80: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	58,  // 81: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	61,  // 82: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	48,  // 83: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	3,   // 84: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	48,  // 85: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	1,   // 86: millrace.v1.View.state:type_name -> millrace.v1.State
+	48,  // 87: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	65,  // 88: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	96,  // 89: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	97,  // 90: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	96,  // 91: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	63,  // 92: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	98,  // 93: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	99,  // 94: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	62,  // 95: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	67,  // 96: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	100, // 97: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	97,  // 98: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	48,  // 99: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	101, // 100: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	69,  // 101: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	102, // 102: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	102, // 103: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	48,  // 104: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	73,  // 105: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	63,  // 106: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	71,  // 107: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	101, // 108: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	73,  // 109: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	62,  // 110: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	4,   // 111: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	75,  // 112: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	81,  // 113: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	83,  // 114: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	80,  // 115: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	83,  // 116: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	83,  // 117: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	82,  // 118: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	5,   // 119: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	103, // 120: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	29,  // 121: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	6,   // 122: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	89,  // 123: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	97,  // 124: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	85,  // 125: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	90,  // 126: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	6,   // 127: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	91,  // 128: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	6,   // 129: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	7,   // 130: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	8,   // 131: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	131, // [131:132] is the sub-list for method output_type
+	130, // [130:131] is the sub-list for method input_type
+	130, // [130:130] is the sub-list for extension type_name
+	130, // [130:130] is the sub-list for extension extendee
+	0,   // [0:130] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -7419,6 +8223,10 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_Drain)(nil),
 		(*Request_EvaluateDecision)(nil),
 		(*Request_GetResource)(nil),
+		(*Request_CreateBatch)(nil),
+		(*Request_SteerBatch)(nil),
+		(*Request_GetBatches)(nil),
+		(*Request_Erase)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Definition)(nil),
@@ -7438,6 +8246,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Backup)(nil),
 		(*Response_Evaluation)(nil),
 		(*Response_Resource)(nil),
+		(*Response_Batches)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[14].OneofWrappers = []any{}
 	file_millrace_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
@@ -7446,8 +8255,8 @@ func file_millrace_v1_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   77,
+			NumEnums:      7,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

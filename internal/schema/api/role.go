@@ -17,7 +17,7 @@ const (
 	RoleRead
 	// RoleWrite starts and steers instances, and works on jobs.
 	RoleWrite
-	// RoleAdmin changes the models and the cluster.
+	// RoleAdmin changes the models and the cluster, and erases instances.
 	RoleAdmin
 )
 
@@ -42,6 +42,17 @@ func (r *Request) Role() Role {
 		return RoleWrite
 	case *Request_Modify, *Request_Migrate, *Request_CompleteUserTask, *Request_AssignUserTask, *Request_UpdateUserTask:
 		return RoleWrite
+	case *Request_GetBatches:
+		return RoleRead
+	case *Request_CreateBatch:
+		if r.GetCreateBatch().GetType() == BatchPlan_DELETE_PROCESS_INSTANCE {
+			return RoleAdmin
+		}
+		return RoleWrite
+	case *Request_SteerBatch:
+		return RoleWrite
+	case *Request_Erase:
+		return RoleAdmin
 	case *Request_Deploy, *Request_BeginBackup, *Request_DeleteResource, *Request_Drain:
 		return RoleAdmin
 	}

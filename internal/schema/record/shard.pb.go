@@ -163,8 +163,11 @@ type Command struct {
 	StartEvents     *StartEvents    `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
 	SetAside        *SetAside       `protobuf:"bytes,140,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	Disk            *DiskState      `protobuf:"bytes,155,opt,name=disk,proto3" json:"disk,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Creates the shard's part of a batch operation unless it exists, and adds the orders that it lacks.
+	Batch         *api.Batch  `protobuf:"bytes,170,opt,name=batch,proto3" json:"batch,omitempty"`
+	BatchSlice    *BatchSlice `protobuf:"bytes,171,opt,name=batch_slice,json=batchSlice,proto3" json:"batch_slice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -319,6 +322,20 @@ func (x *Command) GetSetAside() *SetAside {
 func (x *Command) GetDisk() *DiskState {
 	if x != nil {
 		return x.Disk
+	}
+	return nil
+}
+
+func (x *Command) GetBatch() *api.Batch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+func (x *Command) GetBatchSlice() *BatchSlice {
+	if x != nil {
+		return x.BatchSlice
 	}
 	return nil
 }
@@ -1920,7 +1937,9 @@ type Receipt struct {
 	// Answers a signal whose name has deliveries left to make.
 	Backlog *SignalBacklog `protobuf:"bytes,160,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// Added by the sender of a signal, if its window to that shard was full.
-	Crowded       bool `protobuf:"varint,161,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	Crowded bool `protobuf:"varint,161,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// Answers a batch operation: the slot after the last of the shard that has logged it.
+	BatchSlotsEnd uint32 `protobuf:"varint,170,opt,name=batch_slots_end,json=batchSlotsEnd,proto3" json:"batch_slots_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2037,6 +2056,13 @@ func (x *Receipt) GetCrowded() bool {
 		return x.Crowded
 	}
 	return false
+}
+
+func (x *Receipt) GetBatchSlotsEnd() uint32 {
+	if x != nil {
+		return x.BatchSlotsEnd
+	}
+	return 0
 }
 
 // SignalBacklog is a shard's estimate for one name, in microseconds.
@@ -4411,11 +4437,321 @@ func (x *Fanout) GetEstimatedAt() int64 {
 	return 0
 }
 
+// BatchPart is a shard's part of a batch operation.
+type BatchPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch *api.Batch             `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Instances whose keys have a later block began after the operation, and are left alone.
+	LastBlock uint64 `protobuf:"varint,2,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	// All instances before this place have had their turn. None is the beginning.
+	Cursor *api.Place `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Every instance has had its turn.
+	Walked bool `protobuf:"varint,4,opt,name=walked,proto3" json:"walked,omitempty"`
+	// How many slices have been applied.
+	Slices uint64 `protobuf:"varint,5,opt,name=slices,proto3" json:"slices,omitempty"`
+	// After a split, the successor with this slot keeps the counts so far.
+	Slot uint32 `protobuf:"varint,6,opt,name=slot,proto3" json:"slot,omitempty"`
+	// An instance before the cursor that has had only some of its incidents resolved.
+	Unfinished    *IncidentCursor `protobuf:"bytes,7,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchPart) Reset() {
+	*x = BatchPart{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchPart) ProtoMessage() {}
+
+func (x *BatchPart) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
+func (*BatchPart) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *BatchPart) GetBatch() *api.Batch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+func (x *BatchPart) GetLastBlock() uint64 {
+	if x != nil {
+		return x.LastBlock
+	}
+	return 0
+}
+
+func (x *BatchPart) GetCursor() *api.Place {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *BatchPart) GetWalked() bool {
+	if x != nil {
+		return x.Walked
+	}
+	return false
+}
+
+func (x *BatchPart) GetSlices() uint64 {
+	if x != nil {
+		return x.Slices
+	}
+	return 0
+}
+
+func (x *BatchPart) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *BatchPart) GetUnfinished() *IncidentCursor {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
+// IncidentCursor is a range of an instance's elements, by the versions that activated them.
+type IncidentCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncidentCursor) Reset() {
+	*x = IncidentCursor{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncidentCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncidentCursor) ProtoMessage() {}
+
+func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
+func (*IncidentCursor) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *IncidentCursor) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *IncidentCursor) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *IncidentCursor) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+// BatchSlice is the next instances that a leader has found for a batch operation.
+type BatchSlice struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BatchKey uint64                 `protobuf:"varint,1,opt,name=batch_key,json=batchKey,proto3" json:"batch_key,omitempty"`
+	// BatchPart.slices when the search began.
+	Number  uint64         `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Targets []*BatchTarget `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
+	// Where the search goes on. None means that it has ended.
+	Next *api.Place `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	// As in millrace.v1.Batch. It counts only in the first slice.
+	Expected uint64 `protobuf:"varint,5,opt,name=expected,proto3" json:"expected,omitempty"`
+	// Why the search was refused for good. It ends the part.
+	Refusal       string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchSlice) Reset() {
+	*x = BatchSlice{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchSlice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchSlice) ProtoMessage() {}
+
+func (x *BatchSlice) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
+func (*BatchSlice) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *BatchSlice) GetBatchKey() uint64 {
+	if x != nil {
+		return x.BatchKey
+	}
+	return 0
+}
+
+func (x *BatchSlice) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *BatchSlice) GetTargets() []*BatchTarget {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+func (x *BatchSlice) GetNext() *api.Place {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *BatchSlice) GetExpected() uint64 {
+	if x != nil {
+		return x.Expected
+	}
+	return 0
+}
+
+func (x *BatchSlice) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+// BatchTarget is an instance that met the filter at a version of its journal.
+type BatchTarget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	StartedAt     int64                  `protobuf:"varint,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchTarget) Reset() {
+	*x = BatchTarget{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchTarget) ProtoMessage() {}
+
+func (x *BatchTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
+func (*BatchTarget) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *BatchTarget) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *BatchTarget) GetStartedAt() int64 {
+	if x != nil {
+		return x.StartedAt
+	}
+	return 0
+}
+
+func (x *BatchTarget) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xcc\x06\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xb9\a\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
@@ -4434,7 +4770,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tschedules\x18\x1f \x03(\v2\x1c.millrace.record.v1.ScheduleR\tschedules\x12B\n" +
 	"\fstart_events\x18< \x01(\v2\x1f.millrace.record.v1.StartEventsR\vstartEvents\x12:\n" +
 	"\tset_aside\x18\x8c\x01 \x01(\v2\x1c.millrace.record.v1.SetAsideR\bsetAside\x122\n" +
-	"\x04disk\x18\x9b\x01 \x01(\v2\x1d.millrace.record.v1.DiskStateR\x04disk\",\n" +
+	"\x04disk\x18\x9b\x01 \x01(\v2\x1d.millrace.record.v1.DiskStateR\x04disk\x12)\n" +
+	"\x05batch\x18\xaa\x01 \x01(\v2\x12.millrace.v1.BatchR\x05batch\x12@\n" +
+	"\vbatch_slice\x18\xab\x01 \x01(\v2\x1e.millrace.record.v1.BatchSliceR\n" +
+	"batchSlice\",\n" +
 	"\tDiskState\x12\x1f\n" +
 	"\vnearly_full\x18\x01 \x01(\bR\n" +
 	"nearlyFull\"\xad\x01\n" +
@@ -4583,7 +4922,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
 	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x14\n" +
-	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xc9\x03\n" +
+	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xf2\x03\n" +
 	"\aReceipt\x123\n" +
 	"\x04past\x18\x01 \x01(\v2\x1f.millrace.record.v1.PastSignalsR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
@@ -4596,7 +4935,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fstart_events\x18< \x01(\v2'.millrace.record.v1.StartEventsProgressR\vstartEvents\x125\n" +
 	"\arollout\x18= \x01(\v2\x1b.millrace.record.v1.RolloutR\arollout\x12<\n" +
 	"\abacklog\x18\xa0\x01 \x01(\v2!.millrace.record.v1.SignalBacklogR\abacklog\x12\x19\n" +
-	"\acrowded\x18\xa1\x01 \x01(\bR\acrowded\"7\n" +
+	"\acrowded\x18\xa1\x01 \x01(\bR\acrowded\x12'\n" +
+	"\x0fbatch_slots_end\x18\xaa\x01 \x01(\rR\rbatchSlotsEnd\"7\n" +
 	"\rSignalBacklog\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x03R\x04wait\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x03R\x04cost\"F\n" +
@@ -4844,7 +5184,35 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"deliveries\x12\x12\n" +
 	"\x04work\x18\x0e \x01(\x03R\x04work\x12\x12\n" +
 	"\x04cost\x18\x0f \x01(\x03R\x04cost\x12!\n" +
-	"\festimated_at\x18\x10 \x01(\x03R\vestimatedAtB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	"\festimated_at\x18\x10 \x01(\x03R\vestimatedAt\"\x88\x02\n" +
+	"\tBatchPart\x12(\n" +
+	"\x05batch\x18\x01 \x01(\v2\x12.millrace.v1.BatchR\x05batch\x12\x1d\n" +
+	"\n" +
+	"last_block\x18\x02 \x01(\x04R\tlastBlock\x12*\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x12.millrace.v1.PlaceR\x06cursor\x12\x16\n" +
+	"\x06walked\x18\x04 \x01(\bR\x06walked\x12\x16\n" +
+	"\x06slices\x18\x05 \x01(\x04R\x06slices\x12\x12\n" +
+	"\x04slot\x18\x06 \x01(\rR\x04slot\x12B\n" +
+	"\n" +
+	"unfinished\x18\a \x01(\v2\".millrace.record.v1.IncidentCursorR\n" +
+	"unfinished\"\\\n" +
+	"\x0eIncidentCursor\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\xda\x01\n" +
+	"\n" +
+	"BatchSlice\x12\x1b\n" +
+	"\tbatch_key\x18\x01 \x01(\x04R\bbatchKey\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x129\n" +
+	"\atargets\x18\x03 \x03(\v2\x1f.millrace.record.v1.BatchTargetR\atargets\x12&\n" +
+	"\x04next\x18\x04 \x01(\v2\x12.millrace.v1.PlaceR\x04next\x12\x1a\n" +
+	"\bexpected\x18\x05 \x01(\x04R\bexpected\x12\x18\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"b\n" +
+	"\vBatchTarget\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x1d\n" +
+	"\n" +
+	"started_at\x18\x02 \x01(\x03R\tstartedAt\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversionB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_shard_proto_rawDescOnce sync.Once
@@ -4859,7 +5227,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),            // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),            // 1: millrace.record.v1.Binding.Kind
@@ -4908,14 +5276,20 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Broadcast)(nil),            // 44: millrace.record.v1.Broadcast
 	(*Span)(nil),                 // 45: millrace.record.v1.Span
 	(*Fanout)(nil),               // 46: millrace.record.v1.Fanout
-	(*api.Request)(nil),          // 47: millrace.v1.Request
-	(*api.Definition)(nil),       // 48: millrace.v1.Definition
-	(*api.Requirements)(nil),     // 49: millrace.v1.Requirements
-	(*api.Decision)(nil),         // 50: millrace.v1.Decision
-	(*api.Delivery)(nil),         // 51: millrace.v1.Delivery
+	(*BatchPart)(nil),            // 47: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),       // 48: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),           // 49: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),          // 50: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),          // 51: millrace.v1.Request
+	(*api.Batch)(nil),            // 52: millrace.v1.Batch
+	(*api.Definition)(nil),       // 53: millrace.v1.Definition
+	(*api.Requirements)(nil),     // 54: millrace.v1.Requirements
+	(*api.Decision)(nil),         // 55: millrace.v1.Decision
+	(*api.Delivery)(nil),         // 56: millrace.v1.Delivery
+	(*api.Place)(nil),            // 57: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	47, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	51, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	13, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	22, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	10, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -4925,54 +5299,61 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	4,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
 	8,  // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	3,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
-	5,  // 10: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
-	48, // 11: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	49, // 12: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	50, // 13: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	27, // 14: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
-	28, // 15: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
-	31, // 16: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
-	32, // 17: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
-	35, // 18: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
-	30, // 19: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
-	33, // 20: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
-	27, // 21: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
-	14, // 22: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
-	17, // 23: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
-	18, // 24: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
-	19, // 25: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
-	15, // 26: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
-	1,  // 27: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
-	0,  // 28: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	16, // 29: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
-	16, // 30: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
-	16, // 31: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
-	11, // 32: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	21, // 33: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	23, // 34: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	25, // 35: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
-	6,  // 36: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
-	7,  // 37: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
-	24, // 38: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
-	26, // 39: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
-	26, // 40: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
-	26, // 41: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
-	29, // 42: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
-	12, // 43: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	39, // 44: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	40, // 45: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
-	26, // 46: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	41, // 47: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	26, // 48: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	51, // 49: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	26, // 50: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
-	45, // 51: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	32, // 52: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	52, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	49, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	5,  // 12: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
+	53, // 13: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	54, // 14: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	55, // 15: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	27, // 16: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
+	28, // 17: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
+	31, // 18: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
+	32, // 19: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
+	35, // 20: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
+	30, // 21: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
+	33, // 22: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
+	27, // 23: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
+	14, // 24: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
+	17, // 25: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
+	18, // 26: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
+	19, // 27: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
+	15, // 28: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
+	1,  // 29: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
+	0,  // 30: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	16, // 31: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
+	16, // 32: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
+	16, // 33: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
+	11, // 34: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	21, // 35: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	23, // 36: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	25, // 37: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
+	6,  // 38: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
+	7,  // 39: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
+	24, // 40: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
+	26, // 41: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
+	26, // 42: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
+	26, // 43: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
+	29, // 44: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
+	12, // 45: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	39, // 46: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	40, // 47: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	26, // 48: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	41, // 49: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	26, // 50: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
+	56, // 51: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	26, // 52: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
+	45, // 53: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	32, // 54: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	52, // 55: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	57, // 56: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	48, // 57: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	50, // 58: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	57, // 59: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -4986,7 +5367,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

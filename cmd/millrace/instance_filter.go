@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// An instanceFilter holds the flags that select instances, for a list or for a batch operation.
+type instanceFilter struct {
+	process, state, businessID, element, errorPattern string
+	version                                           int
+	incident                                          bool
+	endedAgo                                          time.Duration
+}
+
+func (f *instanceFilter) addFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.process, "process", "", "only instances of this process")
+	flags.IntVar(&f.version, "process-version", 0, "only instances of this version of their process")
+	flags.StringVar(&f.state, "state", "", "only instances that are active, completed or terminated")
+	flags.StringVar(&f.businessID, "business-id", "", "only instances that were started with this business id")
+	flags.StringVar(&f.element, "element", "", "only instances in which this element is active")
+	flags.BoolVar(&f.incident, "incident", false, "only instances that have an incident")
+	flags.StringVar(&f.errorPattern, "error", "", "only instances that have an incident with this message, where * stands for any text")
+	flags.DurationVar(&f.endedAgo, "ended-ago", 0, "only instances that ended at least this long ago")
+}
+
+// members returns the filter as the REST API takes it.
+func (f *instanceFilter) members() (map[string]any, error) {
+	if !slices.Contains([]string{"", "active", "completed", "terminated"}, strings.ToLower(f.state)) {
+		return nil, fmt.Errorf("--state is %q: give active, completed or terminated", f.state)
+	}
+	filter := map[string]any{"processDefinitionId": f.process, "state": strings.ToUpper(f.state), "businessId": f.businessID, "elementId": f.element}
+	maps.DeleteFunc(filter, func(_ string, value any) bool { return value == "" })
+	if f.version != 0 {
+		filter["processDefinitionVersion"] = f.version
+	}
+	if f.incident || f.errorPattern != "" {
+		filter["hasIncident"] = true
+	}
+	if f.errorPattern != "" {
+		filter["errorMessage"] = map[string]any{"$like": f.errorPattern}
+	}
+	if f.endedAgo != 0 {
+		filter["endDate"] = map[string]any{"$lte": time.Now().Add(-f.endedAgo)}
+	}
+	return filter, nil
+}

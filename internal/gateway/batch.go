@@ -1,0 +1,46 @@
+package gateway
+
+import "github.com/millrace-io/millrace/internal/schema/api"
+
+// maxBatchPlan bounds a plan's bytes, because every shard writes it again with each slice of the work.
+const maxBatchPlan = 64 << 10
+
+func (c *check) batchPlan(p *api.BatchPlan) {
+	if p.Type == api.BatchPlan_UNSPECIFIED || api.BatchPlan_Type_name[int32(p.Type)] == "" {
+		c.invalid("there is no batch operation of type %d", p.Type)
+	}
+	if len(p.Conditions) == 0 {
+		c.invalid("the filter is empty, which would select every instance: if that is meant, filter by state")
+	}
+	migrates := p.Type == api.BatchPlan_MIGRATE_PROCESS_INSTANCE
+	modifies := p.Type == api.BatchPlan_MODIFY_PROCESS_INSTANCE
+	switch {
+	case migrates:
+		c.key("target process definition key", p.DefinitionKey)
+	case modifies && len(p.Mappings) == 0:
+		c.invalid("the modification has no move instructions: give at least one")
+	case p.DefinitionKey != 0, !modifies && len(p.Mappings) > 0:
+		c.invalid("only a migration has a target definition, and only a migration or a modification has instructions")
+	}
+	c.count("instruction", len(p.Mappings))
+	sources := map[string]bool{}
+	for _, mapping := range p.Mappings {
+		c.required("source element id", mapping.SourceId)
+		c.required("target element id", mapping.TargetId)
+		if sources[mapping.SourceId] {
+			c.invalid("element %.40q is the source of two instructions: give one", mapping.SourceId)
+		}
+		sources[mapping.SourceId] = true
+	}
+	c.search(&api.Search{Kind: api.Search_INSTANCES, Conditions: p.Conditions})
+	if size := p.SizeVT(); size > maxBatchPlan {
+		c.refuse(api.Code_TOO_LARGE, "the filter and the instructions are %d bytes and the limit is %d: use several operations", size, maxBatchPlan)
+	}
+}
+
+func (c *check) steerBatch(s *api.SteerBatch) {
+	c.key("batch operation key", s.BatchKey)
+	if s.State != api.Batch_ACTIVE && s.State != api.Batch_SUSPENDED && s.State != api.Batch_CANCELED {
+		c.invalid("a batch operation can only be made ACTIVE, SUSPENDED or CANCELED")
+	}
+}

@@ -1,0 +1,179 @@
+package rest
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+func erase(c *call, _ *emptyRequest) *api.Request {
+	return &api.Request{Op: &api.Request_Erase{Erase: &api.Erase{InstanceKey: c.path("key")}}}
+}
+
+type batchRequest struct {
+	Filter instanceFilter `json:"filter" doc:"As in a search of instances. It must not be empty."`
+}
+
+type batchMigrationRequest struct {
+	batchRequest
+	MigrationPlan migrationRequest `json:"migrationPlan"`
+}
+
+type batchModificationRequest struct {
+	batchRequest
+	MoveInstructions []mappingInstruction `json:"moveInstructions"`
+}
+
+// plan differs from a search in one way. A search ignores a member that is only an empty $in, but here
+// a client's empty list of keys would then select every instance.
+func (b *batchRequest) plan(c *call, kind api.BatchPlan_Type) *api.BatchPlan {
+	conditions := c.conditions(api.Search_INSTANCES, b.Filter)
+	for _, field := range slices.Sorted(maps.Keys(b.Filter)) {
+		var member struct {
+			In []json.RawMessage `json:"$in"`
+		}
+		isList := json.Unmarshal(b.Filter[field], &member) == nil && member.In != nil
+		if isList && !slices.ContainsFunc(conditions, func(condition *api.Condition) bool { return condition.Field == field }) {
+			c.invalid("filter.%.40s.$in is empty, so it selects nothing: list a value, or leave the member out", field)
+		}
+	}
+	return &api.BatchPlan{Type: kind, Conditions: conditions}
+}
+
+func mappingsOf(instructions []mappingInstruction) []*api.ElementMapping {
+	return list(instructions, func(m mappingInstruction) *api.ElementMapping {
+		return &api.ElementMapping{SourceId: m.SourceElementID, TargetId: m.TargetElementID}
+	})
+}
+
+func createBatch(plan *api.BatchPlan) *api.Request {
+	return &api.Request{Op: &api.Request_CreateBatch{CreateBatch: plan}}
+}
+
+func filterBatch(kind api.BatchPlan_Type) func(*call, *batchRequest) *api.Request {
+	return func(c *call, b *batchRequest) *api.Request { return createBatch(b.plan(c, kind)) }
+}
+
+func migrateBatch(c *call, b *batchMigrationRequest) *api.Request {
+	plan := b.plan(c, api.BatchPlan_MIGRATE_PROCESS_INSTANCE)
+	plan.DefinitionKey = uint64(b.MigrationPlan.TargetProcessDefinitionKey)
+	plan.Mappings = mappingsOf(b.MigrationPlan.MappingInstructions)
+	return createBatch(plan)
+}
+
+func modifyBatch(c *call, b *batchModificationRequest) *api.Request {
+	plan := b.plan(c, api.BatchPlan_MODIFY_PROCESS_INSTANCE)
+	plan.Mappings = mappingsOf(b.MoveInstructions)
+	return createBatch(plan)
+}
+
+// BatchCreated answers the creation of a batch operation.
+type BatchCreated struct {
+	BatchOperationKey  Key    `json:"batchOperationKey"`
+	BatchOperationType string `json:"batchOperationType" doc:"CANCEL_PROCESS_INSTANCE, RESOLVE_INCIDENT, MIGRATE_PROCESS_INSTANCE, MODIFY_PROCESS_INSTANCE or DELETE_PROCESS_INSTANCE."`
+}
+
+func batchCreatedOf(resp *api.Response) BatchCreated { return batchReply(resp).BatchCreated }
+
+type batchPreviewRequest struct {
+	batchRequest
+	BatchOperationType string               `json:"batchOperationType"`
+	MigrationPlan      migrationRequest     `json:"migrationPlan,omitzero"`
+	MoveInstructions   []mappingInstruction `json:"moveInstructions,omitempty"`
+}
+
+// previewLimit is how many instances a preview counts one by one, where the index cannot count them.
+const previewLimit = 1000
+
+func previewBatch(c *call, b *batchPreviewRequest) *api.Request {
+	plan := b.plan(c, api.BatchPlan_Type(api.BatchPlan_Type_value[b.BatchOperationType]))
+	if plan.Type == api.BatchPlan_UNSPECIFIED {
+		c.invalid("batchOperationType is %.40q: give one such as CANCEL_PROCESS_INSTANCE or RESOLVE_INCIDENT", b.BatchOperationType)
+	}
+	plan.DefinitionKey = uint64(b.MigrationPlan.TargetProcessDefinitionKey)
+	plan.Mappings = mappingsOf(b.MoveInstructions)
+	return &api.Request{Op: &api.Request_Search{Search: &api.Search{Kind: api.Search_INSTANCES, Conditions: plan.Selection(), Limit: previewLimit}}}
+}
+
+// A BatchPreview says how many instances a batch operation would select now.
+type BatchPreview struct {
+	TotalItems        uint64 `json:"totalItems"`
+	HasMoreTotalItems bool   `json:"hasMoreTotalItems" doc:"totalItems is only a lower bound."`
+	Coverage
+}
+
+func batchPreviewOf(resp *api.Response) BatchPreview {
+	found := resp.GetFound()
+	return BatchPreview{found.GetTotal(), !found.GetExact(), coverageOf(found.GetCoverage())}
+}
+
+func steerBatch(state api.Batch_State) func(*call, *emptyRequest) *api.Request {
+	return func(c *call, _ *emptyRequest) *api.Request {
+		return &api.Request{Op: &api.Request_SteerBatch{SteerBatch: &api.SteerBatch{BatchKey: c.path("key"), State: state}}}
+	}
+}
+
+func getBatch(c *call) *api.Request {
+	key := c.path("key")
+	if key == 0 {
+		c.invalid("the batch operation key is 0: it must be a positive 64-bit integer")
+	}
+	return &api.Request{Op: &api.Request_GetBatches{GetBatches: &api.GetBatches{BatchKey: key}}}
+}
+
+type batchSearch struct {
+	Filter unsupported `json:"filter"`
+	Sort   unsupported `json:"sort"`
+	Page   unsupported `json:"page"`
+}
+
+func listBatches(*call, *batchSearch) *api.Request {
+	return &api.Request{Op: &api.Request_GetBatches{GetBatches: new(api.GetBatches)}}
+}
+
+// A BatchOperation says how far one has got. It counts instances.
+type BatchOperation struct {
+	BatchCreated
+	State                    string         `json:"state" doc:"ACTIVE, SUSPENDED, CANCELED, COMPLETED or FAILED. It is CREATED while some shard has not logged it."`
+	StartDate                Time           `json:"startDate"`
+	EndDate                  Time           `json:"endDate,omitempty"`
+	OperationsTotalCount     uint64         `json:"operationsTotalCount" doc:"An estimate, until the operation has completed."`
+	OperationsCompletedCount uint64         `json:"operationsCompletedCount"`
+	OperationsFailedCount    uint64         `json:"operationsFailedCount"`
+	Failures                 []BatchFailure `json:"failures" doc:"The first few. A list of operations leaves them out."`
+	MissingShards            []uint64       `json:"missingShards" doc:"The shards that did not answer, and are not counted."`
+}
+
+// A BatchFailure is an instance that refused a batch operation.
+type BatchFailure struct {
+	ProcessInstanceKey Key    `json:"processInstanceKey,omitempty" doc:"Left out where a shard has given up on the filter."`
+	ErrorMessage       string `json:"errorMessage"`
+}
+
+// BatchPage lists batch operations, newest first.
+type BatchPage struct {
+	Items []BatchOperation `json:"items"`
+	Page  Paging           `json:"page"`
+}
+
+func batchReply(resp *api.Response) BatchOperation { return batchPageOf(resp).Items[0] }
+
+func batchPageOf(resp *api.Response) BatchPage {
+	all := resp.GetBatches()
+	items := list(all.GetBatches(), func(b *api.Batch) BatchOperation {
+		total := b.Completed + b.Failed
+		if b.State != api.Batch_COMPLETED {
+			total = max(total, b.Expected)
+		}
+		return BatchOperation{
+			BatchCreated: BatchCreated{Key(b.Key), b.Plan.Type.String()},
+			State:        b.State.String(), StartDate: timeOf(b.CreatedAt), EndDate: optionalTime(b.EndedAt),
+			OperationsTotalCount: total, OperationsCompletedCount: b.Completed, OperationsFailedCount: b.Failed,
+			Failures:      list(b.Failures, func(f *api.BatchFailure) BatchFailure { return BatchFailure{Key(f.InstanceKey), f.Detail} }),
+			MissingShards: ids(all.Coverage.GetMissingShards()),
+		}
+	})
+	return BatchPage{items, Paging{TotalItems: uint64(len(items)), HasMoreTotalItems: len(items) == api.MaxListedBatches}}
+}

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Selection returns the conditions that an instance must meet for the plan to apply to it. These are
+// the client's, and those without which the operation would make no sense.
+func (p *BatchPlan) Selection() []*Condition {
+	all := slices.Clone(p.Conditions)
+	require := func(field string, operator Condition_Operator, operands ...*Operand) {
+		all = append(all, &Condition{Field: field, Operator: operator, Operands: operands})
+	}
+	if p.Type == BatchPlan_DELETE_PROCESS_INSTANCE {
+		require(FieldState, Condition_IN, &Operand{Text: State_COMPLETED.String()}, &Operand{Text: State_TERMINATED.String()})
+	} else {
+		require(FieldState, Condition_IN, &Operand{Text: State_ACTIVE.String()})
+	}
+	switch p.Type {
+	case BatchPlan_CANCEL_PROCESS_INSTANCE:
+		require(FieldParentKey, Condition_ABSENT) // A child ends with its parent.
+	case BatchPlan_RESOLVE_INCIDENT:
+		require(FieldHasIncident, Condition_IN, &Operand{Number: 1})
+	case BatchPlan_MIGRATE_PROCESS_INSTANCE:
+		require(FieldDefinitionKey, Condition_NOT_IN, &Operand{Number: int64(p.DefinitionKey)})
+	case BatchPlan_MODIFY_PROCESS_INSTANCE:
+		var sources []*Operand
+		for _, move := range p.Mappings {
+			sources = append(sources, &Operand{Text: move.SourceId})
+		}
+		require(FieldElementID, Condition_IN, sources...)
+	}
+	return all
+}
+
+// Ended reports whether the operation will change no more instances.
+func (b *Batch) Ended() bool {
+	return b.State == Batch_COMPLETED || b.State == Batch_CANCELED || b.State == Batch_FAILED
+}
+
+// AddOrders adds the orders that the operation lacks, and keeps them sorted from the oldest to the
+// newest. The result does not depend on the sequence in which orders arrive, or on repeats.
+func (b *Batch) AddOrders(orders []*BatchOrder) {
+	for _, order := range orders {
+		if at, found := slices.BinarySearchFunc(b.Orders, order, compareOrders); !found {
+			b.Orders = slices.Insert(b.Orders, at, order)
+		}
+	}
+}
+
+func compareOrders(a, b *BatchOrder) int {
+	return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Id, b.Id))
+}
+
+// OrderedState returns the state that the orders ask for. A cancellation is final. Otherwise the newest
+// order holds.
+func (b *Batch) OrderedState() Batch_State {
+	state := Batch_ACTIVE
+	for _, order := range b.Orders {
+		if state != Batch_CANCELED {
+			state = order.State
+		}
+	}
+	return state
+}
+
+// MaxListedBatches bounds a list of batch operations.
+const MaxListedBatches = 50

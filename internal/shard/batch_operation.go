@@ -1,0 +1,196 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// batchOperations holds the shard's parts of batch operations. It owns tableBatch.
+//
+// The problem: one request may change millions of instances. Each must be changed once, although leaders
+// fail and shards split meanwhile. Only the view's index can find the instances cheaply, but it differs
+// between replicas, so applying the log must not read it.
+//
+// The invariant: every instance before a part's cursor has had its turn, and no other has. Instances
+// are ordered by age, and the cursor is committed together with the changes that moved it.
+//
+// The steps:
+//
+//  1. A node has every shard log the operation (update). The shard notes its youngest key, so that
+//     the operation ends however many instances start later.
+//  2. The leader searches its index from the cursor on, and logs what it finds as a slice; see
+//     shardhost/batch_runner.go.
+//  3. Every replica gives the slice's instances their turns until it has done enough for one entry
+//     (applySlice). An instance that has changed since the search is judged by the filter again. Slices
+//     are numbered, and one that was made for an earlier cursor is ignored.
+//
+// Both successors of a split keep the part, and go on from its cursor with their own instances.
+type batchOperations struct {
+	*state
+	shard     *Shard
+	instances *instanceTable
+	requests  *instanceRequests
+	eraser    *eraser
+	fanouts   *signalFanouts
+	outbox    *outbox
+	sweeps    *sweepQueue
+}
+
+// The kinds of row in tableBatch, with the rest of each key and, after the arrow, the value.
+const (
+	batchByKey  = 'k' // operation → its BatchPart
+	batchByAge  = 'l' // time until the end of time, operation → operation
+	batchActive = 'a' // operation → operation
+)
+
+const (
+	day = 24 * 3600 * second
+	// batchLife is how long a part is kept beyond the dedup window, whether or not it has ended.
+	batchLife = 30 * day
+	// sliceWork is the work after which a slice stops. It is a small share of an entry's budget.
+	sliceWork = process.BatchWork / 2
+	// maxBatchFailures bounds the failures that a part lists, and maxFailureDetail the bytes of each.
+	maxBatchFailures, maxFailureDetail = 10, 1000
+)
+
+func batchKey(kind byte, operation uint64) rows.Key {
+	return rows.In(tableBatch).Kind(kind).Number(operation)
+}
+
+func batchAgeKey(b *api.Batch) rows.Key {
+	return rows.In(tableBatch).Kind(batchByAge).Time(math.MaxInt64 - b.CreatedAt).Number(b.Key)
+}
+
+// load returns a part or nil. If the part was last saved before a split, only one successor inherits its counts.
+func (bo *batchOperations) load(operation uint64) *record.BatchPart {
+	part := rows.Load[record.BatchPart](bo.rows, batchKey(batchByKey, operation))
+	if part == nil {
+		return nil
+	}
+	if !bo.Slots.Contains(part.Slot) {
+		part.Slot = bo.Slots.First
+		part.Batch.Expected = 0
+		part.Batch.Completed = 0
+		part.Batch.Failed = 0
+		part.Batch.Failures = nil
+	}
+	if part.Unfinished != nil && !bo.Slots.Contains(keys.Slot(part.Unfinished.Instance)) {
+		part.Unfinished = nil
+	}
+	return part
+}
+
+func (bo *batchOperations) save(part *record.BatchPart) {
+	bo.rows.Put(batchKey(batchByKey, part.Batch.Key), bo.encode(part))
+}
+
+func (bo *batchOperations) setState(b *api.Batch, state api.Batch_State) {
+	b.State = state
+	if state == api.Batch_ACTIVE {
+		bo.rows.Put(batchKey(batchActive, b.Key), rows.NumberValue(b.Key))
+	} else {
+		bo.rows.Delete(batchKey(batchActive, b.Key))
+	}
+	if b.Ended() {
+		b.EndedAt = bo.meta.Now
+	}
+}
+
+// update creates the shard's part unless it exists, and adds the orders that it lacks. It is idempotent.
+func (bo *batchOperations) update(sent *api.Batch) Result {
+	part := bo.load(sent.Key)
+	switch {
+	case part != nil && part.Batch.Fingerprint != sent.Fingerprint:
+		return refuse(api.Code_REQUEST_ID_REUSED, "the request id was used before for another batch operation: give this one a new id")
+	case part == nil && sent.CreatedAt != 0 && bo.meta.Now > sent.CreatedAt+batchLife-day:
+		// The shard may have done its part and forgotten it, and must not do it again.
+		return refuse(api.Code_NOT_FOUND, "batch operation %d is no longer kept", sent.Key)
+	case part == nil:
+		b := &api.Batch{Key: sent.Key, Plan: sent.Plan, Fingerprint: sent.Fingerprint, CreatedAt: bo.meta.Now}
+		part = &record.BatchPart{Batch: b, LastBlock: bo.meta.Block, Slot: bo.Slots.First}
+		bo.rows.Put(batchAgeKey(b), rows.NumberValue(b.Key))
+		bo.sweeps.at(bo.meta.Now+bo.meta.Settings.DedupWindow+batchLife, sweepBatch, rows.NumberValue(b.Key))
+	}
+	part.Batch.AddOrders(sent.Orders)
+	if !part.Batch.Ended() {
+		bo.setState(part.Batch, part.Batch.OrderedState())
+	}
+	bo.save(part)
+	return Result{Receipt: &record.Receipt{BatchSlotsEnd: bo.Slots.Last + 1}}
+}
+
+func (bo *batchOperations) forget(operation uint64) {
+	bo.rows.Delete(batchAgeKey(bo.load(operation).Batch))
+	bo.rows.Delete(batchKey(batchActive, operation))
+	bo.rows.Delete(batchKey(batchByKey, operation))
+}
+
+// applySlice gives the instances of a slice their turns, as far as the work allows, and moves the cursor.
+func (bo *batchOperations) applySlice(slice *record.BatchSlice) {
+	part := bo.load(slice.BatchKey)
+	if part == nil || part.Batch.State != api.Batch_ACTIVE || part.Slices != slice.Number {
+		return
+	}
+	if slice.Refusal != "" {
+		part.Batch.Failures = append(part.Batch.Failures, &api.BatchFailure{Detail: slice.Refusal})
+		bo.setState(part.Batch, api.Batch_FAILED)
+		bo.save(part)
+		return
+	}
+	if part.Slices == 0 {
+		part.Batch.Expected = slice.Expected
+	}
+	part.Slices++
+	run := newSliceRun(bo, part)
+	run.walk(slice)
+	if part.Walked && part.Unfinished == nil {
+		bo.setState(part.Batch, api.Batch_COMPLETED)
+	}
+	bo.save(part)
+}
+
+// NextBatch returns the part of the active operation that follows a key, or else of the first, so that
+// operations take turns. It returns nil if none is active.
+func (s *Shard) NextBatch(after uint64) *record.BatchPart {
+	all := rows.In(tableBatch).Kind(batchActive)
+	found := s.rows.FirstKeys(batchKey(batchActive, after+1), all.End(), 1)
+	if len(found) > 0 {
+		return s.batches.load(rows.Number(found[0][len(all):]))
+	}
+	if after != 0 {
+		return s.NextBatch(0)
+	}
+	return nil
+}
+
+// read answers a GetBatches request. It lists more operations than a client gets, because shards may
+// have logged them in different orders.
+func (bo *batchOperations) read(operation uint64) *api.Batches {
+	position := &api.Progress{FirstSlot: bo.Slots.First, LastSlot: bo.Slots.Last, Change: bo.meta.LastChange}
+	answer := &api.Batches{Coverage: &api.Coverage{Position: []*api.Progress{position}}}
+	if operation != 0 {
+		if part := bo.load(operation); part != nil {
+			answer.Batches = []*api.Batch{part.Batch}
+		}
+		return answer
+	}
+	all := rows.In(tableBatch).Kind(batchByAge)
+	for _, key := range bo.rows.FirstKeys(all, all.End(), 2*api.MaxListedBatches) {
+		part := bo.load(rows.Number(key[len(key)-8:]))
+		if part == nil {
+			panic(fmt.Sprintf("shard: the list of batch operations has the row %x, but no part", key))
+		}
+		b := part.Batch
+		b.Plan = &api.BatchPlan{Type: b.Plan.Type}
+		b.Orders = nil
+		b.Failures = nil
+		answer.Batches = append(answer.Batches, b)
+	}
+	return answer
+}

@@ -1,0 +1,238 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// A sliceRun applies one slice of a batch operation. It changes an instance by the requests that a client
+// would send, so the journal has the same events. Their request id is "batch-" and the operation's key.
+type sliceRun struct {
+	*batchOperations
+	part      *record.BatchPart
+	plan      *api.BatchPlan
+	requestID string
+	// began is the meter's work when the slice began.
+	began int
+	// judge is made when it is first needed.
+	judge Judge
+}
+
+// A Judge tries a filter on an instance. Its judgement must be the same on every replica.
+type Judge func(Kept) Judgement
+
+// A Judgement says whether an instance meets a filter, and what it cost to find that out.
+type Judgement struct {
+	Matches bool
+	// Refusal is set if the filter was too costly to try.
+	Refusal *api.Response
+	Cost    time.Duration
+}
+
+// timePerWork is the processor time that the meter's unit of work stands for.
+const timePerWork = 10 * time.Nanosecond
+
+func newSliceRun(bo *batchOperations, part *record.BatchPart) *sliceRun {
+	return &sliceRun{
+		batchOperations: bo, part: part, plan: part.Batch.Plan,
+		requestID: fmt.Sprint("batch-", part.Batch.Key), began: bo.meter.Reading().Work,
+	}
+}
+
+func (r *sliceRun) spent() bool {
+	return r.meter.Reading().Work-r.began >= sliceWork || r.meter.Exhausted()
+}
+
+// walk goes through the targets in order, and leaves the cursor at the first that has not had its turn.
+func (r *sliceRun) walk(slice *record.BatchSlice) {
+	part := r.part
+	if part.Unfinished != nil {
+		r.resolveIncidents()
+		r.endTurn()
+	}
+	if part.Walked {
+		return
+	}
+	for _, target := range slice.Targets {
+		if part.Cursor != nil && keys.Age(target.Instance) < keys.Age(part.Cursor.Key) && target.StartedAt <= part.Cursor.StartedAt {
+			panic(fmt.Sprintf("shard: batch operation %d would give instance %d a second turn, at the cursor %v", part.Batch.Key, target.Instance, part.Cursor))
+		}
+		part.Cursor = &api.Place{StartedAt: target.StartedAt, Key: target.Instance}
+		if keys.Block(target.Instance) > part.LastBlock {
+			part.Walked = true
+			return
+		}
+		if part.Unfinished != nil || r.spent() {
+			return
+		}
+		hadTurn := r.takeTurn(target)
+		r.endTurn()
+		if !hadTurn {
+			return
+		}
+	}
+	part.Cursor = slice.Next
+	part.Walked = slice.Next == nil || keys.Block(slice.Next.Key) > part.LastBlock
+}
+
+func (r *sliceRun) endTurn() {
+	r.outbox.deliverLocal()
+	r.instances.cache.release()
+}
+
+// takeTurn changes an instance if it still meets the filter. It returns false if the instance is owed more
+// signals than this entry can deliver, and so must wait for the next slice.
+func (r *sliceRun) takeTurn(target *record.BatchTarget) bool {
+	i := r.instances.get(target.Instance)
+	if i == nil || !r.Slots.Contains(keys.Slot(i.Key)) {
+		return true
+	}
+	if !r.fanouts.catchUp(i) {
+		return false
+	}
+	if i.Version != target.Version && !r.stillMatches(i) {
+		return true
+	}
+	switch r.plan.Type {
+	case api.BatchPlan_CANCEL_PROCESS_INSTANCE:
+		return r.change(i.Key, &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: i.Key}}})
+	case api.BatchPlan_MIGRATE_PROCESS_INSTANCE:
+		migrate := &api.Migrate{InstanceKey: i.Key, DefinitionKey: r.plan.DefinitionKey, Mappings: r.plan.Mappings}
+		return r.change(i.Key, &api.Request{Op: &api.Request_Migrate{Migrate: migrate}})
+	case api.BatchPlan_MODIFY_PROCESS_INSTANCE:
+		return r.change(i.Key, &api.Request{Op: &api.Request_Modify{Modify: r.modification(i)}})
+	case api.BatchPlan_RESOLVE_INCIDENT:
+		r.part.Unfinished = &record.IncidentCursor{Instance: i.Key, Through: i.Version}
+		r.resolveIncidents()
+	case api.BatchPlan_DELETE_PROCESS_INSTANCE:
+		if i.State == api.State_ACTIVE {
+			panic(fmt.Sprintf("shard: batch operation %d would erase instance %d, which is active at version %d", r.part.Batch.Key, i.Key, i.Version))
+		}
+		r.eraser.erase(i, i.EndedAt+r.meta.Settings.DedupWindow)
+		r.part.Batch.Completed++
+	}
+	return true
+}
+
+// stillMatches counts the instance as failed if the filter is too costly to try on it.
+func (r *sliceRun) stillMatches(i *instance) bool {
+	if r.judge == nil {
+		r.judge = r.NewJudge(r.plan.Selection())
+	}
+	judgement := r.judge(Kept{i.Instance, r.shard, i})
+	r.meter.ChargeWork(int(judgement.Cost / timePerWork))
+	if refusal := judgement.Refusal; refusal != nil {
+		r.count(i.Key, Result{Code: refusal.Code, Detail: refusal.Detail})
+	}
+	return judgement.Matches
+}
+
+func (r *sliceRun) send(req *api.Request) Result {
+	req.RequestId = r.requestID
+	return r.requests.apply(&record.Command{Request: req, Fingerprint: r.part.Batch.Fingerprint})
+}
+
+// change sends an instance its one request and counts the outcome. It returns false if the request was put off.
+func (r *sliceRun) change(instance uint64, req *api.Request) bool {
+	result := r.send(req)
+	if !result.PutOff {
+		r.count(instance, result)
+	}
+	return !result.PutOff
+}
+
+func (r *sliceRun) count(instance uint64, result Result) {
+	b := r.part.Batch
+	if result.Code == api.Code_OK {
+		b.Completed++
+		return
+	}
+	b.Failed++
+	if len(b.Failures) < maxBatchFailures {
+		detail := strings.ToValidUTF8(result.Detail[:min(len(result.Detail), maxFailureDetail)], "")
+		b.Failures = append(b.Failures, &api.BatchFailure{InstanceKey: instance, Detail: detail})
+	}
+}
+
+// modification turns the plan's moves into instructions for one instance. A source is terminated, and its
+// target is activated once for each time that the source was active.
+func (r *sliceRun) modification(i *instance) *api.Modify {
+	r.meter.ChargeWork(i.Breadth() + len(r.plan.Mappings))
+	active := map[string]int{}
+	for element := range i.ActiveElements() {
+		if !element.IsItem() {
+			active[element.Element().ID]++
+		}
+	}
+	modify := &api.Modify{InstanceKey: i.Key}
+	for _, move := range r.plan.Mappings {
+		if active[move.SourceId] > 0 {
+			modify.Terminate = append(modify.Terminate, &api.Termination{ElementId: move.SourceId})
+		}
+		for range active[move.SourceId] {
+			modify.Activate = append(modify.Activate, &api.Activation{ElementId: move.TargetId})
+		}
+	}
+	return modify
+}
+
+// An openIncident is what resolveIncidents needs to know of an incident, which outlasts the steps between.
+type openIncident struct {
+	*api.Incident
+	element      uint64
+	lacksRetries bool
+}
+
+// resolveIncidents goes on with the part's unfinished instance. An instance can have thousands of
+// incidents, so this may take many slices. Each element is tried once, even if it fails again.
+func (r *sliceRun) resolveIncidents() {
+	cursor := r.part.Unfinished
+	for n, incident := range r.openIncidents(cursor) {
+		if n > 0 && r.spent() {
+			return
+		}
+		result := r.resolve(incident)
+		if result.PutOff {
+			return
+		}
+		// The resolution of one incident can end the elements that have others.
+		if result.Code != api.Code_OK && result.Code != api.Code_NOT_FOUND {
+			r.count(cursor.Instance, result)
+			r.part.Unfinished = nil
+			return
+		}
+		cursor.After = incident.element
+	}
+	r.count(cursor.Instance, Result{})
+	r.part.Unfinished = nil
+}
+
+func (r *sliceRun) openIncidents(cursor *record.IncidentCursor) (open []openIncident) {
+	i := r.instances.get(cursor.Instance)
+	if i == nil {
+		return nil
+	}
+	r.meter.ChargeWork(i.Breadth())
+	for element := range i.ActiveElements() {
+		if version := element.Version(); element.HasIncident() && cursor.After < version && version <= cursor.Through {
+			open = append(open, openIncident{element.Describe().Incident, version, element.LacksRetries()})
+		}
+	}
+	return open
+}
+
+// resolve first gives a job that has no retries one more, as Camunda does.
+func (r *sliceRun) resolve(incident openIncident) Result {
+	if incident.lacksRetries {
+		result := r.send(&api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: incident.JobKey, Retries: 1}}})
+		if result.PutOff || result.Code != api.Code_OK {
+			return result
+		}
+	}
+	return r.send(&api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: incident.Key}}})
+}

@@ -1,0 +1,70 @@
+package shardhost
+
+import (
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+// targetsPerSlice is about as many small instances as one slice has the work for.
+const targetsPerSlice = 250
+
+// A batchRunner is the leader's side of batch operations; see shard/batch_operation.go. It searches the
+// view for the next instances of an operation, and logs them as a slice.
+//
+// Only one slice is under way at a time, however many operations are active. Each therefore waits for the
+// commands that were ahead of the one before, and a request is never behind more than one slice.
+type batchRunner struct {
+	leader *leaderState
+	// busy is set from the beginning of a search until its slice has been applied or has failed.
+	busy bool
+	// last is the operation that had the last turn.
+	last uint64
+}
+
+// poll begins the next slice, unless one is under way. After a failure, the leader's next tick calls it.
+func (b *batchRunner) poll() {
+	if b.busy {
+		return
+	}
+	part := b.leader.shard.NextBatch(b.last)
+	if part == nil {
+		b.last = 0
+		return
+	}
+	b.busy = true
+	b.last = part.Batch.Key
+	slice := &record.BatchSlice{BatchKey: part.Batch.Key, Number: part.Slices}
+	if part.Walked {
+		b.propose(slice) // Only the unfinished instance is left.
+		return
+	}
+	search := &api.Search{Kind: api.Search_INSTANCES, Conditions: part.Batch.Plan.Selection(), From: part.Cursor, Limit: targetsPerSlice}
+	b.leader.reads.search(search, func(reply *wire.Reply) {
+		if reply.GetResponse().GetCode() == api.Code_TOO_LARGE {
+			slice.Refusal = reply.Response.Detail
+			b.propose(slice)
+			return
+		}
+		found := reply.GetResponse().GetFound()
+		if found == nil {
+			b.busy = false
+			return
+		}
+		slice.Next = found.Next
+		slice.Expected = found.Total
+		for _, item := range found.Items {
+			slice.Targets = append(slice.Targets, &record.BatchTarget{Instance: item.Place.Key, StartedAt: item.Place.StartedAt, Version: item.Instance.JournalVersion})
+		}
+		b.propose(slice)
+	})
+}
+
+func (b *batchRunner) propose(slice *record.BatchSlice) {
+	b.leader.propose(&record.Command{BatchSlice: slice}, func(ok bool) {
+		b.busy = false
+		if ok {
+			b.leader.after(0, b.poll)
+		}
+	})
+}

@@ -1,0 +1,86 @@
+package view
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+const batchKey = 7
+
+// beginBatch deploys a model and starts some instances of it, and then creates an operation.
+func beginBatch(t *testing.T, model string, instances int, plan *api.BatchPlan) (f *fixture, started []uint64) {
+	f = newFixture(t)
+	f.shard.NewJudge = f.View.NewJudge
+	f.deploy(99, "batched", bpmntest.Sketch("batched", model))
+	for range instances {
+		started = append(started, f.start(99, "", `{"keep":false}`))
+	}
+	f.commit(&record.Command{Batch: &api.Batch{Key: batchKey, Plan: plan, Fingerprint: 1}})
+	return f, started
+}
+
+// nextSlice does what a leader does for the active operation.
+func (f *fixture) nextSlice() *record.Command {
+	f.settle()
+	part := f.shard.NextBatch(0)
+	found := f.page(&api.Search{Conditions: part.Batch.Plan.Selection(), From: part.Cursor, Limit: 100})
+	slice := &record.BatchSlice{BatchKey: batchKey, Number: part.Slices, Next: found.Next}
+	for _, item := range found.Items {
+		slice.Targets = append(slice.Targets, &record.BatchTarget{Instance: item.Place.Key, StartedAt: item.Place.StartedAt, Version: item.Instance.JournalVersion})
+	}
+	return &record.Command{BatchSlice: slice}
+}
+
+func (f *fixture) batch() *api.Batch {
+	return f.shard.Read(&api.Request{Op: &api.Request_GetBatches{GetBatches: &api.GetBatches{BatchKey: batchKey}}}, f.now).GetBatches().Batches[0]
+}
+
+func TestAnInstanceThatChangedSinceTheSearchIsJudgedAgain(t *testing.T) {
+	disposable := is(api.FieldVariables, "false")
+	disposable.Variable = "keep"
+	plan := &api.BatchPlan{Type: api.BatchPlan_CANCEL_PROCESS_INSTANCE, Conditions: []*api.Condition{disposable}}
+	f, started := beginBatch(t, "wait: serviceTask; job wait\nstart -> wait -> end", 3, plan)
+	slice := f.nextSlice()
+	for n, variables := range []string{`{"keep":true}`, `{"other":1}`} {
+		f.must(f.command(&api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{ScopeKey: started[n], Variables: []byte(variables)}}}))
+	}
+	f.commit(slice)
+	for n, want := range []api.State{api.State_ACTIVE, api.State_TERMINATED, api.State_TERMINATED} {
+		require.Equal(t, want, f.instance(started[n]).Summary.State, n)
+	}
+	require.EqualValues(t, 2, f.batch().Completed)
+}
+
+func TestManyIncidentsOfOneInstanceAreResolvedOnceInBoundedSlices(t *testing.T) {
+	const items = 1000
+	plan := &api.BatchPlan{Type: api.BatchPlan_RESOLVE_INCIDENT}
+	f, started := beginBatch(t, "check: scriptTask; script ok =assert(1, count(for i in 1..100 return i) = 0); each item =for i in 1..1000 return i\nstart -> check -> end", 2, plan)
+	for range 20 {
+		f.pass(1000) // The items are activated over several steps.
+	}
+	slices := 0
+	for ; f.shard.NextBatch(0) != nil; slices++ {
+		slice := f.nextSlice()
+		require.Less(t, f.commit(slice).Cost.Work, shard.Budget.Work/8)
+		f.commit(slice) // A repeat must be ignored.
+	}
+	require.Greater(t, slices, 4)
+	require.EqualValues(t, 2, f.batch().Completed)
+	journals := consumer{}
+	f.journals(journals, started)
+	for _, key := range started {
+		resolved := 0
+		for _, event := range journals[key] {
+			if event.Type == "INCIDENT_RESOLVED" {
+				resolved++
+			}
+		}
+		require.Equal(t, items, resolved)
+	}
+}

@@ -1,0 +1,33 @@
+# Batch operations
+
+Date: 2027-01-01
+Status: current
+
+## The problem
+
+The console resolved incidents a page at a time, so 5,000 took 200 clicks. A script that searches and sends one request for each instance is no better at a million:
+it competes with live traffic as an equal, stops when its machine does, and cannot tell which instances it has already changed.
+
+## The options
+
+All were weighed on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| One node searches and sends the requests. | All traffic passes one machine, and its cursor needs a replicated home. |
+| Each shard first copies the matching keys into rows, as a to-do list. | It gives an exact total, but doubles the writes, and the list is out of date when its turn comes. |
+| Each shard walks all its instances while applying the log. | It is simple and deterministic, but cancelling five instances would load two million. |
+| **The leader searches its index, and logs the next keys as a slice.** | Chosen. The index skips what does not match, and the log holds only keys. |
+
+The index differs between replicas, so applying a slice must not read it. But an instance can change between the search and the commit. We considered ending the slice at such an instance
+and searching again. An instance in a busy loop would then never have its turn, and that is the one an operator wants to cancel. So the shard judges a changed instance by the filter again, with the view's own code.
+
+An operation has no home shard. Its orders (suspend, resume, cancel) are a set that only grows, and the state is a function of that set. So shards agree however the orders arrive, and a repeated
+suspension cannot undo a later resumption. The price is that a node which dies while creating an operation leaves it on some shards only, until the client repeats the request. Envelopes from a home shard would mend that,
+but need their own rules for splits.
+
+## What nearly went wrong
+
+- The change feed took an erased instance for a loss to retention, which would have stopped every export. A small row now marks the erasure until the retention is over.
+- A search ignores an empty `$in`, because generated clients send those. In a cancellation, an empty list of keys would have selected every instance. It is refused.
+- A shard that has forgotten an old operation looks like one that never had it. An order therefore cannot create a part once the operation is 29 days old.
