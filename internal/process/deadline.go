@@ -10,6 +10,22 @@ import (
 // A deadline is a timer that takes other waits away when it fires: an interrupting boundary timer
 // on an activity or a scope, a timer after an event-based gateway, or the timer of an interrupting
 // event subprocess. A deadline on a call activity holds for all the waits of the child as well.
+//
+// A timer on another path takes waits away too, if it leads to a terminate end event or to a throw.
+// It may be set long after such a wait has opened, so there the model decides, not the open timers.
+
+// MayAbort reports whether w is a timer whose path may end the instance's other paths.
+func (w *Wait) MayAbort() bool { return w.Kind == TimerWait && w.element.MayAbort }
+
+// abortable reports whether w lies in a scope whose paths a timer on another path may end.
+func (w *Wait) abortable() bool {
+	for t := w.token; t != nil; t = t.parent {
+		if t.element.AbortedByTimer {
+			return true
+		}
+	}
+	return false
+}
 
 // IsDeadline reports whether w is a timer event that ends the other waits of its token, and all
 // that runs inside that token.
@@ -27,7 +43,7 @@ func (deadline *Wait) spares(w *Wait) bool {
 
 // HasDeadline reports whether a timer in this instance, or in one that called it, would close w.
 func (inst *Instance) HasDeadline(w *Wait) bool {
-	if inst.Caller.HasDeadline {
+	if inst.Caller.HasDeadline || w.abortable() {
 		return true
 	}
 	if !inst.Awaits(TimerWait) {
@@ -43,15 +59,27 @@ func (inst *Instance) HasDeadline(w *Wait) bool {
 	return false
 }
 
-// reportMissable runs just before a deadline fires. It writes into the journal which of the waits
-// that are about to be taken away may be missing a message.
-func (r *Runner) reportMissable(deadline *Wait) {
+// reportMissable runs just before a timer fires. It writes into the journal which of the waits
+// that the timer may take away may be missing a message.
+func (r *Runner) reportMissable(timer *Wait) {
 	if !r.inst.Awaits(MessageWait) {
 		return
 	}
-	waits := slices.DeleteFunc(r.inst.appendMessageWaits(nil, deadline.token), deadline.spares)
+	var waits []*Wait
+	if timer.IsDeadline() {
+		waits = slices.DeleteFunc(r.inst.appendMessageWaits(nil, timer.token), timer.spares)
+	}
+	if timer.MayAbort() {
+		r.inst.loadAll()
+		r.work += len(r.inst.waits)
+		for _, w := range r.inst.waits {
+			if w.Kind == MessageWait && w.abortable() {
+				waits = append(waits, w)
+			}
+		}
+	}
 	slices.SortFunc(waits, func(a, b *Wait) int { return cmp.Compare(a.ID, b.ID) })
-	for _, w := range waits {
+	for _, w := range slices.Compact(waits) {
 		r.reportIfUnanswered(w)
 	}
 }

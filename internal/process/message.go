@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -24,8 +25,39 @@ func (r *Runner) awaitMessage(e *event, trigger *bpmn.Trigger) (f *failure) {
 	if f == nil {
 		e.correlationKey, f = r.evaluateKey(trigger.CorrelationKey)
 	}
+	if f == nil && r.inst.Model.RepeatsMessageWaits {
+		e.dueAt = r.dueToOpen(e.name, e.correlationKey)
+	}
 	return f
 }
+
+// dueToOpen returns when a message wait that opens now would have opened without lag between shards, or
+// zero if that is now.
+func (r *Runner) dueToOpen(name, correlationKey string) int64 {
+	lag := r.host.MessageLag(r.inst, name, correlationKey)
+	if lag == 0 {
+		return 0
+	}
+	// A wait must not be dated before an open one for the same messages. It could then take a message that
+	// is older than one which the other has taken.
+	due := r.now - lag
+	if r.inst.Awaits(MessageWait) {
+		r.inst.loadAll()
+	}
+	r.work += len(r.inst.waits)
+	for _, w := range r.inst.waits {
+		if w.Kind == MessageWait && w.Name == name && w.CorrelationKey == correlationKey {
+			due = max(due, w.ClaimsFrom())
+		}
+	}
+	if due >= r.now {
+		return 0
+	}
+	return due
+}
+
+// ClaimsFrom returns the time against which a MessageWait's messages are judged to have expired or not.
+func (w *Wait) ClaimsFrom() int64 { return cmp.Or(w.DueAt, w.OpenedAt) }
 
 // Correlate delivers a message to a MessageWait, which must exist.
 func (r *Runner) Correlate(inst *Instance, c Cause, waitID uint64, m Message) []byte {

@@ -61,6 +61,9 @@ type Host interface {
 	// Answered reports whether the mailbox of a MessageWait with a deadline has confirmed that no
 	// acknowledged message is still on its way to that wait.
 	Answered(inst *Instance, w *Wait) bool
+	// MessageLag returns for how many milliseconds lag between shards has held the instance up in taking
+	// the messages of a name and correlation key.
+	MessageLag(inst *Instance, name, correlationKey string) int64
 	// TaskEnded receives the final state of a user task, which the instance does not keep.
 	TaskEnded(task *api.UserTask)
 	// MustStop reports whether the instance is filling a nearly full disk; see stop.go.

@@ -107,11 +107,10 @@ func (r *Runner) FireTimer(inst *Instance, c Cause, waitID uint64) []byte {
 	case w.element.Job != nil:
 		r.retryJob(w.token)
 	case w.element.NonInterrupting && w.Name != "":
+		r.reportMissable(w)
 		r.fireCycle(w)
 	default:
-		if w.IsDeadline() {
-			r.reportMissable(w)
-		}
+		r.reportMissable(w)
 		r.trigger(w, &event{kind: timerFired, dueAt: w.DueAt}, nil, 0)
 	}
 	return r.finish()

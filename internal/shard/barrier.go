@@ -45,7 +45,11 @@ import (
 // echo (see call_throw.go). Secondly, a signal that an instance throws has no barrier, because its
 // receivers may be throwing signals to that instance in turn.
 //
-// Models in which nothing leads to a signal wait pay for none of this.
+// The same chain serves a child whose call has a deadline. A message that ends such a child has not
+// beaten the timer until the parent has the result, so its publication waits for the child's barrier
+// too. No other request does, unless it leads to a signal wait.
+//
+// Other models pay for none of this.
 type ackBarriers struct {
 	*state
 	instances *instanceTable
@@ -121,6 +125,21 @@ func (ab *ackBarriers) keyFor(i *instance) uint64 {
 	return 0
 }
 
+// messageHasBarrier reports whether a message that a wait takes must not be acknowledged before its
+// instance's barrier has ended.
+func (ab *ackBarriers) messageHasBarrier(inst *process.Instance, w *process.Wait) bool {
+	return ab.leadsToSignalWait(inst, w) || inst.Caller.HasDeadline && w.Leads()&bpmn.ToParent != 0
+}
+
+// keyForMessage is like keyFor, for the reply to an envelope that carries a message or its consequence
+// towards a parent's deadline. i may be nil.
+func (ab *ackBarriers) keyForMessage(i *instance) uint64 {
+	if i != nil && i.Caller.HasDeadline {
+		return i.Key
+	}
+	return ab.keyFor(i)
+}
+
 // blocks reports whether an instance's barrier stands. The answer is right only while no local
 // envelope is waiting to be received.
 func (ab *ackBarriers) blocks(i *instance) bool {
@@ -129,7 +148,14 @@ func (ab *ackBarriers) blocks(i *instance) bool {
 
 // blocksCall is like blocks, but ignores the echoes of throws.
 func (ab *ackBarriers) blocksCall(i *instance) bool {
-	return ab.keyFor(i) != 0 && (i.HeadsFor(ab.goals(i.Instance)) || ab.rows.Get(annex(i.Key, annexBarrierCount)) != nil)
+	if ab.keyForMessage(i) == 0 {
+		return false
+	}
+	goals := ab.goals(i.Instance)
+	if i.Caller.HasDeadline {
+		goals |= bpmn.ToParent
+	}
+	return i.HeadsFor(goals) || ab.rows.Get(annex(i.Key, annexBarrierCount)) != nil
 }
 
 // countEnvelope records that an envelope has entered or left the outbox, if a barrier depends on it.
@@ -171,7 +197,7 @@ func (ab *ackBarriers) detachEnvelope(key rows.Key) {
 // keyForExit returns the barrier that the envelope of an instance's end or throw is to block, or
 // zero.
 func (ab *ackBarriers) keyForExit(i *instance) uint64 {
-	if ab.pathDeployed(exitPaths(i.Instance)) {
+	if ab.pathDeployed(exitPaths(i.Instance)) || i.Caller.HasDeadline {
 		return i.Key
 	}
 	return 0

@@ -38,8 +38,8 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 		result = ib.mailboxes.onSubscriptionUpdate(m.Slot, m.Wait)
 	case m.Offer != nil:
 		ib.messageWaits.onOffer(m)
-		if m.Offer.Subscription.LeadsToSignalWait && m.Offer.Message != 0 {
-			result.Barrier = ib.barriers.keyFor(ib.instances.get(m.Offer.Subscription.Instance))
+		if m.Offer.Subscription.HasBarrier && m.Offer.Message != 0 {
+			result.Barrier = ib.barriers.keyForMessage(ib.instances.get(m.Offer.Subscription.Instance))
 		}
 	case m.StartedInstanceEnded != nil:
 		result = ib.mailboxes.onStartedInstanceEnded(m)
@@ -75,7 +75,7 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 	case m.Child != nil:
 		ib.calls.onChildUpdate(m.Child)
 		if m.BarrierInstance != 0 {
-			result.Barrier = ib.barriers.keyFor(ib.instances.get(m.Child.Caller.Instance))
+			result.Barrier = ib.barriers.keyForMessage(ib.instances.get(m.Child.Caller.Instance))
 		}
 	case m.Throw != nil:
 		ib.calls.onThrow(m.Throw)
@@ -117,7 +117,7 @@ func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
 // onConfirmed tells the part that sent an envelope that the receiver has committed it.
 func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	switch {
-	case m.Offer != nil && m.Offer.Subscription.LeadsToSignalWait:
+	case m.Offer != nil && m.Offer.Subscription.HasBarrier:
 		ib.mailboxes.onOfferConfirmed(m.Offer)
 	case m.BroadcastRequest != nil:
 		ib.fallback.onRequestConfirmed(m.BroadcastRequest, receipt.GetSignal())

@@ -71,6 +71,7 @@ const (
 	annexAlias        = 'x' // block of keys
 	annexReceipt      = 'y' // target, request id → fingerprint
 	annexTook         = 't' // wait → its answer to the last offer that it accepted, while it stays open
+	annexLag          = 'l' // message name, correlation key → the instance's lag at that mailbox
 	annexThrow        = 'e' // thrower, wait
 	annexBarrierCount = 'h' // → how many envelopes in the outbox block its barrier
 	annexEchoCount    = 'o' // → how many echoes of throws block it
@@ -253,7 +254,7 @@ func (it *instanceTable) record(i *instance, step []byte) {
 	}
 	it.changes.addStep(i)
 
-	if it.barriers.keyFor(i) != 0 {
+	if it.barriers.keyForMessage(i) != 0 {
 		it.barriers.reviews = append(it.barriers.reviews, i.Key)
 	}
 	i.nears = i.Nears()

@@ -91,7 +91,7 @@ func (mb *mailboxTable) load(slot uint32, name, correlationKey, messageID string
 	row := mb.rows.Get(b.key)
 	rows.Decode(row, b)
 	b.stored = row != nil
-	b.LeadsToSignalWait = b.LeadsToSignalWait || mb.barriers.pathDeployed(b.BarrierPaths)
+	b.HasBarrier = b.HasBarrier || mb.barriers.pathDeployed(b.BarrierPaths)
 	return b
 }
 
@@ -197,6 +197,7 @@ func (mb *mailboxTable) renewIfExpired(cmd *record.Command, b *mailbox, known *r
 	}
 	msg.Position = b.Last + 1
 	msg.ExpiresAt = mb.meta.Now + cmd.Request.GetPublish().TimeToLive
+	msg.RenewedAt = mb.meta.Now
 	msg.Starts = cmd.Definitions
 	mb.rows.Put(rows.In(tableMessage).Key(known.Message), mb.encode(msg))
 	mb.enqueue(b, &record.BufferedMessage{
@@ -224,7 +225,7 @@ func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, ms
 }
 
 // onSubscriptionUpdate applies what an instance says about one of its waits, which may be the answer
-// to an offer. If the wait leads to a signal wait and is offered a message as it opens, the reply
+// to an offer. If the wait has a barrier and is offered a message as it opens, the reply
 // waits for that message's barrier.
 func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.SubscriptionUpdate) (result Result) {
 	b := mb.load(slot, update.Name, update.CorrelationKey, "")
@@ -246,7 +247,7 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 	mb.advance(b, consumer)
 	mb.save(b)
 
-	if update.Subscription.LeadsToSignalWait && opens(update) && sameWait(consumer.OfferedTo, update.Subscription) {
+	if update.Subscription.HasBarrier && opens(update) && sameWait(consumer.OfferedTo, update.Subscription) {
 		return Result{Barrier: consumer.OfferedMessage, Provisional: true}
 	}
 	if update.Subscription.HasDeadline && !update.Closed && mayOweAcknowledged(consumer) {
@@ -265,7 +266,7 @@ func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *
 		mb.effects.Released = append(mb.effects.Released, answer.TookFollowing...)
 		consumer.LastFollowing = uint32(len(answer.TookFollowing))
 	}
-	if b.LeadsToSignalWait || consumer.BarrierFrom != 0 {
+	if b.HasBarrier || consumer.BarrierFrom != 0 {
 		mb.effects.Released = append(mb.effects.Released, consumer.OfferedMessage)
 	}
 	consumer.OfferedTo = nil
@@ -353,7 +354,7 @@ func (mb *mailboxTable) onStartedInstanceEnded(m *record.Envelope) Result {
 		consumer.Started = 0
 		consumer.StartedEndedAt = v.Since
 		mb.advance(b, consumer)
-		b.LeadsToSignalWait = b.LeadsToSignalWait || m.BarrierInstance != 0 && consumer.OfferedTo != nil
+		b.HasBarrier = b.HasBarrier || m.BarrierInstance != 0 && consumer.OfferedTo != nil
 		mb.save(b)
 	}
 	switch {
@@ -389,12 +390,12 @@ func (mb *mailboxTable) findSubscription(b *mailbox, consumer *record.Consumer, 
 // claim to every message that a later one has a claim to.
 func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, received *record.Subscription) {
 	t := &record.Subscription{
-		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, LeadsToSignalWait: received.LeadsToSignalWait, BarrierPaths: received.BarrierPaths,
-		HasDeadline: received.HasDeadline, Returns: received.Returns, StaysOpen: received.StaysOpen,
+		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, HasBarrier: received.HasBarrier, BarrierPaths: received.BarrierPaths,
+		HasDeadline: received.HasDeadline, Returns: received.Returns, StaysOpen: received.StaysOpen, MeasuresLag: received.MeasuresLag,
 	}
 	// However the two shards' clocks differ, the wait is open by now.
 	t.Leeway = max(received.Leeway, t.OpenedAt-mb.meta.Now)
-	b.LeadsToSignalWait = b.LeadsToSignalWait || t.LeadsToSignalWait
+	b.HasBarrier = b.HasBarrier || t.HasBarrier
 	b.BarrierPaths |= t.BarrierPaths
 	if known := mb.findSubscription(b, consumer, t); known != nil {
 		mb.updateSubscription(b, consumer, known, t)

@@ -13,7 +13,7 @@ func (mb *mailboxTable) publicationResult(cmd *record.Command, b *mailbox, key u
 	if b.StartsDue && !mb.continueMessageStarts(key) {
 		return putOff
 	}
-	if !b.LeadsToSignalWait && len(cmd.Definitions) == 0 {
+	if !b.HasBarrier && len(cmd.Definitions) == 0 {
 		if b.delaysAcks() {
 			return Result{Key: key, Barrier: key}
 		}
@@ -35,10 +35,10 @@ func (mb *mailboxTable) publicationResult(cmd *record.Command, b *mailbox, key u
 }
 
 // offerWithBarrier returns a message on offer that lies no later than a position, if this mailbox
-// leads to a signal wait. Otherwise it returns zero.
+// has had a subscription with a barrier. Otherwise it returns zero.
 func (b *mailbox) offerWithBarrier(position uint64) uint64 {
 	for _, consumer := range b.Consumers {
-		if b.LeadsToSignalWait && consumer.OfferedTo != nil && consumer.OfferedPosition <= position {
+		if b.HasBarrier && consumer.OfferedTo != nil && consumer.OfferedPosition <= position {
 			return consumer.OfferedMessage
 		}
 	}
@@ -52,7 +52,7 @@ func (mb *mailboxTable) barrierStands(key uint64) bool {
 		return false
 	}
 	b := mb.loadFor(key, msg)
-	offeredWithBarrier := b.LeadsToSignalWait && slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.OfferedMessage == key })
+	offeredWithBarrier := b.HasBarrier && slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.OfferedMessage == key })
 	return len(msg.Unconfirmed) > 0 || offeredWithBarrier || b.delaysAckOf(msg)
 }
 

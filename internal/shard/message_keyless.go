@@ -11,7 +11,7 @@ import (
 // messages start spread over all shards. But waits for the empty key are all in the slot of that key.
 // So a message that starts nothing, or whose name some deployed process also waits for, is referred:
 // the receiving node is told to publish it again in the slot of the empty key, and it starts its
-// processes there too.
+// processes there too. A catch whose name is an expression counts as waiting for every name.
 //
 // A deployment can change whether a repeat would be referred. So every attempt begins at the slot of
 // the id, which remembers what happened to the first.

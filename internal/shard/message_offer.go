@@ -42,11 +42,11 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, buffered *r
 	consumer.OfferedPosition = buffered.Position
 	m := &record.Envelope{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId,
-		Subscription: t, Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position,
+		Subscription: t, Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position, AvailableAt: availableAt(t, buffered, msg),
 	}}
 	m.Offer.NothingOwed = t.HasDeadline && !mayOweAcknowledged(consumer)
-	t.LeadsToSignalWait = t.LeadsToSignalWait || mb.barriers.pathDeployed(t.BarrierPaths)
-	if t.LeadsToSignalWait {
+	t.HasBarrier = t.HasBarrier || mb.barriers.pathDeployed(t.BarrierPaths)
+	if t.HasBarrier {
 		// Each message has a barrier that needs its own confirmation, so such a subscription gets no runs.
 		mb.awaitConfirmation(buffered.Message, msg, t)
 	} else if t.Returns || t.StaysOpen {
@@ -77,6 +77,7 @@ func (mb *mailboxTable) addFollowing(b *mailbox, consumer *record.Consumer, m *r
 		}
 		o.Following = append(o.Following, &record.FollowingMessage{
 			Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position, ExpiresAt: c.expiry(buffered),
+			AvailableAt: availableAt(o.Subscription, buffered, msg),
 		})
 		m.FollowingVariables = append(m.FollowingVariables, msg.Variables)
 		return len(o.Following) < limit
@@ -92,7 +93,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	o := m.Offer
 	update := &record.SubscriptionUpdate{Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Subscription: o.Subscription}
 	answer := &record.Envelope{Slot: keys.SlotOf(mw.Salt, o.CorrelationKey), Wait: update}
-	if o.Subscription.LeadsToSignalWait && o.Message != 0 {
+	if o.Subscription.HasBarrier && o.Message != 0 {
 		mw.barriers.detachEnvelope(OutboxKey(answer)) // The reply to the wait's opening is waiting for the reply to this offer.
 	}
 	i := mw.instances.get(o.Subscription.Instance)
@@ -117,6 +118,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	mw.answering = a
 	lastStep := a.takeRun(m)
 	mw.answering = nil
+	a.saveLag()
 
 	for n, w := range a.opened {
 		opening := mw.opening(i.Instance, w)
@@ -155,6 +157,8 @@ type offerTaking struct {
 	opened []*process.Wait
 	// took has the fields of the answer that say what was taken.
 	took record.SubscriptionUpdate
+	// lag is how late the latest message of the run was taken; see message_lag.go.
+	lag int64
 }
 
 // takeRun takes as many of the offer's messages as it can. It records all its steps but the last,
@@ -162,6 +166,7 @@ type offerTaking struct {
 func (a *offerTaking) takeRun(m *record.Envelope) (lastStep []byte) {
 	o := a.offer
 	since := a.waits.runner.Work()
+	a.measureLag(a.instance.Wait(o.Subscription.Wait), o.AvailableAt)
 	step := a.take(o.Subscription.Wait, o.Message, o.MessageId, m.Variables)
 	a.took.Took = o.Message
 	a.took.TookThrough = o.Position
@@ -171,6 +176,7 @@ func (a *offerTaking) takeRun(m *record.Envelope) (lastStep []byte) {
 			break
 		}
 		a.waits.instances.record(a.instance, step)
+		a.measureLag(w, next.AvailableAt)
 		step = a.take(w.ID, next.Message, next.MessageId, m.FollowingVariables[n])
 		a.took.TookFollowing = append(a.took.TookFollowing, next.Message)
 		a.took.TookThrough = next.Position
@@ -189,9 +195,7 @@ func (a *offerTaking) waitFor(next *record.FollowingMessage) *process.Wait {
 	if w := a.instance.Wait(a.offer.Subscription.Wait); w != nil {
 		return w // The mailbox has judged its claim.
 	}
-	// A wait that has just opened did so no earlier than Meta.passed, so it has a claim to whatever
-	// expires after that.
-	if len(a.opened) == 0 || next.ExpiresAt < a.waits.meta.Passed || a.waits.barriers.leadsToSignalWait(a.instance.Instance, a.opened[0]) {
+	if len(a.opened) == 0 || next.ExpiresAt < a.claimSince(a.opened[0]) || a.waits.barriers.messageHasBarrier(a.instance.Instance, a.opened[0]) {
 		return nil
 	}
 	return a.opened[0]

@@ -146,7 +146,7 @@ func (ob *outbox) deliverLocal() {
 
 // Confirmation returns what the sender of an envelope is to log once the receiver has committed it.
 func Confirmation(m *record.Envelope, receipt *record.Receipt) *record.Confirmation {
-	plain := receipt == nil && m.BarrierInstance == 0 && (m.Wait != nil || m.Offer != nil && !m.Offer.Subscription.LeadsToSignalWait)
+	plain := receipt == nil && m.BarrierInstance == 0 && (m.Wait != nil || m.Offer != nil && !m.Offer.Subscription.HasBarrier)
 	return &record.Confirmation{OutboxKey: OutboxKey(m), Serial: m.Serial, Receipt: receipt, Plain: plain}
 }
 

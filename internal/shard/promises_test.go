@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -94,6 +95,8 @@ func (o *observer) checkReceipts(key uint64) {
 	opened := map[string][]seenEvent{}
 	tokens := map[string]int{}
 	lastMessage := map[string]uint64{}
+	// maxLag has, by correlation key, the longest that the last message taken can have been on its way.
+	maxLag := map[string]int64{}
 	catchesLeft := map[string]int{}
 	latestSent := -1
 	for _, e := range o.journals[key] {
@@ -106,6 +109,7 @@ func (o *observer) checkReceipts(key uint64) {
 			tokens[e.ElementId] = catches - 1
 		case e.Type == "MESSAGE_WAIT_OPENED" || e.Type == "SIGNAL_WAIT_OPENED":
 			opened[e.ElementId] = append(opened[e.ElementId], e)
+			require.LessOrEqual(o.t, e.Time-claimsFrom(e), maxLag[e.CorrelationKey], "%d dated a wait back by more than its lag at %d", key, e.Version)
 		case e.Type == "MESSAGE_RECEIVED" && e.Key != 0 && e.Version > 2:
 			m := o.messages[e.Key]
 			if last := lastMessage[e.CorrelationKey]; last != 0 {
@@ -113,7 +117,8 @@ func (o *observer) checkReceipts(key uint64) {
 			}
 			lastMessage[e.CorrelationKey] = e.Key
 			// A message does not expire before it has been acknowledged.
-			require.Less(o.t, wait().Time-maxDoubt, max(o.messageStatus(e.Key).ExpiresAt, m.pendingUntil), "%d took an expired message", key)
+			require.Less(o.t, claimsFrom(wait())-maxDoubt, max(o.messageStatus(e.Key).ExpiresAt, m.pendingUntil), "%d took an expired message", key)
+			maxLag[e.CorrelationKey] = max(0, e.Time-max(claimsFrom(wait())-maxDoubt, o.messageStatus(e.Key).PublishedAt))
 		case e.Type == "SIGNAL_RECEIVED":
 			ackedAt := o.signals[e.RequestId].ackedAt
 			catch := e.RequestId + " at " + e.ElementId
@@ -131,6 +136,9 @@ func (o *observer) checkReceipts(key uint64) {
 	}
 }
 
+// claimsFrom returns when a wait opened, or would have opened without lag between shards.
+func claimsFrom(opening seenEvent) int64 { return cmp.Or(opening.DueAt, opening.Time) }
+
 // P2: a message reaches one instance of a process at most, and misses none that has a claim.
 func (o *observer) checkMessage(m *api.MessageStatus) {
 	var reported []uint64
@@ -143,7 +151,7 @@ func (o *observer) checkMessage(m *api.MessageStatus) {
 	require.ElementsMatch(o.t, o.receivers(m.MessageId), reported, "%v", m)
 	for _, key := range o.instances {
 		for _, w := range o.waits(key) {
-			claims := w.Kind == process.MessageWait && w.CorrelationKey == m.CorrelationKey && w.OpenedAt <= m.ExpiresAt
+			claims := w.Kind == process.MessageWait && w.CorrelationKey == m.CorrelationKey && w.ClaimsFrom() <= m.ExpiresAt
 			require.False(o.t, claims && !reached[o.processOf[key]], "%d still waits for %v", key, m)
 		}
 	}

@@ -162,7 +162,7 @@ func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 		}
 		tq.effects.Tally.fired(late)
 		tq.usageOf(timerProcess(row)).TimersFired++
-		tq.calls.timingOut = w.IsDeadline()
+		tq.calls.timingOut = w.IsDeadline() || w.MayAbort()
 		tq.instances.record(i, tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now}, waitID))
 		tq.calls.timingOut = false
 	case w.Resumes() && late >= second:

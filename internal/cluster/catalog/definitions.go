@@ -76,7 +76,8 @@ func (m *Map) binds(b *record.Binding, deployment *record.Change, tag string) bo
 // starts indexes the start events of each process's latest version.
 type starts struct {
 	byMessage, bySignal map[string][]uint64
-	// caught has the names of the messages that an instance of any version can wait for.
+	// caught has the names of the messages that an instance of any version can wait for. The empty
+	// name stands for an expression.
 	caught map[string]bool
 	// timed has the ids of the processes of which any version has a timer start event.
 	timed        []string

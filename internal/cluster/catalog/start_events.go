@@ -20,7 +20,7 @@ func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 func (m *Map) StartEvents(slots keys.Range) *record.StartEvents {
 	all := &record.StartEvents{CatalogVersion: m.startEventsVersion, BarrierPaths: m.barrierPaths}
 	for _, name := range slices.Sorted(maps.Keys(m.byMessage)) {
-		all.Events = append(all.Events, &record.StartEvent{Name: name, Definitions: m.byMessage[name], Caught: m.caught[name]})
+		all.Events = append(all.Events, &record.StartEvent{Name: name, Definitions: m.byMessage[name], Caught: m.caught[name] || m.caught[""]})
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.bySignal)) {
 		if slots.Contains(keys.SlotOf(m.Salt, name)) {
@@ -39,7 +39,7 @@ func (m *Map) rolloutFor(processIDs []string) *record.Rollout {
 	rollout := &record.Rollout{CatalogVersion: m.startEventsVersion}
 	for _, id := range processIDs {
 		for _, d := range m.versions[id] {
-			catchesStartingName := slices.ContainsFunc(d.MessageCatches, func(name string) bool { return m.everStarting[name] })
+			catchesStartingName := slices.ContainsFunc(d.MessageCatches, m.mayStart)
 			if len(d.MessageStarts) > 0 || catchesStartingName {
 				return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
 			}
@@ -54,6 +54,12 @@ func (m *Map) rolloutFor(processIDs []string) *record.Rollout {
 	slices.Sort(rollout.Slots)
 	rollout.Slots = slices.Compact(rollout.Slots)
 	return rollout
+}
+
+// mayStart reports whether the name of a message catch has ever started a process. The empty name stands
+// for an expression, which can give any name.
+func (m *Map) mayStart(name string) bool {
+	return m.everStarting[name] || name == "" && len(m.everStarting) > 0
 }
 
 func (m *Map) addMessageStarts(sources []*record.Source) {

@@ -32,8 +32,8 @@ func ending(e *Element) moment   { return moment{e, "end"} }
 func joining(e *Element) moment  { return moment{e, "join"} }
 func hearing(e *Element) moment  { return moment{e, "hear"} }
 
-// markGoals sets EntryLeads and Leads. It is conservative: it may include a goal that cannot be
-// reached, which only delays a reply, but it never misses one.
+// markGoals sets EntryLeads, Leads and the marks that follow from the same graph. It is conservative:
+// it may include a goal that cannot be reached, which only delays a reply, but it never misses one.
 func markGoals(p *Process) {
 	causes := map[moment][]moment{}
 	goals := map[Goals][]moment{ToParent: {ending(p.Elements[0])}}
@@ -65,17 +65,91 @@ func markGoals(p *Process) {
 			markBackwards(goal, append(goals[goal], jumps...), causes)
 		}
 	}
+	markAborts(p, causes)
+	if len(goals[ToMessage]) > 0 {
+		for _, e := range p.Elements {
+			e.inputs(leads)
+		}
+		p.RepeatsMessageWaits = followsAMessage(p, slices.Concat(goals[ToMessage], jumps), causes)
+	}
+}
+
+// markAborts sets MayAbort and AbortedByTimer. Like markGoals, it may mark too much.
+func markAborts(p *Process, causes map[moment][]moment) {
+	var aborts []moment
+	for _, e := range p.Elements {
+		if e.abortedScope() != nil {
+			aborts = append(aborts, entering(e))
+		}
+	}
+	before := leadingTo(aborts, causes)
+	anyTimer := false
+	for _, e := range p.Elements {
+		for _, catch := range e.Catches {
+			kind := catch.Trigger.Kind
+			catch.MayAbort = (kind == Duration || kind == Date || kind == Cycle) && before[ending(catch)]
+			anyTimer = anyTimer || catch.MayAbort
+		}
+	}
+	if anyTimer {
+		for _, abort := range aborts {
+			abort.element.abortedScope().AbortedByTimer = true
+		}
+	}
+}
+
+// abortedScope returns the outermost scope whose other paths e may end, or nil. The catchers of errors
+// and escalations are not analysed, so a throw may end the whole process.
+func (e *Element) abortedScope() *Element {
+	switch e.Kind {
+	case TerminateEnd:
+		return e.Scope
+	case Throw:
+		root := e
+		for root.Scope != nil {
+			root = root.Scope
+		}
+		return root
+	}
+	return nil
+}
+
+// followsAMessage reports whether one of some moments can follow the end of a message wait.
+func followsAMessage(p *Process, moments []moment, causes map[moment][]moment) bool {
+	before := leadingTo(moments, causes)
+	for _, e := range p.Elements {
+		for _, catch := range e.Catches {
+			if catch.Trigger.Kind == Message && before[ending(catch)] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// inputs calls leads for each moment that can follow e's activation once something outside has happened.
+func (e *Element) inputs(leads func(cause, effect moment)) {
+	leads(entering(e), ending(e))
+	for _, event := range slices.Concat(e.Catches, e.Handlers) {
+		leads(entering(e), ending(event))
+	}
+}
+
+// leadingTo returns some moments, and all that can cause one of them.
+func leadingTo(moments []moment, causes map[moment][]moment) map[moment]bool {
+	moments = slices.Clone(moments)
+	seen := map[moment]bool{}
+	for n := 0; n < len(moments); n++ {
+		if m := moments[n]; !seen[m] {
+			seen[m] = true
+			moments = append(moments, causes[m]...)
+		}
+	}
+	return seen
 }
 
 func markBackwards(goal Goals, moments []moment, causes map[moment][]moment) {
-	seen := map[moment]bool{}
-	for n := 0; n < len(moments); n++ {
-		m := moments[n]
-		if seen[m] {
-			continue
-		}
-		seen[m] = true
-		moments = append(moments, causes[m]...)
+	for m := range leadingTo(moments, causes) {
 		switch e := m.element; m {
 		case entering(e):
 			e.EntryLeads |= goal

@@ -28,6 +28,9 @@ type Process struct {
 	VersionTag                  string
 	// Leads has the goals that any of its elements leads to.
 	Leads Goals
+	// RepeatsMessageWaits says that an instance may open a message wait at some time after it has taken
+	// a message.
+	RepeatsMessageWaits bool
 
 	namedStarts map[namedStart]*Element
 	elements    map[string]*Element
@@ -37,11 +40,12 @@ type Process struct {
 // returns the body.
 func (p *Process) Element(id string) *Element { return p.elements[id] }
 
-// MessageCatches returns the fixed names of the messages that an instance can wait for, in order.
+// MessageCatches returns the names of the messages that an instance can wait for, in order. The empty
+// name stands for an expression.
 func (p *Process) MessageCatches() (names []string) {
 	for _, e := range p.Elements {
 		for _, catch := range e.Catches {
-			if catch.Trigger.Kind == Message && catch.Trigger.Name.Static != "" {
+			if catch.Trigger.Kind == Message {
 				names = append(names, catch.Trigger.Name.Static)
 			}
 		}
@@ -130,6 +134,9 @@ type Element struct {
 	// EntryLeads has the goals that may follow the element's activation, and Leads those that may
 	// follow the end of its wait.
 	EntryLeads, Leads Goals
+	// MayAbort marks a timer event that may lead, without further input, to an element that ends other
+	// paths than its own. AbortedByTimer marks the scopes whose paths such an element may end.
+	MayAbort, AbortedByTimer bool
 
 	// Start is a subprocess's start event.
 	Start *Element

@@ -599,7 +599,7 @@ type Deployed struct {
 	// ends or throws.
 	ListensAtMessageStart bool `protobuf:"varint,35,opt,name=listens_at_message_start,json=listensAtMessageStart,proto3" json:"listens_at_message_start,omitempty"`
 	ListensAfterCall      bool `protobuf:"varint,36,opt,name=listens_after_call,json=listensAfterCall,proto3" json:"listens_after_call,omitempty"`
-	// The fixed names of the messages that its instances can wait for.
+	// The names of the messages that its instances can wait for. An empty name stands for an expression.
 	MessageCatches []string `protobuf:"bytes,37,rep,name=message_catches,json=messageCatches,proto3" json:"message_catches,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -2198,12 +2198,14 @@ type Subscription struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Instance uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
 	Wait     uint64                 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
-	OpenedAt int64                  `protobuf:"varint,3,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
+	// When the wait opened, less its instance's lag at this mailbox.
+	OpenedAt int64 `protobuf:"varint,3,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	// How long before opened_at the wait may really have opened, given that
 	// clocks are only known within bounds. Doubt goes in the wait's favour.
 	Leeway int64 `protobuf:"varint,4,opt,name=leeway,proto3" json:"leeway,omitempty"`
-	// Taking a message may open a wait for a signal.
-	LeadsToSignalWait bool `protobuf:"varint,5,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
+	// A message that it takes is acknowledged only when its instance's barrier has ended, because taking it
+	// may open a wait for a signal, or end a call that has a deadline.
+	HasBarrier bool `protobuf:"varint,5,opt,name=has_barrier,json=hasBarrier,proto3" json:"has_barrier,omitempty"`
 	// Those of Meta.barrier_paths that would make it so.
 	BarrierPaths uint32 `protobuf:"varint,6,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
 	// A timer would take the wait away.
@@ -2211,7 +2213,9 @@ type Subscription struct {
 	// After taking a message, the instance may at once open another wait for one.
 	Returns bool `protobuf:"varint,8,opt,name=returns,proto3" json:"returns,omitempty"`
 	// It is a non-interrupting event, which takes any number of messages.
-	StaysOpen     bool `protobuf:"varint,9,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
+	StaysOpen bool `protobuf:"varint,9,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
+	// Its instance may wait for a message again later, and so wants to know how late each offer is.
+	MeasuresLag   bool `protobuf:"varint,10,opt,name=measures_lag,json=measuresLag,proto3" json:"measures_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2274,9 +2278,9 @@ func (x *Subscription) GetLeeway() int64 {
 	return 0
 }
 
-func (x *Subscription) GetLeadsToSignalWait() bool {
+func (x *Subscription) GetHasBarrier() bool {
 	if x != nil {
-		return x.LeadsToSignalWait
+		return x.HasBarrier
 	}
 	return false
 }
@@ -2305,6 +2309,13 @@ func (x *Subscription) GetReturns() bool {
 func (x *Subscription) GetStaysOpen() bool {
 	if x != nil {
 		return x.StaysOpen
+	}
+	return false
+}
+
+func (x *Subscription) GetMeasuresLag() bool {
+	if x != nil {
+		return x.MeasuresLag
 	}
 	return false
 }
@@ -2445,7 +2456,9 @@ type Offer struct {
 	// The next messages in order, which the instance takes for as long as it comes straight back to wait.
 	Following []*FollowingMessage `protobuf:"bytes,8,rep,name=following,proto3" json:"following,omitempty"`
 	// The wait has a deadline, and no acknowledged message is owed to it. Those on offer are not acknowledged yet.
-	NothingOwed   bool `protobuf:"varint,9,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
+	NothingOwed bool `protobuf:"varint,9,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
+	// When the message was published or renewed. Only for a subscription that measures lag.
+	AvailableAt   int64 `protobuf:"varint,10,opt,name=available_at,json=availableAt,proto3" json:"available_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2543,13 +2556,22 @@ func (x *Offer) GetNothingOwed() bool {
 	return false
 }
 
+func (x *Offer) GetAvailableAt() int64 {
+	if x != nil {
+		return x.AvailableAt
+	}
+	return 0
+}
+
 type FollowingMessage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Message   uint64                 `protobuf:"fixed64,1,opt,name=message,proto3" json:"message,omitempty"`
 	MessageId string                 `protobuf:"bytes,2,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
 	Position  uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// A wait that opens later than this has no claim to the message.
-	ExpiresAt     int64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt int64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// As in Offer.
+	AvailableAt   int64 `protobuf:"varint,5,opt,name=available_at,json=availableAt,proto3" json:"available_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2608,6 +2630,13 @@ func (x *FollowingMessage) GetPosition() uint64 {
 func (x *FollowingMessage) GetExpiresAt() int64 {
 	if x != nil {
 		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *FollowingMessage) GetAvailableAt() int64 {
+	if x != nil {
+		return x.AvailableAt
 	}
 	return 0
 }
@@ -3413,11 +3442,11 @@ type Mailbox struct {
 	Consumers  []*Consumer `protobuf:"bytes,4,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	// The latest expiry of all its messages so far.
 	LatestExpiry int64 `protobuf:"varint,5,opt,name=latest_expiry,json=latestExpiry,proto3" json:"latest_expiry,omitempty"`
-	// Whether any of its subscriptions so far led to a signal wait, and the barrier paths of them all.
-	LeadsToSignalWait bool   `protobuf:"varint,6,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
-	BarrierPaths      uint32 `protobuf:"varint,7,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Whether any of its subscriptions so far had a barrier, and the barrier paths of them all.
+	HasBarrier    bool   `protobuf:"varint,6,opt,name=has_barrier,json=hasBarrier,proto3" json:"has_barrier,omitempty"`
+	BarrierPaths  uint32 `protobuf:"varint,7,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mailbox) Reset() {
@@ -3492,9 +3521,9 @@ func (x *Mailbox) GetLatestExpiry() int64 {
 	return 0
 }
 
-func (x *Mailbox) GetLeadsToSignalWait() bool {
+func (x *Mailbox) GetHasBarrier() bool {
 	if x != nil {
-		return x.LeadsToSignalWait
+		return x.HasBarrier
 	}
 	return false
 }
@@ -3840,12 +3869,14 @@ type Message struct {
 	Position       uint64                 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
 	Starts         []uint64               `protobuf:"varint,8,rep,packed,name=starts,proto3" json:"starts,omitempty"`
 	Deliveries     []*api.Delivery        `protobuf:"bytes,9,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
-	// The subscriptions that lead to a signal wait and have not confirmed an offer of it.
+	// The subscriptions that have a barrier and have not confirmed an offer of it.
 	Unconfirmed []*Subscription `protobuf:"bytes,10,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// It has no correlation key, and yet shares its mailbox with the waits for the empty one.
 	Referred bool `protobuf:"varint,11,opt,name=referred,proto3" json:"referred,omitempty"`
 	// Set once the message has been renewed: its first position.
 	FirstPosition uint64 `protobuf:"varint,12,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	// When it was last renewed, or zero.
+	RenewedAt     int64 `protobuf:"varint,13,opt,name=renewed_at,json=renewedAt,proto3" json:"renewed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3960,6 +3991,13 @@ func (x *Message) GetReferred() bool {
 func (x *Message) GetFirstPosition() uint64 {
 	if x != nil {
 		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *Message) GetRenewedAt() int64 {
+	if x != nil {
+		return x.RenewedAt
 	}
 	return 0
 }
@@ -4954,18 +4992,21 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04cost\x18\x02 \x01(\x03R\x04cost\"F\n" +
 	"\vPastSignals\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
-	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xa5\x02\n" +
+	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xb8\x02\n" +
 	"\fSubscription\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
 	"\topened_at\x18\x03 \x01(\x03R\bopenedAt\x12\x16\n" +
-	"\x06leeway\x18\x04 \x01(\x03R\x06leeway\x12/\n" +
-	"\x14leads_to_signal_wait\x18\x05 \x01(\bR\x11leadsToSignalWait\x12#\n" +
+	"\x06leeway\x18\x04 \x01(\x03R\x06leeway\x12\x1f\n" +
+	"\vhas_barrier\x18\x05 \x01(\bR\n" +
+	"hasBarrier\x12#\n" +
 	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\x12!\n" +
 	"\fhas_deadline\x18\a \x01(\bR\vhasDeadline\x12\x18\n" +
 	"\areturns\x18\b \x01(\bR\areturns\x12\x1d\n" +
 	"\n" +
-	"stays_open\x18\t \x01(\bR\tstaysOpen\"\x8f\x03\n" +
+	"stays_open\x18\t \x01(\bR\tstaysOpen\x12!\n" +
+	"\fmeasures_lag\x18\n" +
+	" \x01(\bR\vmeasuresLag\"\x8f\x03\n" +
 	"\x12SubscriptionUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -4978,7 +5019,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\ftook_through\x18\b \x01(\x04R\vtookThrough\x12>\n" +
 	"\tsuccessor\x18\t \x01(\v2 .millrace.record.v1.SubscriptionR\tsuccessor\x12!\n" +
 	"\fnothing_owed\x18\n" +
-	" \x01(\bR\vnothingOwed\"\xe5\x02\n" +
+	" \x01(\bR\vnothingOwed\"\x88\x03\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -4990,14 +5031,17 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"message_id\x18\x06 \x01(\tR\tmessageId\x12\x1a\n" +
 	"\bposition\x18\a \x01(\x04R\bposition\x12B\n" +
 	"\tfollowing\x18\b \x03(\v2$.millrace.record.v1.FollowingMessageR\tfollowing\x12!\n" +
-	"\fnothing_owed\x18\t \x01(\bR\vnothingOwed\"\x86\x01\n" +
+	"\fnothing_owed\x18\t \x01(\bR\vnothingOwed\x12!\n" +
+	"\favailable_at\x18\n" +
+	" \x01(\x03R\vavailableAt\"\xa9\x01\n" +
 	"\x10FollowingMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\x06R\amessage\x12\x1d\n" +
 	"\n" +
 	"message_id\x18\x02 \x01(\tR\tmessageId\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\x03R\texpiresAt\"\xa4\x01\n" +
+	"expires_at\x18\x04 \x01(\x03R\texpiresAt\x12!\n" +
+	"\favailable_at\x18\x05 \x01(\x03R\vavailableAt\"\xa4\x01\n" +
 	"\x14StartedInstanceEnded\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5079,7 +5123,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
-	"definition\"\xd2\x02\n" +
+	"definition\"\xc2\x02\n" +
 	"\aMailbox\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
@@ -5088,8 +5132,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\volder_count\x18\x03 \x01(\x04R\n" +
 	"olderCount\x12:\n" +
 	"\tconsumers\x18\x04 \x03(\v2\x1c.millrace.record.v1.ConsumerR\tconsumers\x12#\n" +
-	"\rlatest_expiry\x18\x05 \x01(\x03R\flatestExpiry\x12/\n" +
-	"\x14leads_to_signal_wait\x18\x06 \x01(\bR\x11leadsToSignalWait\x12#\n" +
+	"\rlatest_expiry\x18\x05 \x01(\x03R\flatestExpiry\x12\x1f\n" +
+	"\vhas_barrier\x18\x06 \x01(\bR\n" +
+	"hasBarrier\x12#\n" +
 	"\rbarrier_paths\x18\a \x01(\rR\fbarrierPaths\"\xe6\x01\n" +
 	"\x0fBufferedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
@@ -5123,7 +5168,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb7\x03\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xd6\x03\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5141,7 +5186,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vunconfirmed\x18\n" +
 	" \x03(\v2 .millrace.record.v1.SubscriptionR\vunconfirmed\x12\x1a\n" +
 	"\breferred\x18\v \x01(\bR\breferred\x12%\n" +
-	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\xd1\x01\n" +
+	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\x12\x1d\n" +
+	"\n" +
+	"renewed_at\x18\r \x01(\x03R\trenewedAt\"\xd1\x01\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +

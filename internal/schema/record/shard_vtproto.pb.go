@@ -2013,6 +2013,16 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MeasuresLag {
+		i--
+		if m.MeasuresLag {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.StaysOpen {
 		i--
 		if m.StaysOpen {
@@ -2048,9 +2058,9 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.LeadsToSignalWait {
+	if m.HasBarrier {
 		i--
-		if m.LeadsToSignalWait {
+		if m.HasBarrier {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2226,6 +2236,11 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AvailableAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableAt))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.NothingOwed {
 		i--
 		if m.NothingOwed {
@@ -2329,6 +2344,11 @@ func (m *FollowingMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AvailableAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableAt))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ExpiresAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAt))
@@ -3045,9 +3065,9 @@ func (m *Mailbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.LeadsToSignalWait {
+	if m.HasBarrier {
 		i--
-		if m.LeadsToSignalWait {
+		if m.HasBarrier {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3385,6 +3405,11 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RenewedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewedAt))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.FirstPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstPosition))
@@ -4943,7 +4968,7 @@ func (m *Subscription) SizeVT() (n int) {
 	if m.Leeway != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leeway))
 	}
-	if m.LeadsToSignalWait {
+	if m.HasBarrier {
 		n += 2
 	}
 	if m.BarrierPaths != 0 {
@@ -4956,6 +4981,9 @@ func (m *Subscription) SizeVT() (n int) {
 		n += 2
 	}
 	if m.StaysOpen {
+		n += 2
+	}
+	if m.MeasuresLag {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5048,6 +5076,9 @@ func (m *Offer) SizeVT() (n int) {
 	if m.NothingOwed {
 		n += 2
 	}
+	if m.AvailableAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5070,6 +5101,9 @@ func (m *FollowingMessage) SizeVT() (n int) {
 	}
 	if m.ExpiresAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAt))
+	}
+	if m.AvailableAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5367,7 +5401,7 @@ func (m *Mailbox) SizeVT() (n int) {
 	if m.LatestExpiry != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestExpiry))
 	}
-	if m.LeadsToSignalWait {
+	if m.HasBarrier {
 		n += 2
 	}
 	if m.BarrierPaths != 0 {
@@ -5547,6 +5581,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.FirstPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstPosition))
+	}
+	if m.RenewedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10778,7 +10815,7 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeadsToSignalWait", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasBarrier", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -10795,7 +10832,7 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.LeadsToSignalWait = bool(v != 0)
+			m.HasBarrier = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BarrierPaths", wireType)
@@ -10875,6 +10912,26 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StaysOpen = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuresLag", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MeasuresLag = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11513,6 +11570,25 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NothingOwed = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableAt", wireType)
+			}
+			m.AvailableAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AvailableAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11640,6 +11716,25 @@ func (m *FollowingMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiresAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableAt", wireType)
+			}
+			m.AvailableAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AvailableAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13457,7 +13552,7 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeadsToSignalWait", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasBarrier", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -13474,7 +13569,7 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.LeadsToSignalWait = bool(v != 0)
+			m.HasBarrier = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BarrierPaths", wireType)
@@ -14600,6 +14695,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewedAt", wireType)
+			}
+			m.RenewedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,11 +95,20 @@ const keylessModel = `<definitions xmlns="http://www.omg.org/spec/BPMN/20100524/
 // The name already starts a process when the one that waits for it is deployed.
 func TestAMessageWithoutAKeyBothStartsAndMeetsWaits(t *testing.T) {
 	t.Parallel()
+	startAndMeetWaits(t, keylessModel)
+}
+
+func TestAMessageWithoutAKeyMeetsAWaitWhoseNameIsAnExpression(t *testing.T) {
+	t.Parallel()
+	startAndMeetWaits(t, strings.Replace(keylessModel, `name="summons"`, `name="=&#34;sum&#34; + &#34;mons&#34;"`, 1))
+}
+
+func startAndMeetWaits(t *testing.T, model string) {
 	eachSeed(t, "keyless", func(t *testing.T, seed uint64) {
 		w := simulate(t, plainPlan(seed, 5), logs(), func(w *world) {
 			w.open()
 			w.awaitReady()
-			e, _ := w.ask(&api.Request{Op: deployment([]byte(keylessModel))})
+			e, _ := w.ask(&api.Request{Op: deployment([]byte(model))})
 			w.must(e.OK(), "the deployment got %s", e)
 			for range 8 {
 				w.ask(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "keyless"}}})

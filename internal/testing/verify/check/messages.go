@@ -102,15 +102,41 @@ func messagesStartInstances(h *history, t *tally) {
 func expiredMessagesReachNoLaterWait(h *history, t *tally) {
 	for _, box := range h.mailboxes() {
 		for _, in := range slices.Concat(box.receivers...) {
+			lags := h.provenLags(in)
 			for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
 				for _, m := range box.messages {
-					if w.opened.after > m.acked.Add(m.TTL+drift+h.slack) {
+					if w.opened.after > m.acked.Add(m.TTL+drift+h.slack+lags[w]) {
 						t.expect(w.took() != m || h.mayHaveRenewedFor(m, w), m.acked, "%s had expired before %s and was not renewed, yet reached it", m, w.opened)
 					}
 				}
 			}
 		}
 	}
+}
+
+// provenLags returns by how much lag between shards delayed the opening of an instance's message waits.
+// The journal dates such a wait back. That is believed only as far as the record shows that the
+// instance's previous message was on its way, from when it had been both sent and waited for.
+func (h *history) provenLags(in *instance) map[*wait]time.Duration {
+	lags := map[*wait]time.Duration{}
+	waitOf := map[*step]*wait{}
+	for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
+		waitOf[w.opened] = w
+		for _, trigger := range w.triggers {
+			waitOf[trigger] = w
+		}
+	}
+	var onItsWay time.Duration
+	for _, s := range in.steps {
+		switch w := waitOf[s]; {
+		case w == nil:
+		case s == w.opened && s.DueAt != 0:
+			lags[w] = max(0, min(s.Time.Sub(s.DueAt), onItsWay))
+		case s != w.opened && s.cause != nil && s.cause.Op == record.Publish:
+			onItsWay = min(s.Time.Sub(w.opened.Time)+lags[w], s.Time.Sub(s.cause.sent)+h.slack)
+		}
+	}
+	return lags
 }
 
 func messagesKeepTheirOrder(h *history, t *tally) {
