@@ -25,7 +25,7 @@ A test that is named beside "time only" shows the usual course of that edge. The
 | An instance far past its limit stops listening | P1, P3 | **Mended,** with a remainder | The wait was closed for good, so later signals were acknowledged and never journaled. Now each is journaled once, and the instance catches as usual when it has room. While it is overfull the event's *path* is not run, and `PATH_SKIPPED` says so; see 1 below. `TestAnOverfullInstanceRecordsWhatItCannotRefuse`, `TestAnOverfullInstanceCatchesAgainOnceItHasRoom` |
 | A message or signal that leads to a signal wait is acknowledged later | P3 | Time only | The reply waits, or is "unknown". The repeat gets the first answer. Scripts `signal_after_message`, `signal_after_signal` |
 | So is a decision, a long step or a call that leads there | P3 | Time only | The same. Scripts `signal_after_work`, `signal_after_child`, `signal_after_vacancy` |
-| A message is acknowledged before it is taken, if a timer has just opened its wait, or if that wait's mail is from before a deployment | P3: the request that opens a wait is acknowledged no sooner | Impossible for the timer (proof 2); the other case is accepted, not proved | The message is still taken once. A signal sent straight afterwards can miss the wait that follows, but is not owed to it, since the journal did not show it open. Script `signal_after_change` |
+| A message is acknowledged before it is taken, if a timer has just opened its wait, or if that wait's mail is from before a deployment | P3: the request that opens a wait is acknowledged no sooner | Impossible for the timer (proof 2); the other case is **mended** by `TestARolloutWaitsForSubscriptionsThatPredateItsBarrierPath` | The message is still taken once. A signal sent straight afterwards can miss the wait that follows, but is not owed to it, since the journal did not show it open. Script `signal_after_change` |
 | A request does not wait for the takers of a thrown signal | P3, the same clause | Impossible (proof 3) | The throw is in the outbox from the commit of `SIGNAL_THROWN`, and is broadcast once. Scripts `signal_thrown`, `signal_thrower_away` |
 | The name's shard is down: no signal key in the journal, and no status | P1, P3 | Time only | The delivery has the request id and variables, which is what the contract asks of an event. No client has the key before the acknowledgement, and the status then counts these deliveries. Script `signal_detour`, `TestLiveShardsDeliverASignalPastADeadOne` |
 | The name's shard is down, and the name had over 16,384 signals before a shard first listened | P3: the other shards deliver all the same | Time only, but later than that clause says | The signal is not acknowledged meanwhile, comes once afterwards, and an old repeat never comes: `TestASignalOfAVeryBusyNameWaitsForItsShardAndComesOnce`. To deliver sooner, a shard must know every earlier id. Copying them all was weighed on paper: at 100 signals a second that is 69 MB for each registration, against P9. |

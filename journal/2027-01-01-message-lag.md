@@ -50,13 +50,16 @@ By the first proof, two rules contradicted P2, because they judged every wait by
 - `expired-reaches-nobody` allows the earlier date only as far as the record proves that lag. For a wait that is not dated back it is unchanged.
 - The script `message_run_cut_short` showed a message that expired behind a slow offer, which was the defect. It now shows the delivery.
 
-## Three smaller gaps
+## Four smaller gaps
 
 - **A timer that leads to a terminate end event** can be set long after the wait has opened, when the mailbox has already been told that there is no deadline. So the model decides: if any timer can lead to a
   terminate end event or a throw, the waits in the scopes that such elements end have a deadline. Too wide a guess delays acknowledgements, and can write a needless `MESSAGE_MAY_HAVE_BEEN_MISSED` in an outage.
 - **A child's result** is now covered by the acknowledgement barrier that signal waits already had. Writing the miss into a journal was weighed and dropped: when the late result arrives both instances
   may have ended, and when the timer fires the parent cannot know what its child has taken. For that reason a message that was acknowledged before the child waited is still not covered.
 - **A wait whose message name is an expression** now counts as waiting for every name. One such model ends the spreading of starts by messages without a key. That costs throughput, where the old rule lost a delivery.
+- **A subscription that predates a deployment** did not hold back its request, so its mailbox could acknowledge a message without knowing that it now leads to a signal wait. Making every request wait for the mailbox
+  would tax all models with calls. Instead the deployment that adds a barrier path waits until no outbox has such a subscription. Paths are added at most twice in a cluster's life.
+  Only the processes of that deployment wait, so if it is never acknowledged, another that relies on the same path does not make up for it.
 
 ## What it costs the main job
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // acknowledged sends a publication, or repeats it, and reports whether the reply is given at once.
@@ -101,4 +102,22 @@ func TestAMessageThatEndsAChildIsAcknowledgedOnlyOnceItHasBeatenTheParentsTimer(
 			require.Positive(t, cutOff)
 		})
 	}
+}
+
+func TestARolloutWaitsForSubscriptionsThatPredateItsBarrierPath(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("ship", "cleared: receiveTask; message cleared k2\ncall: callActivity; call leg\nstart -> cleared -> call")
+	c.must("r", "k1", start("ship", "", nil))
+	c.deploy("leg", "news: intermediateCatchEvent; signal s3\nstart -> news")
+	c.everywhere(&record.Command{StartEvents: &record.StartEvents{CatalogVersion: 7, BarrierPaths: c.barrierPaths}})
+	reached := func(r *replica) uint64 {
+		return c.commit(r, &record.Command{StartEvents: new(record.StartEvents)})[0].Receipt.StartEvents.CatalogVersion
+	}
+	require.Zero(t, reached(c.shards[0]), "the mailbox has not heard of the wait")
+	require.EqualValues(t, 7, reached(c.shards[1]))
+
+	c.settle()
+	require.EqualValues(t, 7, reached(c.shards[0]))
+	require.False(t, c.acknowledged("m", publish("cleared", "k2", hour, nil)))
+	c.mustLeaveNothing()
 }

@@ -51,7 +51,9 @@ type Map struct {
 	startEventsVersion uint64
 	// everStarting has the names of the messages that start any version of any process.
 	everStarting map[string]bool
-	resources    resources
+	// addedBarrierPath has the ids of the processes in each deployment that added a barrier path.
+	addedBarrierPath []string
+	resources        resources
 }
 
 // A Definition is one version of a process.
@@ -82,6 +84,7 @@ func (m *Map) With(changes ...*record.Change) *Map {
 		version := m.Version() + uint64(i) + 1
 		next.apply(c)
 		next.addMessageStarts(c.Sources)
+		next.addBarrierPaths(c.Sources)
 		if c.Backup {
 			next.LastBackup = version
 		}

@@ -76,6 +76,20 @@ func TestRelaysFollowFromWhatIsDeployed(t *testing.T) {
 	}
 }
 
+func TestADeploymentThatAddsABarrierPathWaitsForAllShards(t *testing.T) {
+	c := newCatalog(t)
+	deploy := func(id string, p *record.Deployed) *record.Rollout {
+		p.Definition = &api.Definition{ProcessId: id}
+		c.deployResources(id, &record.Source{Xml: []byte(id), Processes: []*record.Deployed{p}})
+		return c.rolloutFor([]string{id})
+	}
+	require.Nil(t, deploy("caller", &record.Deployed{Calls: []string{"listener"}}))
+	rollout := deploy("listener", &record.Deployed{ListensAtStart: true})
+	require.True(t, rollout.GetAllSlots())
+	require.Equal(t, c.Version(), rollout.CatalogVersion)
+	require.Nil(t, deploy("another caller", &record.Deployed{Calls: []string{"listener"}}), "the path is there already")
+}
+
 func TestABindingPicksADecisionsFile(t *testing.T) {
 	c := newCatalog(t)
 	c.deployResources("r1", source("p", "caller"), dmnSource("g1", "g", "stable", "d"))

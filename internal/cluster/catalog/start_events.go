@@ -38,6 +38,9 @@ func (m *Map) StartEvents(slots keys.Range) *record.StartEvents {
 func (m *Map) rolloutFor(processIDs []string) *record.Rollout {
 	rollout := &record.Rollout{CatalogVersion: m.startEventsVersion}
 	for _, id := range processIDs {
+		if slices.Contains(m.addedBarrierPath, id) {
+			return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
+		}
 		for _, d := range m.versions[id] {
 			catchesStartingName := slices.ContainsFunc(d.MessageCatches, m.mayStart)
 			if len(d.MessageStarts) > 0 || catchesStartingName {
@@ -69,6 +72,19 @@ func (m *Map) addMessageStarts(sources []*record.Source) {
 				m.everStarting[name] = true
 			}
 		}
+	}
+}
+
+// addBarrierPaths notes the processes of a deployment that adds a barrier path. All shards must settle
+// that path before the deployment is acknowledged; see package shard.
+func (m *Map) addBarrierPaths(sources []*record.Source) {
+	mayAdd := func(p *record.Deployed) bool { return len(p.Calls) > 0 || p.ListensAtStart || p.ListensAtMessageStart }
+	if !slices.ContainsFunc(sources, func(source *record.Source) bool { return slices.ContainsFunc(source.Processes, mayAdd) }) {
+		return
+	}
+	if paths := m.findBarrierPaths(); paths != m.barrierPaths {
+		m.barrierPaths = paths
+		m.addedBarrierPath = slices.Concat(m.addedBarrierPath, m.processesIn(sources, 0))
 	}
 }
 

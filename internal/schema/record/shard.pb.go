@@ -3176,6 +3176,8 @@ type Meta struct {
 	// The ways in which, by what is deployed, one instance's step may open another's wait
 	// for a signal: a set of ByCall and BySuccession. It only grows.
 	BarrierPaths uint32 `protobuf:"varint,30,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
+	// Those of barrier_paths for which the outbox is known to hold no subscription from before the shard had them.
+	SettledBarrierPaths uint32 `protobuf:"varint,31,opt,name=settled_barrier_paths,json=settledBarrierPaths,proto3" json:"settled_barrier_paths,omitempty"`
 	// The last version of the catalog of which the shard has all start events, and the last of which it has any.
 	StartEventsVersion uint64 `protobuf:"varint,60,opt,name=start_events_version,json=startEventsVersion,proto3" json:"start_events_version,omitempty"`
 	StartEventsBegun   uint64 `protobuf:"varint,61,opt,name=start_events_begun,json=startEventsBegun,proto3" json:"start_events_begun,omitempty"`
@@ -3325,6 +3327,13 @@ func (x *Meta) GetWidth() uint32 {
 func (x *Meta) GetBarrierPaths() uint32 {
 	if x != nil {
 		return x.BarrierPaths
+	}
+	return 0
+}
+
+func (x *Meta) GetSettledBarrierPaths() uint32 {
+	if x != nil {
+		return x.SettledBarrierPaths
 	}
 	return 0
 }
@@ -5089,7 +5098,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x03R\x04cost\"\xdd\x05\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"\x91\x06\n" +
 	"\x04Meta\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
@@ -5110,7 +5119,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"generation\x18P \x01(\rR\n" +
 	"generation\x12\x14\n" +
 	"\x05width\x18F \x01(\rR\x05width\x12#\n" +
-	"\rbarrier_paths\x18\x1e \x01(\rR\fbarrierPaths\x120\n" +
+	"\rbarrier_paths\x18\x1e \x01(\rR\fbarrierPaths\x122\n" +
+	"\x15settled_barrier_paths\x18\x1f \x01(\rR\x13settledBarrierPaths\x120\n" +
 	"\x14start_events_version\x18< \x01(\x04R\x12startEventsVersion\x12,\n" +
 	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegun\x12)\n" +
 	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\x123\n" +

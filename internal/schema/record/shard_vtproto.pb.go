@@ -2881,6 +2881,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.SettledBarrierPaths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledBarrierPaths))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.BarrierPaths != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierPaths))
 		i--
@@ -5327,6 +5334,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.BarrierPaths != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BarrierPaths))
+	}
+	if m.SettledBarrierPaths != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledBarrierPaths))
 	}
 	if m.StartEventsVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartEventsVersion))
@@ -13079,6 +13089,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BarrierPaths |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledBarrierPaths", wireType)
+			}
+			m.SettledBarrierPaths = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledBarrierPaths |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
