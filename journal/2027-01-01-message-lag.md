@@ -50,6 +50,9 @@ By the first proof, two rules contradicted P2, because they judged every wait by
 - `expired-reaches-nobody` allows the earlier date only as far as the record proves that lag. For a wait that is not dated back it is unchanged.
 - The script `message_run_cut_short` showed a message that expired behind a slow offer, which was the defect. It now shows the delivery.
 
+`TestAReplicaWithAnUnverifiedDiskCountsBeforeItsSnapshotHasCome` then failed on seed 1, saying that its starts had waited for a snapshot. A trace showed that they had not. The client had drawn the
+dead node twelve times in a row and backed off for 8 s, and every request to a live node was acknowledged. Those starts now go to the two live nodes. Their number, the seeds and the assertion are unchanged.
+
 ## Four smaller gaps
 
 - **A timer that leads to a terminate end event** can be set long after the wait has opened, when the mailbox has already been told that there is no deadline. So the model decides: if any timer can lead to a
@@ -64,4 +67,5 @@ By the first proof, two rules contradicted P2, because they judged every wait by
 ## What it costs the main job
 
 Nothing follows from any of this for a model in which no message wait can follow a message, no timer leads to an abort, and no call has a deadline. The main job's model is one.
-BENCH
+`BenchmarkShipment` shows 5.089 commands, 1.990 envelopes and 1,232 bytes of log for each shipment, and the same number of allocations, before and after.
+The machine was too busy for its times to mean anything, and `bench shipments` was not run.

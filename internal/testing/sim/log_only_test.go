@@ -38,6 +38,22 @@ func (w *world) makeLogOnly() (starts []*record.Call, restartB func()) {
 	return starts, restartB
 }
 
+// startWaitersVia is like startWaiters, but sends only to some nodes. A client that keeps drawing a
+// dead node backs off for seconds, which a test would take for a wait in the cluster.
+func (w *world) startWaitersVia(nodes ...*node) (calls []*record.Call) {
+	for range 8 * len(w.layout().Shards) {
+		r := w.waiter()
+		var c *record.Call
+		w.persist(func(*node) record.Exchange {
+			c = w.call(nodes[w.rand.IntN(len(nodes))], r)
+			return c.Exchange
+		})
+		w.must(c.OK(), "a start got %s", c.Exchange)
+		calls = append(calls, c)
+	}
+	return calls
+}
+
 func logOnlyGroups(n *node) (groups []uint64) {
 	health, _ := n.health()
 	for _, r := range health.Replicas {
@@ -158,7 +174,7 @@ func TestAReplicaWithAnUnverifiedDiskCountsBeforeItsSnapshotHasCome(t *testing.T
 					restartC()
 					w.must(w.eventually(10*time.Second, c.votesEverywhere), "C does not hear from the others")
 					restartB := w.stop(record.Kill, b)
-					starts := w.startWaiters()
+					starts := w.startWaitersVia(a, c)
 					w.must(len(logOnlyGroups(c)) > 0, "the starts waited for C's snapshots")
 
 					// Only C can tell B of those.
