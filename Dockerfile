@@ -1,4 +1,4 @@
-FROM golang:1.26 AS build
+FROM golang:1.26.12 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download

@@ -1,6 +1,8 @@
 module github.com/millrace-io/millrace
 
-go 1.26.4
+go 1.26.8
+
+toolchain go1.26.12
 
 // npm may be writing there while Go lists the packages.
 ignore ./console/node_modules

@@ -68,7 +68,7 @@ func (f *frontend) beginBackup(cmd *record.Command, deadline time.Duration, done
 
 func (b *backups) saveCatalog(m *catalog.Map, id uint64) *api.Response {
 	folder := b.backupFolder(id)
-	if err := folder.WriteCatalog(m.Changes[:id], b.self); err != nil {
+	if err := folder.WriteCatalog(id, b.catalog.Change, b.self); err != nil {
 		return api.Failure(api.Code_UNKNOWN, "backup %d has begun, but lacks its catalog: mend node %d's --backup-dir, and repeat this with the same request id: %v", id, b.self, err)
 	}
 	return &api.Response{Key: id, Result: &api.Response_Backup{Backup: &api.Backup{Id: id, Name: folder.Name, Shards: uint32(len(m.Shards))}}}

@@ -184,8 +184,15 @@ func (r *caller) install(c *call, definition uint64) {
 		})
 		return
 	}
+	model := r.catalog.Model(definition)
+	if model == nil {
+		// The file is being fetched from another node. The call is tried again until its deadline.
+		delete(r.installing, id)
+		r.loop.After(retryBusyAfter, c.attempt)
+		return
+	}
 	r.router.Send(&router.Request{
-		To: c.To, Deadline: c.Deadline, Body: marshal(&record.Command{Model: r.catalog.Map().Model(definition)}),
+		To: c.To, Deadline: c.Deadline, Body: marshal(&record.Command{Model: model}),
 		Done: func(reply *wire.Reply) {
 			calls := r.installing[id]
 			delete(r.installing, id)

@@ -92,7 +92,11 @@ func (f *frontend) getDefinition(key uint64, done func(*api.Response)) {
 		if d == nil {
 			return api.Failure(api.Code_NOT_FOUND, "there is no process definition %d: a search of definitions lists them", key)
 		}
-		return found(&api.Found{Items: []*api.Item{{Instance: &api.View{Definition: d.Definition}, Xml: d.XML}}})
+		content, err := f.catalog.Content(d.File)
+		if err != nil {
+			return unreadableFile(err)
+		}
+		return found(&api.Found{Items: []*api.Item{{Instance: &api.View{Definition: d.Definition}, Xml: content}}})
 	}
 	if m := f.catalog.Map(); m.Definition(key) != nil {
 		f.localReads.run(resourceFlow, 0, func() *api.Response { return answer(m) }, done)

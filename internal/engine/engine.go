@@ -90,8 +90,10 @@ type Config struct {
 type Sizes struct {
 	// BlockCache and InstanceCache are for the whole node, as is CheckpointBytes.
 	BlockCache, InstanceCache, CheckpointBytes int
-	CheckpointEvery                            time.Duration
-	LogSegment, LogSpare                       int64
+	// FileCache is for deployed files, and ModelCache for the parsed models of all the node's shards.
+	FileCache, ModelCache int
+	CheckpointEvery       time.Duration
+	LogSegment, LogSpare  int64
 	// WriteSetEvery is how often a leader sends its followers rows. With zero they run all commands themselves.
 	WriteSetEvery time.Duration
 	// ScrubEvery is the least time between two scrubs of the same files. With zero there are none.
@@ -109,13 +111,14 @@ const slowReplicaFactor = 16
 // DefaultSizes suit a memory budget of 2 GiB.
 var DefaultSizes = Sizes{
 	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
+	FileCache: 64 << 20, ModelCache: 192 << 20,
 	LogSegment: 16 << 20, LogSpare: 256 << 20, WriteSetEvery: 100 * time.Millisecond, RelayFrom: 16,
 	ScrubEvery: time.Minute, CompareEvery: 15 * time.Second, AuditOneIn: 200,
 }
 
 // Scaled returns s with scale applied to each size that takes memory.
 func (s Sizes) Scaled(scale func(bytes int) int) Sizes {
-	for _, size := range []*int{&s.BlockCache, &s.InstanceCache, &s.CheckpointBytes} {
+	for _, size := range []*int{&s.BlockCache, &s.InstanceCache, &s.CheckpointBytes, &s.FileCache, &s.ModelCache} {
 		*size = scale(*size)
 	}
 	return s
@@ -184,7 +187,7 @@ func Start(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.catalog, err = catalog.OpenLocalCache(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger, e.catalogMarks()...)
+	e.catalog, err = catalog.OpenLocalCache(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.Sizes.FileCache, e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger, e.catalogMarks()...)
 	if err != nil {
 		return nil, err
 	}

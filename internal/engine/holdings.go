@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
@@ -26,6 +27,9 @@ type holdings struct {
 	held []*record.Placement
 	// handoffs has the leases that each shard leaves to its successors on this node.
 	handoffs map[uint64]*shardhost.LeaseHandoff
+	// listeners tell each shard of deleted models, of which there were so many at the last look.
+	listeners map[uint64]*shardhost.DeletionListener
+	deletions int
 	// lastOldGroup is the last group that an earlier run of this node may have heard of. It is
 	// set once the cache of the catalog has settled.
 	lastOldGroup uint64
@@ -49,21 +53,35 @@ func (h *holdings) arrange() {
 		}
 	}
 	h.handoffs = handoffs
+	h.announceDeletions(m)
 	// The caches are divided among the shards. A node that has just joined will soon have as many as any other.
 	shards = max(shards, len(m.Catalog.Replicas))
 	wanted := replica.Arrangement{LastGroup: m.LastGroup, ClusterVersion: m.ClusterVersion, CheckpointBytes: h.config.Sizes.CheckpointBytes / shards}
 	for _, p := range h.held {
-		wanted.Groups = append(wanted.Groups, h.describeGroup(m, p, h.config.Sizes.InstanceCache/shards))
+		wanted.Groups = append(wanted.Groups, h.describeGroup(m, p, h.config.Sizes.InstanceCache/shards, h.config.Sizes.ModelCache/shards))
 	}
 	h.mesh.HearOfBackup(m.LastBackup)
 	h.host.Arrange(wanted)
 	h.router.ForgetEnded()
 }
 
+// announceDeletions keeps one listener for each held group, and notifies them if m has a new deletion.
+func (h *holdings) announceDeletions(m *catalog.Map) {
+	listeners := map[uint64]*shardhost.DeletionListener{}
+	for _, p := range h.held {
+		listeners[p.Id] = cmp.Or(h.listeners[p.Id], new(shardhost.DeletionListener))
+		if m.Deletions() > h.deletions {
+			listeners[p.Id].Notify(m.Deleted)
+		}
+	}
+	h.listeners = listeners
+	h.deletions = m.Deletions()
+}
+
 func (h *holdings) holds(p *record.Placement) bool { return slices.Contains(p.Replicas, h.self) }
 
 // describeGroup tells the replica host how to open one group.
-func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes int) replica.GroupConfig {
+func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes, modelBytes int) replica.GroupConfig {
 	g := replica.GroupConfig{ID: p.Id, Replicas: p.Replicas, Origin: h.origin.describe(m, p)}
 	origin := m.Origin(p.Id)
 	if move := m.MoveOf(p.Id); move != nil {
@@ -71,7 +89,8 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 	}
 	config := shardhost.Config{
 		ID: p.Id, Node: h.shardNode, Runtime: h.runtime, Counters: h.counters, Leaves: h.handoffs[p.Id],
-		Shard: shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), CacheBytes: cacheBytes},
+		Shard:     shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), CacheBytes: cacheBytes, ModelBytes: modelBytes},
+		Deletions: h.listeners[p.Id],
 	}
 	if origin != nil {
 		g.Origin = replica.Origin{Move: catalog.MoveID(origin), Pending: m.Move(catalog.MoveID(origin)) != nil}
@@ -94,8 +113,9 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 func (h *holdings) openCatalog(env replica.Env) (replica.StateMachine, error) {
 	return catalog.OpenStateMachine(env, catalog.StateMachineConfig{
 		Founding: h.catalog.Map().Founding(),
-		Changed: func(latest *catalog.Map) {
-			h.loop.Post(func() { h.catalog.Add(0, latest.Changes) })
+		Known:    h.catalog.Intact,
+		Changed: func(after uint64, changes []*record.Change) {
+			h.loop.Post(func() { h.catalog.Add(after, changes) })
 		},
 		RollCall: func(nodes []uint64, done func(silent []uint64)) {
 			h.loop.Post(func() { h.gossip.CallRoll(nodes, done) })

@@ -94,7 +94,11 @@ type requestScope struct {
 func (s requestScope) Seed() feel.Seed { return s.seed }
 
 func (f *frontend) evaluate(r *catalog.Resource, doc []byte) *api.Response {
-	graph, err := r.Graph()
+	parse, err := f.catalog.Graph(r)
+	if err != nil {
+		return unreadableFile(err)
+	}
+	graph, err := parse()
 	if err != nil {
 		return api.Failure(api.Code_INVALID_STATE, "this node cannot read a file that another accepted, so upgrade it: %v", err)
 	}
@@ -112,7 +116,7 @@ func (f *frontend) getResource(op *api.GetResource, done func(*api.Response)) {
 		return
 	}
 	find := func(m *catalog.Map) *catalog.Resource { return resourceOfKind(m, op.Kind, op.Key) }
-	f.readResource(resourceQuery{fmt.Sprint(strings.ToLower(op.Kind.String()), " ", op.Key), find, describeResource}, done)
+	f.readResource(resourceQuery{fmt.Sprint(strings.ToLower(op.Kind.String()), " ", op.Key), find, f.describeResource}, done)
 }
 
 func (f *frontend) getTaskForm(key uint64, done func(*api.Response)) {
@@ -127,7 +131,7 @@ func (f *frontend) getTaskForm(key uint64, done func(*api.Response)) {
 				Kind: record.Binding_FORM, Id: task.FormId, Type: record.Binding_Type(task.FormBinding), Tag: task.FormVersionTag, From: task.Definition.GetKey(),
 			}
 			find := func(m *catalog.Map) *catalog.Resource { return m.BoundResource(binding) }
-			f.readResource(resourceQuery{fmt.Sprintf("the task's version of form %q", task.FormId), find, describeResource}, done)
+			f.readResource(resourceQuery{fmt.Sprintf("the task's version of form %q", task.FormId), find, f.describeResource}, done)
 		}
 	})
 }
@@ -141,6 +145,14 @@ func resourceOfKind(m *catalog.Map, kind api.GetResource_Kind, key uint64) *cata
 	return r
 }
 
-func describeResource(r *catalog.Resource) *api.Response {
-	return &api.Response{Result: &api.Response_Resource{Resource: &api.StoredResource{Content: r.Xml, Form: r.Form}}}
+func unreadableFile(err error) *api.Response {
+	return api.Failure(api.Code_UNAVAILABLE, "%v; try again, or ask another node", err)
+}
+
+func (f *frontend) describeResource(r *catalog.Resource) *api.Response {
+	content, err := f.catalog.Content(r.File)
+	if err != nil {
+		return unreadableFile(err)
+	}
+	return &api.Response{Result: &api.Response_Resource{Resource: &api.StoredResource{Content: content, Form: r.Form}}}
 }

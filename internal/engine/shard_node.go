@@ -128,7 +128,7 @@ func (n *shardNode) StartEvents(slots keys.Range, since uint64) *record.StartEve
 }
 
 func (n *shardNode) Model(definition uint64) *record.Model {
-	return n.catalog.Map().Model(definition)
+	return n.catalog.Model(definition)
 }
 
 func (n *shardNode) Supply(shard uint64, jobType string, available bool) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -166,6 +168,41 @@ func TestHTTPBodiesBeyondTheBudgetAreRefused(t *testing.T) {
 	require.Equal(t, http.StatusOK, get(t, l, "localhost", "/openapi.json").StatusCode)
 }
 
+func liveHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The first only retires what is in a sync.Pool.
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func TestDeployedFilesAreNotAllKeptInMemory(t *testing.T) {
+	const files, fileBytes = 40, 3 << 20
+	l := startSmall(t)
+	require.Eventually(t, func() bool { return get(t, l, "localhost", "/readyz").StatusCode == http.StatusOK }, patience, 10*time.Millisecond)
+	rpc, err := api.NewMillraceClient(dial(t, l)).Exchange(t.Context())
+	require.NoError(t, err)
+	ask := func(req *api.Request) *api.Response {
+		require.NoError(t, rpc.Send(&api.RequestBatch{Requests: []*api.Request{req}}))
+		batch, err := rpc.Recv()
+		require.NoError(t, err)
+		require.Equal(t, api.Code_OK, batch.Responses[0].Code, batch.Responses[0].Detail)
+		return batch.Responses[0]
+	}
+	file := func(n int) []byte {
+		return append(bpmntest.Sketch(fmt.Sprint("p", n), "start -> end"), bytes.Repeat([]byte(" "), fileBytes)...)
+	}
+	before := liveHeap()
+	for n := range files {
+		ask(&api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: []*api.Resource{{Name: "p.bpmn", Content: file(n)}}}}})
+	}
+	for n := range files {
+		got := ask(&api.Request{Op: &api.Request_GetDefinition{GetDefinition: &api.GetDefinition{DefinitionKey: uint64(n + 1)}}})
+		require.True(t, bytes.Equal(file(n), got.GetFound().Items[0].Xml))
+	}
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Less(t, liveHeap()-before, files*fileBytes/2) }, patience, 100*time.Millisecond)
+}
+
 func TestAllSharesFollowTheBudget(t *testing.T) {
 	standard := divide(memory.Standard)
 	require.Equal(t, 1500<<20, standard.heap)
@@ -173,6 +210,6 @@ func TestAllSharesFollowTheBudget(t *testing.T) {
 	for _, budget := range []memory.Bytes{memory.Least, memory.Standard, 64 << 30} {
 		s := divide(budget)
 		require.Less(t, s.heap+s.engine.BlockCache, int(budget))
-		require.Less(t, s.clients+s.inbox+s.engine.InstanceCache+2*s.engine.CheckpointBytes, s.heap)
+		require.Less(t, s.clients+s.inbox+s.engine.InstanceCache+s.engine.FileCache+s.engine.ModelCache+2*s.engine.CheckpointBytes, s.heap)
 	}
 }

@@ -2,9 +2,14 @@ package shard
 
 import (
 	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"weak"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/dmn"
+	"github.com/millrace-io/millrace/internal/platform/lru"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -15,15 +20,43 @@ import (
 //
 // A shard never reads the catalog, because its replicas' nodes may each have a different version of
 // it. A command that needs a model is refused with Result.NeedsModel until the leader has logged that
-// model. Rows never change, so the parsed models are cached for good, and their reads are not
-// metered.
+// model. Rows never change, so the parsed models can be cached. Their reads are not
+// metered, because replicas differ in what they have cached.
 type modelTable struct {
 	*state
 
-	processes map[uint64]*model
-	dmnFiles  map[uint64]*dmnFile
+	parsed *modelCache
 	// processOf is given to every instance as its Models. It is made once, to save an allocation for each.
 	processOf func(definition uint64) *bpmn.Process
+}
+
+// These estimate how many times the size of its file a parsed model takes.
+const parsedBPMNFactor, parsedDMNFactor = 3, 8
+
+// A modelCache holds the models that were used last.
+type modelCache struct {
+	recent *lru.Cache[uint64, parsedModel]
+	// inUse finds a process that has left the cache while a cached instance still refers to it. Without
+	// it, each such instance could come to hold a copy of its own.
+	inUse map[uint64]weak.Pointer[bpmn.Process]
+}
+
+// A parsedModel has one of its fields set.
+type parsedModel struct {
+	process *model
+	dmnFile *dmnFile
+}
+
+func newModelCache(bytes int) *modelCache {
+	return &modelCache{lru.New[uint64, parsedModel](cmp.Or(bytes, math.MaxInt)), map[uint64]weak.Pointer[bpmn.Process]{}}
+}
+
+// ForgetModels drops from memory the models for which unwanted reports true. One that is needed again
+// is parsed again, so this never changes a result.
+func (s *Shard) ForgetModels(unwanted func(key uint64) bool) {
+	cache := s.models.parsed
+	cache.recent.DeleteFunc(unwanted)
+	maps.DeleteFunc(cache.inUse, func(_ uint64, p weak.Pointer[bpmn.Process]) bool { return p.Value() == nil })
 }
 
 // A model is a parsed process with the definition that it belongs to.
@@ -40,26 +73,31 @@ func (mt *modelTable) install(m *record.Model) {
 }
 
 func (mt *modelTable) hasLogged(key uint64) bool {
-	return mt.processes[key] != nil || mt.dmnFiles[key] != nil || mt.rows.Unmetered.Get(rows.In(tableModel).Number(key)) != nil
+	return mt.parsed.recent.Get(key) != parsedModel{} || mt.rows.Unmetered.Get(rows.In(tableModel).Number(key)) != nil
 }
 
 // process returns a definition that the shard has logged, or nil.
 func (mt *modelTable) process(key uint64) *model {
-	if m := mt.processes[key]; m != nil {
+	if m := mt.parsed.recent.Get(key).process; m != nil {
 		return m
 	}
 	row := rows.Parse[record.Model](mt.rows.Unmetered.Get(rows.In(tableModel).Number(key)))
 	if row == nil {
 		return nil
 	}
-	processes, err := bpmn.Parse(row.Definition.ResourceName, row.Xml)
-	rows.Check(err)
-	for _, p := range processes {
-		if p.ID == row.Definition.ProcessId {
-			mt.processes[key] = &model{p, row.Definition}
+	m := &model{mt.parsed.inUse[key].Value(), row.Definition}
+	if m.Process == nil {
+		processes, err := bpmn.Parse(row.Definition.ResourceName, row.Xml)
+		rows.Check(err)
+		at := slices.IndexFunc(processes, func(p *bpmn.Process) bool { return p.ID == row.Definition.ProcessId })
+		if at < 0 {
+			return nil
 		}
+		m.Process = processes[at]
+		mt.parsed.inUse[key] = weak.Make(m.Process)
 	}
-	return mt.processes[key]
+	mt.parsed.recent.Put(key, parsedModel{process: m}, parsedBPMNFactor*len(row.Xml))
+	return m
 }
 
 // A dmnFile is a DMN file that the shard has logged.
@@ -70,7 +108,7 @@ type dmnFile struct {
 
 // dmnFile returns nil if the key is not that of a logged DMN file.
 func (mt *modelTable) dmnFile(key uint64) *dmnFile {
-	if f := mt.dmnFiles[key]; f != nil {
+	if f := mt.parsed.recent.Get(key).dmnFile; f != nil {
 		return f
 	}
 	row := rows.Parse[record.Model](mt.rows.Unmetered.Get(rows.In(tableModel).Number(key)))
@@ -83,7 +121,7 @@ func (mt *modelTable) dmnFile(key uint64) *dmnFile {
 	for _, d := range row.Decisions {
 		f.keys[d.Id] = d.Key
 	}
-	mt.dmnFiles[key] = f
+	mt.parsed.recent.Put(key, parsedModel{dmnFile: f}, parsedDMNFactor*len(row.Xml))
 	return f
 }
 

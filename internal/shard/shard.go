@@ -50,6 +50,8 @@ type Config struct {
 	CacheBytes int
 	// NewJudge prepares a filter. Only batch operations need it, and package view has the meaning of filters.
 	NewJudge func([]*api.Condition) Judge
+	// ModelBytes bounds the models kept parsed, unless it is zero. It never changes a result either.
+	ModelBytes int
 }
 
 // A Result answers a command.
@@ -130,8 +132,7 @@ func Open(stored *store.Store, config Config) (*Shard, error) {
 		return nil, fmt.Errorf("the shard is in format %d and this build knows only %d: run a newer build", meta.Format, format)
 	}
 	s := &Shard{state: state{Config: config, rows: &rows.Store{Unmetered: stored}}}
-	s.models.processes = map[uint64]*model{}
-	s.models.dmnFiles = map[uint64]*dmnFile{}
+	s.models.parsed = newModelCache(config.ModelBytes)
 	s.Reload()
 	return s, nil
 }
@@ -143,8 +144,7 @@ func (s *Shard) Reload() {
 	listener := s.changes.listener
 	*s = Shard{state: state{Config: s.Config, ClusterVersion: s.ClusterVersion, rows: s.rows}}
 	s.connectParts()
-	s.models.processes = models.processes
-	s.models.dmnFiles = models.dmnFiles
+	s.models.parsed = models.parsed
 	s.models.processOf = s.models.lookUpProcess
 	s.changes.listener = listener
 	s.instances.cache = newInstanceCache(s.CacheBytes)

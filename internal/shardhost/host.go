@@ -41,7 +41,8 @@ type Node interface {
 	// StartEvents returns the message and signal start events that the node's catalog has for some
 	// slots, or nil unless they have changed since a version.
 	StartEvents(slots keys.Range, since uint64) *record.StartEvents
-	// Model returns a definition that StartEvents has named.
+	// Model returns a definition that StartEvents or Schedules has named, or nil while the node cannot
+	// read it.
 	Model(definition uint64) *record.Model
 	// Supply says whether a shard that this node leads has jobs of a type to hand out.
 	Supply(shard uint64, jobType string, available bool)
@@ -69,6 +70,8 @@ type Config struct {
 	Node     Node
 	Runtime  loop.Runtime
 	Counters *Counters
+	// Deletions, if set, is how the shard hears of deleted models.
+	Deletions *DeletionListener
 	// Successor says that a move created the shard, so it began with its predecessor's rows.
 	Successor bool
 	// Inherits has the leases of the shard's predecessor, and is nil unless that was on this node. Leaves is
@@ -114,6 +117,9 @@ func Open(env replica.Env, config Config) (*Host, error) {
 	h.scheduleView()
 	h.inheritLeases()
 	h.resumeLeases()
+	if h.Deletions != nil {
+		h.Deletions.host.Store(h)
+	}
 	if env.Store().Durable().Index > 0 {
 		h.loop.Post(h.purge)
 	}

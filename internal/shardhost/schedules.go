@@ -10,13 +10,21 @@ const maxSchedules, maxScheduleBytes = 256, 1 << 20
 func (l *leaderState) newSchedules() (changed []*record.Schedule) {
 	all, version := l.Node.Schedules(l.shard.Slots, l.schedulesVersion)
 	size := 0
+	complete := true
 	for _, schedule := range all {
 		if len(changed) < maxSchedules && size < maxScheduleBytes && l.shard.Outdates(schedule) {
+			if schedule.Definition != 0 {
+				schedule.Model = l.Node.Model(schedule.Definition)
+				if schedule.Model == nil {
+					complete = false
+					continue
+				}
+			}
 			changed = append(changed, schedule)
 			size += schedule.SizeVT()
 		}
 	}
-	if changed == nil {
+	if changed == nil && complete {
 		l.schedulesVersion = version
 	}
 	return changed

@@ -26,7 +26,9 @@ func (s *startEventSync) poll() {
 	}
 	updates := state.StartEventUpdates(wanted.Events)
 	if missing := state.MissingModels(updates); len(missing) > 0 {
-		s.propose(s.modelCommands(missing)...)
+		if commands := s.modelCommands(missing); len(commands) > 0 {
+			s.propose(commands...)
+		}
 		return
 	}
 	count := 0
@@ -47,9 +49,10 @@ func (s *startEventSync) modelCommands(definitions []uint64) (commands []*record
 		if size >= maxStartEventBytes {
 			break
 		}
-		model := s.leader.Node.Model(key)
-		commands = append(commands, &record.Command{Model: model})
-		size += model.SizeVT()
+		if model := s.leader.Node.Model(key); model != nil {
+			commands = append(commands, &record.Command{Model: model})
+			size += model.SizeVT()
+		}
 	}
 	return commands
 }

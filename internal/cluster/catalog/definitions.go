@@ -17,6 +17,9 @@ func (m *Map) Definition(key uint64) *Definition {
 // Deleted reports whether the resource with a key has been deleted.
 func (m *Map) Deleted(key uint64) bool { return m.deleted[key] }
 
+// Deletions returns how many resources have been deleted.
+func (m *Map) Deletions() int { return len(m.deleted) }
+
 // Process returns a version of a process, or nil. Version zero means the latest that is not
 // deleted, or the last of all if every version is deleted.
 func (m *Map) Process(id string, version int32) *Definition {

@@ -93,6 +93,12 @@ func (g *Gossip) tick() {
 	m := g.Cache.Map()
 	for _, node := range m.Neighbours(g.Self) {
 		g.sendVersion(node, mesh.Piggyback, false)
+		if intact := g.Cache.Intact(); intact < m.Version() {
+			// Stating the version before a damaged change makes the neighbour send that change.
+			request := g.Cache.versionMessage()
+			request.Version = intact
+			g.Mesh.Send(node, mesh.Gossip, mesh.Batched, request)
+		}
 		if g.Mesh.Suspect(node) {
 			g.Bootstrap.Invite(m.Member(node).PeerAddress)
 		}
@@ -117,7 +123,10 @@ func (g *Gossip) receive(from uint64, gossip *wire.Gossip) {
 		}
 		g.Cache.addGossip(gossip)
 	case gossip.Version < mine:
-		g.Mesh.Send(from, mesh.Gossip, mesh.Immediate, g.Cache.changesAfter(gossip.Version))
+		// An empty page would only make the other node ask again at once.
+		if page := g.Cache.changesAfter(gossip.Version); len(page.Changes) > 0 {
+			g.Mesh.Send(from, mesh.Gossip, mesh.Immediate, page)
+		}
 	case gossip.Version > mine || gossip.WantReply:
 		g.sendVersion(from, mesh.Immediate, false)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/platform/lru"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/folder"
@@ -28,8 +29,8 @@ const (
 )
 
 // A LocalCache is one node's copy of the catalog, stored as one file for each change. A version
-// becomes visible only once it is durable. Apart from Map, its methods must be called on the
-// control loop.
+// becomes visible only once it is durable. Its methods must be called on the control loop,
+// unless they say otherwise.
 type LocalCache struct {
 	fs            vfs.FS
 	dir           string
@@ -41,12 +42,17 @@ type LocalCache struct {
 	accepted summary
 	watchers []func()
 	marks    marks
+
+	recent fileCache
+	// damaged is the version of a change that could not be read, or zero.
+	damaged atomic.Uint64
 }
 
 // OpenLocalCache reads the cache in dir, up to the first change that is missing or damaged. Gossip
-// fetches the rest from other nodes.
-func OpenLocalCache(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog.Logger, markFiles ...MarkFile) (*LocalCache, error) {
+// fetches the rest from other nodes. At most fileBytes of deployed files are kept in memory.
+func OpenLocalCache(fs vfs.FS, dir string, fileBytes int, control, disk loop.Loop, logger *slog.Logger, markFiles ...MarkFile) (*LocalCache, error) {
 	c := &LocalCache{fs: fs, dir: dir, control: control, disk: disk, logger: logger, marks: readMarks(markFiles)}
+	c.recent.files = lru.New[File, *cachedFile](fileBytes)
 	if err := folder.Make(fs, dir); err != nil {
 		return nil, err
 	}
@@ -58,7 +64,7 @@ func OpenLocalCache(fs vfs.FS, dir string, control, disk loop.Loop, logger *slog
 		} else if change == nil {
 			break
 		}
-		changes = append(changes, change)
+		changes = append(changes, outline(change))
 	}
 	c.current.Store(new(Map).With(changes...))
 	c.accepted = summaryOf(c.Map())
@@ -74,6 +80,7 @@ func (c *LocalCache) Watch(f func()) { c.watchers = append(c.watchers, f) }
 // Add saves the changes that follow version after. It skips those that the cache has already, stops
 // at one that is malformed, and ignores all if they would leave a gap.
 func (c *LocalCache) Add(after uint64, changes []*record.Change) {
+	c.repair(after, changes)
 	has := c.accepted.version
 	if after > has || after+uint64(len(changes)) <= has {
 		return
@@ -99,7 +106,11 @@ func (c *LocalCache) save(after uint64, changes []*record.Change) {
 		c.disk.After(time.Second, func() { c.save(after, changes) })
 		return
 	}
-	c.control.Post(func() { c.publish(after, changes) })
+	outlines := make([]*record.Change, len(changes))
+	for i, change := range changes {
+		outlines[i] = outline(change)
+	}
+	c.control.Post(func() { c.publish(after, outlines) })
 }
 
 func (c *LocalCache) writeAll(after uint64, changes []*record.Change) error {
@@ -122,6 +133,11 @@ func (c *LocalCache) publish(after uint64, changes []*record.Change) {
 		return
 	}
 	c.current.Store(c.Map().With(changes...))
+	for _, change := range changes {
+		if change.Deleted != 0 {
+			c.forget(change.Deleted)
+		}
+	}
 	for _, f := range slices.Clone(c.watchers) {
 		f()
 	}
@@ -134,14 +150,18 @@ func (c *LocalCache) versionMessage() *wire.Gossip {
 }
 
 // changesAfter returns gossip with the cache's version and one page of the changes that follow a
-// version.
+// version. The page ends before a change that cannot be read, and so may be empty.
 func (c *LocalCache) changesAfter(after uint64) *wire.Gossip {
 	m := c.Map()
 	gossip := c.versionMessage()
 	gossip.After = after
 	for size := 0; after < m.Version() && size < pageBytes; after++ {
-		gossip.Changes = append(gossip.Changes, m.Changes[after])
-		size = size + m.Changes[after].SizeVT()
+		change, err := c.Change(after + 1)
+		if err != nil {
+			break
+		}
+		gossip.Changes = append(gossip.Changes, change)
+		size += change.SizeVT()
 	}
 	return gossip
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -19,7 +20,7 @@ import (
 var quiet = slog.New(slog.DiscardHandler)
 
 func openCopy(t *testing.T, fs vfs.FS, loops *looptest.Manual) *LocalCache {
-	c, err := OpenLocalCache(fs, "catalog", loops, loops, quiet)
+	c, err := OpenLocalCache(fs, "catalog", 1<<20, loops, loops, quiet)
 	require.NoError(t, err)
 	return c
 }
@@ -30,7 +31,7 @@ func history(t *testing.T, fileSize int) []*record.Change {
 	for _, name := range []string{"a", "b", "c"} {
 		c.deploy(name, source(strings.Repeat(name, fileSize), name))
 	}
-	return c.Changes
+	return c.announced
 }
 
 func TestAVersionShowsOnlyOnceItSurvivesAPowerCut(t *testing.T) {
@@ -50,7 +51,7 @@ func TestAVersionShowsOnlyOnceItSurvivesAPowerCut(t *testing.T) {
 	require.Zero(t, c.Map().Version())
 	loops.Advance(0)
 	require.Equal(t, []uint64{2, 4}, seen)
-	require.Equal(t, "c", string(c.Map().Definition(3).XML))
+	require.Equal(t, "c", string(c.Model(3).Xml))
 }
 
 func TestVersionsShowInOrderWhenTheDiskFails(t *testing.T) {
@@ -66,7 +67,12 @@ func TestVersionsShowInOrderWhenTheDiskFails(t *testing.T) {
 	loops.Advance(0)
 	require.Zero(t, c.Map().Version())
 	loops.Advance(time.Second)
-	require.Equal(t, changes, c.Map().Changes)
+	require.Len(t, c.Map().Changes, len(changes))
+	for i, want := range changes {
+		got, err := c.Change(uint64(i + 1))
+		require.NoError(t, err)
+		require.True(t, proto.Equal(want, got), "version %d", i+1)
+	}
 }
 
 func overwrite(t *testing.T, c *LocalCache, version uint64, data []byte) {
@@ -92,8 +98,40 @@ func TestADamagedFileIsFetchedAgainButANewerOneIsNot(t *testing.T) {
 	}
 	newer := []byte{fileFormat + 1}
 	overwrite(t, c, 3, binary.LittleEndian.AppendUint64(newer, xxhash.Sum64(newer)))
-	_, err := OpenLocalCache(fs, "catalog", loops, loops, quiet)
+	_, err := OpenLocalCache(fs, "catalog", 1<<20, loops, loops, quiet)
 	require.ErrorContains(t, err, "run a newer build")
+}
+
+func TestAFileThatIsDamagedWhileTheNodeRunsIsRepaired(t *testing.T) {
+	loops := new(looptest.Manual)
+	changes := history(t, 1)
+	c := openCopy(t, vfs.NewMem(), loops)
+	c.Add(0, changes)
+	loops.Advance(0)
+	overwrite(t, c, 3, []byte("long enough to have a checksum"))
+	require.Nil(t, c.Model(2))
+	require.Len(t, c.changesAfter(0).Changes, 2)
+	require.EqualValues(t, 2, c.Intact())
+
+	c.Add(2, changes[2:])
+	loops.Advance(0)
+	require.EqualValues(t, 4, c.Intact())
+	require.Equal(t, "b", string(c.Model(2).Xml))
+}
+
+func TestADeletedFileLeavesMemoryButCanStillBeRead(t *testing.T) {
+	loops := new(looptest.Manual)
+	c := openCopy(t, vfs.NewMem(), loops)
+	c.Add(0, history(t, 1))
+	loops.Advance(0)
+	file := c.Map().Definition(2).File
+	require.NotNil(t, c.Model(2))
+	require.NotNil(t, c.recent.files.Get(file))
+
+	c.Add(4, []*record.Change{{Deleted: 2}})
+	loops.Advance(0)
+	require.Nil(t, c.recent.files.Get(file))
+	require.Equal(t, "b", string(c.Model(2).Xml))
 }
 
 func TestGossipComesInPages(t *testing.T) {

@@ -33,8 +33,10 @@ type StateMachine struct {
 type StateMachineConfig struct {
 	// Founding has the first changes. They are not logged: every replica is created from them.
 	Founding []*record.Change
-	// Changed is called with each new version.
-	Changed func(*Map)
+	// Known returns the version up to which the node has the changes already.
+	Known func() uint64
+	// Changed is called at each new version, with the changes that follow the known one.
+	Changed func(after uint64, changes []*record.Change)
 	// RollCall is how the leader finds out which nodes are alive.
 	RollCall RollCall
 	// ReplaceSilent lets a new node take the place of a silent one.
@@ -47,12 +49,28 @@ func OpenStateMachine(env replica.Env, config StateMachineConfig) *StateMachine 
 	env.Store().Scan([]byte{tableChange}, []byte{tableChange, 0xFF}, func(_, value []byte) bool {
 		change := new(record.Change)
 		decode(value, change)
-		changes = append(changes, change)
+		changes = append(changes, outline(change))
 		return true
 	})
 	m := &StateMachine{env: env, rows: env.Store(), current: new(Map).With(changes...), config: config}
-	config.Changed(m.current)
+	m.announce()
 	return m
+}
+
+// announce passes on the changes that the node lacks. They come from the rows, which have their files.
+func (m *StateMachine) announce() {
+	after := max(m.config.Known(), uint64(len(m.config.Founding)))
+	var changes []*record.Change
+	for version := after + 1; version <= m.current.Version(); version++ {
+		change := new(record.Change)
+		decode(m.rows.Get(changeKey(version)), change)
+		changes = append(changes, change)
+	}
+	m.config.Changed(after, changes)
+}
+
+func changeKey(version uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{tableChange}, version)
 }
 
 func decode(value []byte, into interface{ UnmarshalVT([]byte) error }) {
@@ -110,10 +128,10 @@ func (m *StateMachine) Follow() { m.rebalancer = nil }
 func (m *StateMachine) Seal() {}
 
 func (m *StateMachine) commit(change *record.Change) {
-	m.current = m.current.With(change)
+	m.current = m.current.With(outline(change))
 	value, _ := change.MarshalVT()
-	m.rows.Insert(binary.BigEndian.AppendUint64([]byte{tableChange}, m.current.Version()), value)
-	m.config.Changed(m.current)
+	m.rows.Insert(changeKey(m.current.Version()), value)
+	m.announce()
 }
 
 // changeResources deploys, deletes or begins a backup. It is idempotent by request id.
@@ -189,8 +207,9 @@ func (m *Map) differsFrom(source *record.Source) bool {
 	if len(source.Processes) == 0 {
 		return m.unchanged(source) == nil
 	}
+	digest := digestOf(source)
 	return slices.ContainsFunc(source.Processes, func(p *record.Deployed) bool {
 		latest := m.latest(p.Definition.ProcessId)
-		return latest == nil || !bytes.Equal(latest.XML, source.Xml)
+		return latest == nil || !bytes.Equal(digestOf(latest.deployment.Sources[latest.File.source]), digest)
 	})
 }

@@ -22,6 +22,8 @@ type catalog struct {
 	rows    *store.Store
 	machine *StateMachine
 	*Map
+	// announced has the changes that the machine has passed on, with their files.
+	announced []*record.Change
 }
 
 func (c *catalog) Store() *store.Store { return c.rows }
@@ -30,7 +32,7 @@ func newCatalog(t *testing.T) *catalog {
 	rows, err := store.Open("catalog", store.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, rows.Close()) })
-	c := &catalog{rows: rows}
+	c := &catalog{rows: rows, announced: []*record.Change{founding()}}
 	c.reopen()
 	return c
 }
@@ -38,7 +40,28 @@ func newCatalog(t *testing.T) *catalog {
 func (c *catalog) ClusterVersion() uint32 { return c.Map.ClusterVersion }
 
 func (c *catalog) reopen() {
-	c.machine = OpenStateMachine(c, StateMachineConfig{Founding: []*record.Change{founding()}, Changed: func(m *Map) { c.Map = m }})
+	c.announced = c.announced[:1]
+	c.machine = nil
+	c.machine = OpenStateMachine(c, StateMachineConfig{
+		Founding: []*record.Change{founding()},
+		Known:    func() uint64 { return uint64(len(c.announced)) },
+		Changed: func(after uint64, changes []*record.Change) {
+			c.announced = append(c.announced[:after], changes...)
+			if c.machine != nil {
+				c.Map = c.machine.current
+			}
+		},
+	})
+	c.Map = c.machine.current
+}
+
+func (c *catalog) content(file File) string {
+	return string(c.announced[file.version-1].Sources[file.source].Xml)
+}
+
+func (c *catalog) modelContent(key uint64) string {
+	_, file := c.model(key)
+	return c.content(file)
 }
 
 func (c *catalog) apply(cmd *record.CatalogCommand) (response *api.Response) {
@@ -70,7 +93,7 @@ func TestOnlyAChangedDeploymentGetsNewVersions(t *testing.T) {
 	require.Equal(t, [][2]int{{5, 3}}, c.deploy("r4", source("a1", "a", "go")), "going back is a new version")
 
 	c.reopen()
-	require.Equal(t, "a2", string(c.Process("a", 2).XML))
+	require.Equal(t, "a2", c.content(c.Process("a", 2).File))
 	require.Same(t, c.Definition(5), c.Process("a", 0))
 	require.Equal(t, []*Definition{nil, nil, nil, nil, nil}, []*Definition{c.Process("a", 4), c.Process("a", -1), c.Process("c", 0), c.Definition(0), c.Definition(6)})
 	require.Same(t, first.Definition(1), first.Process("a", 0), "an earlier map has changed")

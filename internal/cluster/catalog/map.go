@@ -25,7 +25,8 @@ import (
 
 // A Map is the catalog at one version. It is immutable, so any goroutine may read it.
 type Map struct {
-	// Changes is the history that led here. Its length is the version.
+	// Changes is the history that led here. Its length is the version. It may lack the contents of
+	// deployed files, which LocalCache.Change has.
 	Changes []*record.Change
 	// Cluster is the cluster's id. It is also the Salt with which keys are hashed to slots, unless
 	// the cluster was restored from a backup.
@@ -57,7 +58,7 @@ type Map struct {
 // A Definition is one version of a process.
 type Definition struct {
 	*record.Deployed
-	XML []byte
+	File File
 	// deployment is the change that added it.
 	deployment *record.Change
 }
@@ -80,7 +81,7 @@ func (m *Map) With(changes ...*record.Change) *Map {
 	}
 	for i, c := range changes {
 		version := m.Version() + uint64(i) + 1
-		next.apply(c)
+		next.apply(c, version)
 		next.addMessageStarts(c.Sources)
 		if c.Backup {
 			next.LastBackup = version
@@ -94,7 +95,7 @@ func (m *Map) With(changes ...*record.Change) *Map {
 	return &next
 }
 
-func (m *Map) apply(c *record.Change) {
+func (m *Map) apply(c *record.Change, version uint64) {
 	if c.Cluster != 0 {
 		m.found(c)
 	}
@@ -107,15 +108,15 @@ func (m *Map) apply(c *record.Change) {
 			m.Members = append(m.Members, member)
 		}
 	}
-	m.resources = m.resources.with(c)
+	m.resources = m.resources.with(c, version)
 	if c.Deleted != 0 {
 		deleted := map[uint64]bool{c.Deleted: true}
 		maps.Copy(deleted, m.deleted)
 		m.deleted = deleted
 	}
-	for _, source := range c.Sources {
+	for i, source := range c.Sources {
 		for _, p := range source.Processes {
-			d := &Definition{p, source.Xml, c}
+			d := &Definition{p, File{version, i}, c}
 			id := p.Definition.GetProcessId()
 			m.definitions = append(m.definitions, d)
 			m.versions[id] = append(slices.Clip(m.versions[id]), d)

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"sync"
 
-	"github.com/millrace-io/millrace/internal/model/dmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -19,8 +17,7 @@ type Resource struct {
 	*record.Source
 	// Decision is set if the resource is one of the source's decisions, not the whole file.
 	Decision *api.Decision
-	// Graph parses a DMN file the first time it is needed.
-	Graph func() (*dmn.Graph, error)
+	File     File
 
 	tag        string
 	deployment *record.Change
@@ -41,17 +38,16 @@ type resources struct {
 }
 
 // with returns r with the DMN files and forms of a change added.
-func (r resources) with(c *record.Change) resources {
+func (r resources) with(c *record.Change, version uint64) resources {
 	if len(c.Sources) == 0 {
 		return r
 	}
 	next := resources{map[uint64]*Resource{}, map[lineage][]*Resource{}}
 	maps.Copy(next.byKey, r.byKey)
 	maps.Copy(next.lineages, r.lineages)
-	for _, source := range c.Sources {
-		graph := sync.OnceValues(func() (*dmn.Graph, error) { return dmn.Parse(source.Requirements.GetResourceName(), source.Xml) })
+	for i, source := range c.Sources {
 		for _, p := range partsOf(source) {
-			added := &Resource{source, p.decision, graph, p.tag, c}
+			added := &Resource{source, p.decision, File{version, i}, p.tag, c}
 			next.byKey[*p.key] = added
 			next.lineages[p.lineage] = append(slices.Clip(next.lineages[p.lineage]), added)
 		}
@@ -99,21 +95,25 @@ func (m *Map) BoundResource(b *record.Binding) *Resource {
 	return nil
 }
 
-// Model returns what a shard logs in order to use a definition or a DMN file, deleted or not.
-func (m *Map) Model(key uint64) *record.Model {
+// model describes a definition or a DMN file, deleted or not, and says where its content is. It
+// returns nil for an unknown key.
+func (m *Map) model(key uint64) (*record.Model, File) {
 	if r := m.resources.byKey[key]; r != nil {
-		return &record.Model{Requirements: r.Requirements, Decisions: r.Decisions, Xml: r.Xml}
+		return &record.Model{Requirements: r.Requirements, Decisions: r.Decisions}, r.File
 	}
-	d := m.Definition(key)
-	return &record.Model{Definition: d.Definition, Xml: d.XML}
+	if d := m.Definition(key); d != nil {
+		return &record.Model{Definition: d.Definition}, d.File
+	}
+	return nil, File{}
 }
 
 // unchanged returns the deployed source that equals a DMN file or form, provided that it still has
 // the latest version of all its parts. Otherwise it returns nil.
 func (m *Map) unchanged(source *record.Source) (same *record.Source) {
+	digest := digestOf(source)
 	for _, p := range partsOf(source) {
 		latest := m.BoundResource(&record.Binding{Kind: p.kind, Id: p.id})
-		if latest == nil || !bytes.Equal(latest.Xml, source.Xml) {
+		if latest == nil || !bytes.Equal(digestOf(latest.Source), digest) {
 			return nil
 		}
 		same = latest.Source

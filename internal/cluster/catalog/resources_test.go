@@ -50,7 +50,7 @@ func TestDecisionsAndFormsHaveVersions(t *testing.T) {
 	require.Equal(t, "a v2 #9; ", c.deployResources("r5", formSource("f1", "a"), source("p1", "p")), "it came with something new")
 
 	c.reopen()
-	require.Equal(t, "h1", string(c.Resource(firstResourceKey+5).Xml))
+	require.Equal(t, "h1", c.content(c.Resource(firstResourceKey+5).File))
 	require.Nil(t, before.Resource(firstResourceKey+5), "an earlier map has changed")
 }
 
@@ -84,7 +84,7 @@ func TestABindingPicksADecisionsFile(t *testing.T) {
 	bound := func() (files string) {
 		for _, by := range []record.Binding_Type{record.Binding_DEPLOYMENT, record.Binding_VERSION_TAG, record.Binding_LATEST} {
 			if key := c.Bound(&record.Binding{Kind: record.Binding_DECISION, Id: "d", Type: by, Tag: "stable", From: 1}); key != 0 {
-				files += string(c.Model(key).Xml)
+				files += c.modelContent(key)
 			}
 			files += ","
 		}
@@ -98,5 +98,5 @@ func TestABindingPicksADecisionsFile(t *testing.T) {
 	require.Equal(t, "g1,g1,g3,", bound())
 	require.Equal(t, api.Code_OK, c.delete("d2", firstResourceKey))
 	require.Equal(t, ",,g3,", bound())
-	require.Equal(t, "g1", string(c.Model(firstResourceKey).Xml), "a shard may be waiting for it")
+	require.Equal(t, "g1", c.modelContent(firstResourceKey), "a shard may be waiting for it")
 }

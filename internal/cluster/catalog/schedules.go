@@ -8,7 +8,8 @@ import (
 )
 
 // Schedules returns the timer start events that are in force, for each process in some slots that
-// has ever had one. Only the latest version of a process has any in force.
+// has ever had one. Only the latest version of a process has any in force. The schedules lack
+// their models.
 func (m *Map) Schedules(slots keys.Range) (schedules []*record.Schedule) {
 	if len(m.timed) == 0 {
 		return nil
@@ -21,7 +22,6 @@ func (m *Map) Schedules(slots keys.Range) (schedules []*record.Schedule) {
 		schedule := &record.Schedule{ProcessId: id, CatalogVersion: m.Version(), LatestSince: since[id]}
 		if d := m.latest(id); d != nil && d.HasTimerStarts {
 			schedule.Definition = d.Definition.Key
-			schedule.Model = &record.Model{Definition: d.Definition, Xml: d.XML}
 		}
 		schedules = append(schedules, schedule)
 	}

@@ -509,12 +509,14 @@ func (x *Move) GetTo() []*Placement {
 
 // Source is a deployed file and what it defines: processes, decisions or a form.
 type Source struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Xml           []byte                 `protobuf:"bytes,1,opt,name=xml,proto3" json:"xml,omitempty"`
-	Processes     []*Deployed            `protobuf:"bytes,2,rep,name=processes,proto3" json:"processes,omitempty"`
-	Requirements  *api.Requirements      `protobuf:"bytes,10,opt,name=requirements,proto3" json:"requirements,omitempty"`
-	Decisions     []*api.Decision        `protobuf:"bytes,11,rep,name=decisions,proto3" json:"decisions,omitempty"`
-	Form          *api.Form              `protobuf:"bytes,12,opt,name=form,proto3" json:"form,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Xml   []byte                 `protobuf:"bytes,1,opt,name=xml,proto3" json:"xml,omitempty"`
+	// In memory, the SHA-256 of the file stands in for xml. It is never stored or sent.
+	Digest        []byte            `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
+	Processes     []*Deployed       `protobuf:"bytes,2,rep,name=processes,proto3" json:"processes,omitempty"`
+	Requirements  *api.Requirements `protobuf:"bytes,10,opt,name=requirements,proto3" json:"requirements,omitempty"`
+	Decisions     []*api.Decision   `protobuf:"bytes,11,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	Form          *api.Form         `protobuf:"bytes,12,opt,name=form,proto3" json:"form,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,13 @@ func (*Source) Descriptor() ([]byte, []int) {
 func (x *Source) GetXml() []byte {
 	if x != nil {
 		return x.Xml
+	}
+	return nil
+}
+
+func (x *Source) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
 	}
 	return nil
 }
@@ -1031,9 +1040,10 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\x04R\breplicas\"I\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12-\n" +
-	"\x02to\x18\x02 \x03(\v2\x1d.millrace.record.v1.PlacementR\x02to\"\xf1\x01\n" +
+	"\x02to\x18\x02 \x03(\v2\x1d.millrace.record.v1.PlacementR\x02to\"\x89\x02\n" +
 	"\x06Source\x12\x10\n" +
-	"\x03xml\x18\x01 \x01(\fR\x03xml\x12:\n" +
+	"\x03xml\x18\x01 \x01(\fR\x03xml\x12\x16\n" +
+	"\x06digest\x18\x14 \x01(\fR\x06digest\x12:\n" +
 	"\tprocesses\x18\x02 \x03(\v2\x1c.millrace.record.v1.DeployedR\tprocesses\x12=\n" +
 	"\frequirements\x18\n" +
 	" \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +

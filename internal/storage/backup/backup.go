@@ -39,15 +39,20 @@ func In(fs vfs.FS, root string, cluster, id uint64) Folder {
 
 func partName(slots keys.Range) string { return fmt.Sprintf(partLayout, slots.First, slots.Last) }
 
-// WriteCatalog saves the catalog's history. node is the id of the node that writes it.
-func (f Folder) WriteCatalog(changes []*record.Change, node uint64) error {
+// WriteCatalog saves the catalog's history up to a version, one change at a time. node is the id of the
+// node that writes it.
+func (f Folder) WriteCatalog(last uint64, changeAt func(version uint64) (*record.Change, error), node uint64) error {
 	w, err := create(f.FS, f.Dir, catalogName, f.Name, node)
 	if err != nil {
 		return err
 	}
-	for _, change := range changes {
-		data, _ := change.MarshalVT()
-		if err := w.Add(data); err != nil {
+	for version := uint64(1); version <= last; version++ {
+		change, err := changeAt(version)
+		if err == nil {
+			data, _ := change.MarshalVT()
+			err = w.Add(data)
+		}
+		if err != nil {
 			w.Abort()
 			return err
 		}

@@ -17,7 +17,8 @@ var halves = []keys.Range{{Last: 99}, {First: 100, Last: keys.Slots - 1}}
 
 func write(t *testing.T, id uint64) Folder {
 	f := In(vfs.Default, t.TempDir(), 7, id)
-	require.NoError(t, f.WriteCatalog([]*record.Change{{Cluster: 7}, {}}, 1))
+	changes := []*record.Change{{Cluster: 7}, {}}
+	require.NoError(t, f.WriteCatalog(2, func(version uint64) (*record.Change, error) { return changes[version-1], nil }, 1))
 	for _, slots := range halves {
 		w, err := f.CreatePart(slots, 1)
 		require.NoError(t, err)
