@@ -61,6 +61,8 @@ func (r *Replica) installFork(parent *Replica, fork *store.Import, generation ui
 	if fork != nil && r.lifecycle.accepts(generation) {
 		r.logger.Info("taking over from its parent", "parent", parent.ID)
 		r.birth.BeginInstall()
+		// The leader may have offered a snapshot already, and then sends no entries until it is answered.
+		r.fetcher.owesReport = true
 		r.install(fork)
 	}
 	// This goes through the apply loop so that it comes after the installation.
