@@ -30,7 +30,7 @@ Three things had to change around it.
 
 ## The numbers
 
-Each load ran on three nodes that shared two cores, beside a light process, the bystander. Each figure is from a single run.
+Each load ran on three nodes that shared two cores, beside a light process, the bystander. Each figure is from a single run of the first version. A later one had slowest starts of 358, 281, 804 and 450 ms, and timers at most 1.3 s late.
 
 | load | before | with flows |
 |---|---|---|
@@ -45,8 +45,9 @@ The other measurements had three nodes and the generator on one machine with eig
 |---|---|---|
 | 250,000 timers at once, beside 3,000 shipments a second | The last timer took 3.4 s, p99 was 381 ms, and 2,180 starts were refused. | 2.0 s, 174 ms, and none. |
 | `bench overload --residents 10000 --rate 18000 --duration 15s`, two runs each | 11,708 and 11,369 completed a second, and recovery took 2 s. | 10,696 and 10,716 a second, and recovery took 4.2 s. |
+| The CPU time of a shipment at 5,000 a second, three runs each and in turn | 405, 444 and 416 µs | 437, 420 and 424 µs |
 
-So isolation costs about 7% of the goodput under a plain overload of one process, and recovery from that is slower.
+The score has not been searched for again. Isolation costs about 7% of the goodput under a plain overload of one process, and recovery from that is slower.
 
 ## What failed
 
@@ -54,6 +55,8 @@ So isolation costs about 7% of the goodput under a plain overload of one process
   It now goes by the oldest request of each entry, and holds every process to a floor while the delay is long.
 - **A long queue is not always overload.** A leader also holds its queue while the clocks are compared. The simulation showed starts refused on an idle shard. A queue's age now counts only while the log holds work.
 - **A light flow waited behind another's costly command** when the window was full. It may now overfill the window by a bounded amount.
+- **Timers that had merely been held up were taken for a burst,** which holds back jobs. The commit that brought this had also shrunk the test against it, and a review of the changed tests found that.
+  The test has its old size again, and a burst must again be falling further behind.
 
 ## Mechanisms
 

@@ -61,6 +61,9 @@ The earlier reading counted a little differently, and had 9% comments, 232 heade
 The hidden effects and the two huge types are gone, and the router is tested alone. Assertions and comments are still far below etcd's Raft and Pebble, and the constants have grown.
 The logic that left `replica` is covered well (92.8% of `raft/handoff` and 81.7% of `raft/recovery`), but what stayed is still tested mostly by the simulation.
 
+The changes cost nothing that can be measured. `millrace bench shipments --residents 10000 --rate 5000 --duration 15s` ran on one machine with eight cores, three times for each build and in turn.
+A shipment took 430, 422 and 430 µs of the nodes' CPU time before (`f0dd7f8`), and 405, 444 and 416 µs after. Fifty simulated runs left the same traces before and after.
+
 ## A first reading
 
 A reader who knew Go, Raft and BPMN, but not Millrace, followed four requests from the README and the architecture, and compared each with a script in

@@ -73,3 +73,15 @@ One aimed run of `verify` (seed 13, on a machine with twice as much load as core
 
 `TestSeeds` fails for seed 1000000370, also without the changes above: shard 1 has no leader a minute after the last fault. At full size, it and `TestSeedsWithMoves` also fail
 because several of the new rules get no case in the simulation, and are not listed as out of its reach.
+
+The failures in the simulation have since been mended; [testing](../docs/testing.md#known-failures) has their state.
+
+## A second review
+
+A second reader checked the edits above, and three later changes.
+
+- Narrowing which messages count as starts had also narrowed the rule `shed-start-costs-nothing`. That rule has its wider condition again. The other five edits only tighten.
+- Ten rules are listed as out of the simulation's reach. All are new, and nine need records that it never writes. A story could reach the tenth, `busy-key-loses-nothing`.
+- `TestAFollowerDoesNotExtendARowThatDiffersFromItsLeaders` now keeps its follower down for longer. With one seed, a whole row had mended the planted one, which left nothing to detect.
+  With the checksum disabled, the new test fails for every seed.
+- The scheduling of [flows](2027-01-01-flows.md#what-failed) had weakened two tests of bursts, and one of them hid a regression. Both are restored, and the regression is mended.
