@@ -35,9 +35,14 @@ All figures are from single runs of `bench flood-signals`, on a machine that was
 | No first batch while the shard is behind | 3,278 | 12.0 s | 1.0 s | 391 ms |
 | A turn goes on to the name's later fan-outs | 3,323 | 8.0 s | 0.8 s | 416 ms |
 | The wait is predicted from estimated costs, with 1.5 s allowed | 3,832 | 5.7 s | 0.5 s | 253 ms |
+| 1 s allowed (two runs) | 3,395 and 3,172 | 4.7 and 5.2 s | 0.7 s | 318 and 344 ms |
+| The same with fair queueing in front of the log (two runs) | 2,400 and 2,448 | 6.1 and 8.4 s | 0.8 s | 338 and 458 ms |
+| A busy name is also charged for the other names' turns | 2,285 | 5.2 s | 1.2 s | 416 ms |
+| The same with fair queueing, which is what we kept (two runs) | 2,224 and 2,853 | 4.7 and 3.5 s | 0.5 s | 322 and 286 ms |
 
 We had expected the first row to be enough. But with ten listeners of a name on each shard, the first batch of eight made most deliveries, so the fan-outs stayed short while the log grew long.
-Age alone also came too late: by the time the oldest fan-out was 1.5 s old, several seconds of work had been accepted.
+Age alone also came too late: by the time the oldest fan-out was 1.5 s old, several seconds of work had been accepted. And a name that came out of its refusal took several more signals
+before the next receipt stopped it, which the last two rows prevent.
 
 These were weighed only on paper:
 
@@ -47,6 +52,7 @@ These were weighed only on paper:
 
 ## What is left
 
+- The bystander's p99 was above its limit of 250 ms in every run, and the last delivery is close to its 5 s. Neither has been measured on a quiet machine.
 - The first burst of a name whose cost is not known yet is limited only once the first receipt has come, a round trip later.
 - An instance that throws signals is not slowed, so its outbox can grow without a bound, and those signals miss their 5 s.
 - The outbox is ordered by slot, so a scan has to pass over postponed envelopes. It reads at most 32,768 of them a second for each shard. An envelope whose first attempt failed can wait behind that.

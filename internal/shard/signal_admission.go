@@ -21,7 +21,8 @@ import (
 //     subscriptions. Its receipt reports that, and how long the name's fan-outs will take there.
 //     Its FanoutResult reports what the cost really was.
 //  2. The name's shard writes both into the directory. It adds the cost for each signal that it
-//     accepts, so a burst is limited before any receipt for it has come.
+//     accepts, so a burst is limited before any receipt for it has come. While the shard is busy, it adds
+//     the pace instead, which includes the turns of other names.
 //  3. The time runs out by itself. So a shard that is down gets nothing refused for long, and a
 //     split has no counts to repair.
 //
@@ -110,7 +111,7 @@ func (sf *signalFanouts) backlogOf(name string) *record.SignalBacklog {
 	if cost < negligibleCost && wait < maxSignalWait/2 {
 		return nil
 	}
-	return &record.SignalBacklog{Wait: wait, Cost: cost}
+	return &record.SignalBacklog{Wait: wait, Cost: cost, Pace: wait / int64(len(queue))}
 }
 
 // refusal returns why a signal cannot be delivered in time to the shards in its directory, or a Result without a code.
@@ -133,8 +134,11 @@ func (sd *signalDirectory) refusal(name string, directory []*record.InterestUpda
 // charge adds an accepted signal to the backlogs of its directory, and reports whether it had any cost.
 func (sd *signalDirectory) charge(directory []*record.InterestUpdate) (charged bool) {
 	for _, row := range directory {
-		if row.Cost > 0 {
-			row.BusyUntil = max(row.BusyUntil, sd.microseconds()) + row.Cost
+		if row.BusyUntil <= sd.microseconds() {
+			row.Pace = 0
+		}
+		if cost := max(row.Cost, row.Pace); cost > 0 {
+			row.BusyUntil = max(row.BusyUntil, sd.microseconds()) + cost
 			sd.saveRow(row)
 			charged = true
 		}
@@ -158,6 +162,7 @@ func (sd *signalDirectory) noteBacklog(b *record.Broadcast, slot uint32, receipt
 	}
 	for _, row := range sd.overlapping(&record.InterestUpdate{Name: b.Name, FirstSlot: slot, LastSlot: slot}) {
 		row.BusyUntil = max(row.BusyUntil, now+wait)
+		row.Pace = receipt.GetBacklog().GetPace()
 		row.Cost = max(row.Cost, unlessNegligible(receipt.GetBacklog().GetCost()))
 		sd.saveRow(row)
 	}

@@ -118,6 +118,17 @@ func TestEnvelopesThatAreLateInAFullWindowGetAllSignalsRefused(t *testing.T) {
 	}
 }
 
+func TestASignalIsChargedForTheTurnsOfOtherNamesWhileItsShardIsBusy(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.listen("s2", 1)
+	c.must("first", "", broadcast("s2", nil))
+	receipt := &record.Receipt{Backlog: &record.SignalBacklog{Wait: 900 * millisecond, Cost: 10 * millisecond, Pace: 900 * millisecond}}
+	c.commit(c.shards[1], &record.Command{Confirmations: []*record.Confirmation{Confirmation(c.shards[1].outbox()[0], receipt)}})
+	require.Equal(t, 1, c.flood("s2", "busy", func() {}))
+	c.now += 5 * second
+	require.Equal(t, 101, c.flood("s2", "idle", func() {}))
+}
+
 // The start is the first to wait for its name, so its commit ends a barrier, which any fan-out might be waiting for.
 func TestAStartCostsTheSameBesideManyFanouts(t *testing.T) {
 	cost := func(names int) int {

@@ -2088,8 +2088,9 @@ type SignalBacklog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long the fan-outs that it has will take.
 	Wait int64 `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"`
-	// How long one of them takes.
+	// How long one of them takes by itself, and how long while it takes turns with the other names.
 	Cost          int64 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`
+	Pace          int64 `protobuf:"varint,3,opt,name=pace,proto3" json:"pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2134,6 +2135,13 @@ func (x *SignalBacklog) GetWait() int64 {
 func (x *SignalBacklog) GetCost() int64 {
 	if x != nil {
 		return x.Cost
+	}
+	return 0
+}
+
+func (x *SignalBacklog) GetPace() int64 {
+	if x != nil {
+		return x.Pace
 	}
 	return 0
 }
@@ -2701,8 +2709,10 @@ type InterestUpdate struct {
 	Withdrawn bool   `protobuf:"varint,5,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// Only in a directory's row: until when that shard is busy with the name's signals, as a Unix time,
 	// and what each adds to that. Both are in microseconds.
-	BusyUntil     int64 `protobuf:"varint,6,opt,name=busy_until,json=busyUntil,proto3" json:"busy_until,omitempty"`
-	Cost          int64 `protobuf:"varint,7,opt,name=cost,proto3" json:"cost,omitempty"`
+	BusyUntil int64 `protobuf:"varint,6,opt,name=busy_until,json=busyUntil,proto3" json:"busy_until,omitempty"`
+	Cost      int64 `protobuf:"varint,7,opt,name=cost,proto3" json:"cost,omitempty"`
+	// What each adds instead while that shard is still busy, if it is more; see SignalBacklog.
+	Pace          int64 `protobuf:"varint,8,opt,name=pace,proto3" json:"pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2782,6 +2792,13 @@ func (x *InterestUpdate) GetBusyUntil() int64 {
 func (x *InterestUpdate) GetCost() int64 {
 	if x != nil {
 		return x.Cost
+	}
+	return 0
+}
+
+func (x *InterestUpdate) GetPace() int64 {
+	if x != nil {
+		return x.Pace
 	}
 	return 0
 }
@@ -4948,10 +4965,11 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\arollout\x18= \x01(\v2\x1b.millrace.record.v1.RolloutR\arollout\x12<\n" +
 	"\abacklog\x18\xa0\x01 \x01(\v2!.millrace.record.v1.SignalBacklogR\abacklog\x12\x19\n" +
 	"\acrowded\x18\xa1\x01 \x01(\bR\acrowded\x12'\n" +
-	"\x0fbatch_slots_end\x18\xaa\x01 \x01(\rR\rbatchSlotsEnd\"7\n" +
+	"\x0fbatch_slots_end\x18\xaa\x01 \x01(\rR\rbatchSlotsEnd\"K\n" +
 	"\rSignalBacklog\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x03R\x04wait\x12\x12\n" +
-	"\x04cost\x18\x02 \x01(\x03R\x04cost\"F\n" +
+	"\x04cost\x18\x02 \x01(\x03R\x04cost\x12\x12\n" +
+	"\x04pace\x18\x03 \x01(\x03R\x04pace\"F\n" +
 	"\vPastSignals\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
 	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xa5\x02\n" +
@@ -5004,7 +5022,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x03 \x01(\tR\tprocessId\x12\x1a\n" +
 	"\binstance\x18\x04 \x01(\x06R\binstance\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x03R\x05since\"\xc7\x01\n" +
+	"\x05since\x18\x05 \x01(\x03R\x05since\"\xdb\x01\n" +
 	"\x0eInterestUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5014,7 +5032,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\twithdrawn\x18\x05 \x01(\bR\twithdrawn\x12\x1d\n" +
 	"\n" +
 	"busy_until\x18\x06 \x01(\x03R\tbusyUntil\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x03R\x04cost\"o\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\x12\x12\n" +
+	"\x04pace\x18\b \x01(\x03R\x04pace\"o\n" +
 	"\x06Signal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
