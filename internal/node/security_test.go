@@ -132,7 +132,7 @@ func TestEveryDoorRefusesAMissingExpiredOrWeakCredential(t *testing.T) {
 var (
 	wildcard = regexp.MustCompile(`\{[^$]*?\}`)
 	// mayRead matches the routes that change nothing, whatever their method.
-	mayRead = regexp.MustCompile(`^GET |/(search|evaluation|statistics)\b`)
+	mayRead = regexp.MustCompile(`^GET |/(search|evaluation|statistics|preview)\b`)
 )
 
 func (n *guardedNode) tryRoutes(t *testing.T, c credential) {
