@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,6 +113,30 @@ func TestASearchThatCouldOnlyFindThePastIsRefused(t *testing.T) {
 		expect(0, api.Search_ELEMENTS, instance, active)
 		expect(0, api.Search_ELEMENTS, textIs(api.FieldProcessID, "unknown"))
 		expect(0, api.Search_VARIABLES, keyIs(api.FieldScopeKey, key), textIs(api.FieldName, "unset"))
+	})
+	require.Empty(t, w.failures)
+}
+
+func TestAFilterThatIsTooCostlyIsRefused(t *testing.T) {
+	t.Parallel()
+	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		w.deploy(sketched("notes", "start -> read\nread: userTask; with userTask"))
+		var fields []string
+		for i := range 100 {
+			fields = append(fields, fmt.Sprintf(`"note%d":"%s"`, i, strings.Repeat("x", 9000)))
+		}
+		start := &api.Start{ProcessId: "notes", Variables: []byte("{" + strings.Join(fields, ",") + "}")}
+		w.sendUntilAnswered(&api.Request{RequestId: "notes", Op: &api.Request_Start{Start: start}}, w.nodes...)
+
+		like := func(pattern string) *api.Condition {
+			return &api.Condition{Field: api.FieldValue, Operator: api.Condition_LIKE, Operands: []*api.Operand{{Text: pattern}}}
+		}
+		_, response := w.ask(searchFor(api.Search_VARIABLES, like(`*x"`)))
+		w.must(len(response.GetFound().GetItems()) == 100, "one pattern got %s", response.Detail)
+		_, response = w.ask(searchFor(api.Search_VARIABLES, slices.Repeat([]*api.Condition{like(`*x"`)}, 32)...))
+		w.must(response.Code == api.Code_TOO_LARGE, "32 patterns got %s", response.Code)
 	})
 	require.Empty(t, w.failures)
 }
