@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -163,8 +162,21 @@ func nameBit(name []byte) uint64 { return 1 << (xxhash.Sum64(name) % 64) }
 
 // names returns the names in the order in which they were last written.
 func (x *index) names() []string {
-	byAge := func(a, b string) int { return cmp.Compare(x.entries[a].written, x.entries[b].written) }
-	return slices.SortedFunc(maps.Keys(x.entries), byAge)
+	type aged struct {
+		name    string
+		written uint64
+	}
+	// The ages are copied, because looking them up for each comparison would take most of the time.
+	all := make([]aged, 0, len(x.entries))
+	for name, e := range x.entries {
+		all = append(all, aged{name, e.written})
+	}
+	slices.SortFunc(all, func(a, b aged) int { return cmp.Compare(a.written, b.written) })
+	names := make([]string, len(all))
+	for i, a := range all {
+		names[i] = a.name
+	}
+	return names
 }
 
 func (x *index) all(yield func(name, value []byte) bool) {

@@ -26,7 +26,7 @@ func (h *Host) LogWrites() LogWrites { return h.disk.LogWrites }
 type diskWatch struct {
 	LogWrites
 	writeBegan time.Duration
-	recent     syncMedian
+	recent     recentSyncs
 	// nearlyFull is shared with the other loops.
 	nearlyFull atomic.Bool
 	// room is the bytes that were free beyond the reserve at the last look, and unwritten the bytes of the
@@ -64,11 +64,21 @@ func (d *diskWatch) addUnwritten(bytes int) {
 // SyncTime returns how long a write to the log usually takes now: the median of the last few, each with its fsync.
 func (h *Host) SyncTime() time.Duration { return h.disk.recent.median }
 
-// reportedSyncTime is what the node says of its disk. A sync that does not end would never move the median,
-// so the time for which one has been under way counts too, less one tick in which a busy node may not notice its end.
+// reportedSyncTime is what the node says of its disk.
 func (h *Host) reportedSyncTime() time.Duration {
+	return max(h.SyncTime(), h.unfinishedSyncTime())
+}
+
+// provenSyncTime is a time that the disk has not beaten lately.
+func (h *Host) provenSyncTime() time.Duration {
+	return max(min(h.SyncTime(), h.disk.recent.quickest), h.unfinishedSyncTime())
+}
+
+// unfinishedSyncTime is how long the current sync has lasted, less one tick in which a busy node may not notice
+// its end. A sync that never ends would not move the median.
+func (h *Host) unfinishedSyncTime() time.Duration {
 	if !h.writing {
-		return h.SyncTime()
+		return 0
 	}
-	return max(h.SyncTime(), h.Runtime.Now()-h.disk.writeBegan-tick)
+	return h.Runtime.Now() - h.disk.writeBegan - tick
 }

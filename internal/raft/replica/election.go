@@ -174,7 +174,7 @@ func (rn *raftNode) tickFollower() {
 // judgeFitness runs at each tick.
 func (rn *raftNode) judgeFitness() {
 	if other, known := rn.rivalSyncTime(); known {
-		rn.election.disk.tick(rn.host.reportedSyncTime(), other)
+		rn.election.disk.tick(rn.host.provenSyncTime(), rn.host.reportedSyncTime(), other)
 	} else if rn.leading {
 		rn.election.disk = diskComparison{}
 	}
@@ -244,7 +244,8 @@ func (rn *raftNode) transferLeadership() {
 		}
 	})
 	if best != 0 {
-		rn.logger.Warn("unfit to lead; transferring the lead", "to", best, "because", rn.whyUnfit())
+		rn.logger.Warn("unfit to lead; transferring the lead", "to", best, "because", rn.whyUnfit(),
+			"syncTime", rn.host.reportedSyncTime(), "theirSyncTime", rn.peerSyncTimes[best])
 		rn.election.transferCooldown = transferTicks
 		rn.raft.TransferLeader(best)
 	}

@@ -43,7 +43,7 @@ func TestADiskOnTheEdgeKeepsItsVerdict(t *testing.T) {
 	var c diskComparison
 	slowAfter := func(ticks int, own time.Duration) bool {
 		for range ticks {
-			c.tick(own, other)
+			c.tick(own, own, other)
 		}
 		return c.slow
 	}
@@ -55,8 +55,23 @@ func TestADiskOnTheEdgeKeepsItsVerdict(t *testing.T) {
 	require.False(t, slowAfter(1, other))
 }
 
+func TestANodeThatNoticesMostSyncsLateIsNotTakenForSlow(t *testing.T) {
+	h := new(Host)
+	var c diskComparison
+	for i := range 100 {
+		took := 90 * time.Millisecond
+		if i%8 == 0 {
+			took = time.Millisecond
+		}
+		h.disk.wrote(took)
+		c.tick(h.provenSyncTime(), h.reportedSyncTime(), time.Millisecond)
+		h.disk.recent.endTick()
+		require.False(t, c.slow)
+	}
+}
+
 func TestAFewSlowSyncsDoNotMoveTheSyncTime(t *testing.T) {
-	var m syncMedian
+	var m recentSyncs
 	for _, millis := range []time.Duration{1, 1, 1, 1, 1, 1, 900, 900, 900} {
 		m.add(millis * time.Millisecond)
 		require.Equal(t, time.Millisecond, m.median)

@@ -273,6 +273,7 @@ func (h *Host) tick() {
 		r.readiness.observe(h.Runtime.Now(), r.log.Verified(), r.whyNotReady() == "")
 		r.comparer.tick()
 	}
+	h.disk.recent.endTick()
 	h.scrubber.beginPassIfDue()
 	h.wake()
 }

@@ -16,8 +16,9 @@ import (
 // The steps:
 //
 //  1. Each node keeps the median of its last syncs, and sends it with every Raft message.
-//  2. A leader compares itself with its quickest follower, and a follower with its leader. One that has been
-//     much slower for a whole second is unfit to lead.
+//  2. A leader compares itself with its quickest follower, and a follower with its leader. One whose every sync
+//     has been much slower for a whole second is unfit to lead. A node that is short of processor time
+//     notices many syncs late, but not all, so that does not count.
 //  3. It is fit again once it is nearly as quick. The gap between the two thresholds keeps a disk on the
 //     edge from passing the lead to and fro.
 const (
@@ -33,21 +34,27 @@ const (
 func muchSlower(own, other time.Duration) bool    { return own > 3*other+20*time.Millisecond }
 func nearlyAsQuick(own, other time.Duration) bool { return own <= 2*other+10*time.Millisecond }
 
-// A syncMedian is the median of the latest sync times.
-type syncMedian struct {
+// recentSyncs summarizes the latest sync times.
+type recentSyncs struct {
 	samples [syncSamples]time.Duration
 	count   int
 	median  time.Duration
+	// quickest is the least since the last tick, counting the last one before that tick.
+	quickest, last time.Duration
 }
 
-func (m *syncMedian) add(took time.Duration) {
+func (m *recentSyncs) add(took time.Duration) {
 	m.samples[m.count%syncSamples] = took
 	m.count++
+	m.last = took
+	m.quickest = min(m.quickest, took)
 	sorted := m.samples
 	taken := sorted[:min(m.count, syncSamples)]
 	slices.Sort(taken)
 	m.median = taken[len(taken)/2]
 }
+
+func (m *recentSyncs) endTick() { m.quickest = m.last }
 
 // A diskComparison decides whether a replica's disk is too slow for it to lead.
 type diskComparison struct {
@@ -56,12 +63,13 @@ type diskComparison struct {
 	slowerFor int
 }
 
-func (c *diskComparison) tick(own, other time.Duration) {
+// tick takes the best and the usual sync time of the replica, and the usual one of its rival.
+func (c *diskComparison) tick(best, usual, other time.Duration) {
 	c.slowerFor++
-	if !muchSlower(own, other) {
+	if !muchSlower(best, other) {
 		c.slowerFor = 0
 	}
-	c.slow = c.slowerFor >= slowerTicks || c.slow && !nearlyAsQuick(own, other)
+	c.slow = c.slowerFor >= slowerTicks || c.slow && !nearlyAsQuick(usual, other)
 }
 
 // A hangDetector tells an apply loop that has stopped from one that has much to do.
