@@ -10,13 +10,14 @@
 //
 //  1. A task joins the queue of its flow, or is refused if that is full. The caller chooses flows so that tasks
 //     which are alike share one.
-//  2. The flow that has had the least time goes next. Its first task runs for one slice, and goes to the
-//     back if it needs more. So a flow that asks for little is served at once, however long the others are.
+//  2. The flow that has had the least time goes next. Its first few tasks take turns, one slice
+//     at a time. So a flow that asks for little is served at once, however long the others are.
 //  3. A slice is charged the time that it took, or the cost that it reports if that is more. A token bucket
 //     turns the charges into pauses.
 package fair
 
 import (
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
@@ -27,6 +28,9 @@ const (
 	timePerWork = 4
 	// burst is how much work may run at once after a quiet time.
 	burst = 2 * time.Millisecond
+	// maxBegun is how many of a flow's tasks take turns. Each holds a partial result. If all took turns, they would
+	// all time out together, and send those results in one burst.
+	maxBegun = 4
 )
 
 // A Task is work that is done in slices.
@@ -98,7 +102,7 @@ func (q *Queue) Add(flowIndex int, task *Task) {
 		return
 	}
 	task.deadline = q.runtime.Now() + q.limits.Timeout
-	f.push(task)
+	f.insert(len(f.tasks), task)
 	if !q.awake {
 		q.run()
 	}
@@ -153,7 +157,7 @@ func (q *Queue) runSlice(f *flow) {
 	}
 	f.pop()
 	if !done {
-		f.push(task)
+		f.insert(min(len(f.tasks), maxBegun-1), task)
 	}
 	cost = max(cost, q.runtime.Now()-began)
 	q.served = f.served
@@ -161,8 +165,8 @@ func (q *Queue) runSlice(f *flow) {
 	q.paidAt += cost * timePerWork
 }
 
-func (f *flow) push(task *Task) {
-	f.tasks = append(f.tasks, task)
+func (f *flow) insert(at int, task *Task) {
+	f.tasks = slices.Insert(f.tasks, at, task)
 	f.bytes += task.Bytes
 }
 

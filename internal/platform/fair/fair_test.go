@@ -68,6 +68,16 @@ func TestAFloodDelaysAndFillsOnlyItsOwnFlow(t *testing.T) {
 	}
 }
 
+func TestTooManyLongTasksDoNotKeepEachOtherFromFinishing(t *testing.T) {
+	q, clock := newQueue(100, 1000)
+	var c counter
+	for range 100 {
+		q.Add(0, c.task(10, time.Millisecond))
+	}
+	clock.Advance(3 * time.Second)
+	require.InDelta(t, 50, c.finished, 4)
+}
+
 func TestAClosedQueueRunsNothing(t *testing.T) {
 	q, clock := newQueue(10, 1000)
 	var c counter
