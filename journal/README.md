@@ -69,6 +69,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 |---|---|
 | [flows](2027-01-01-flows.md) | Sharing a leader fairly between processes, and refusing the starts of the heaviest. It supersedes the throttle of [admission](admission.md). |
 | [repeats-under-overload](2027-01-01-repeats-under-overload.md) | Answering the repeat of a stored start while starts are refused |
+| [slower-leaders](2027-01-01-slower-leaders.md) | Handing the lead over for a slow disk, and not for load |
 | [slow-requests](slow-requests.md) | The causes of slow requests |
 | [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |
 | [signal-floods](2027-01-01-signal-floods.md) | Refusing signals that could not be delivered in time, and keeping a backlog cheap |
@@ -81,6 +82,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [client-stream](client-stream.md) | Batching between clients and nodes |
 | [stock-clients](stock-clients.md) | Serving Camunda's clients, which we cannot change |
 | [views](views.md) | The search index and the change feed |
+| [bounded-reads](2027-01-01-bounded-reads.md) | Keeping searches and large reads from delaying writes |
 | [searches-that-would-mislead](2027-01-01-searches-that-would-mislead.md) | Refusing searches whose answer would be stale or misleadingly empty |
 | [testing-models](2027-01-01-testing-models.md) | Testing a model with a clock that moves, in Go and through `millrace dev` |
 | [security](security.md) | Secure defaults, and what TLS costs |
