@@ -106,6 +106,7 @@ func (m *mover) reportStage() {
 	if stage >= handoff.Current {
 		for _, successor := range r.host.successors(r.Move.ID) {
 			successor.readiness.observeParent(now)
+			successor.scrub.excused = r.scrub.verified || r.isObserver()
 		}
 	}
 }

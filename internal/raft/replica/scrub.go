@@ -36,7 +36,10 @@ const (
 type scrubSchedule struct {
 	// verified says that a pass has found no damage since the node started.
 	verified bool
-	due      time.Duration
+	// excused says that readiness does not wait for a successor's files, because it was not waiting for them while
+	// they were its parent's: the parent had been verified, or was only an observer.
+	excused bool
+	due     time.Duration
 }
 
 // A scrubber belongs to the control loop.
@@ -68,7 +71,7 @@ func (s *scrubber) whyNotReady(r *Replica) string {
 	switch {
 	case s.host.Log.HasDamagedSegment():
 		return "its node is replacing a damaged part of the log"
-	case s.host.ScrubEvery > 0 && !r.scrub.verified && s.startingUp():
+	case s.host.ScrubEvery > 0 && !r.scrub.verified && !r.scrub.excused && s.startingUp():
 		return "verifying its files"
 	default:
 		return ""
