@@ -48,6 +48,7 @@ func TestEveryClientCommandWorks(t *testing.T) {
 	require.Equal(t, key, decode[rest.Started](t, d.run(start...)).ProcessInstanceKey)
 	name := fmt.Sprint(key)
 
+	await(t, "the job is counted", func() bool { return regexp.MustCompile(`(?m)^\S+ +1 +\S+ +none$`).MatchString(d.run("queues")) })
 	d.pack(key)
 	require.Contains(t, d.run("message", "remark", "--instance", name), "Sent remark")
 	require.Contains(t, d.run("signal", "recall-q"), "Broadcast recall-q")

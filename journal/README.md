@@ -25,6 +25,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [decisions](decisions.md) | Choosing the same version of a decision on every replica |
 | [entry-budget](2027-01-01-entry-budget.md) | Bounding the time, memory and bytes of one log entry |
 | [batch-operations](2027-01-01-batch-operations.md) | Changing millions of instances, each once, without a coordinator |
+| [queue-census](2027-01-01-queue-census.md) | Counting waiting jobs without a stored counter |
 | [shard-time](shard-time.md) | A shard's time, which one wrong clock cannot move |
 | [cycle-catch-up](2027-01-01-cycle-catch-up.md) | Firing every occurrence of a timer cycle after an outage |
 

@@ -53,6 +53,7 @@ func describeCluster(w io.Writer, c rest.Cluster) {
 		tableRow(w, n.ID, n.Address, n.GRPCAddress, leads[n.ID], fmt.Sprintf("%.1f%%", 100*slots[n.ID]), holds[n.ID], cmp.Or(n.Version, "-"), describeMember(c, n))
 	}
 	describeBalance(w, c, slots)
+	describeUnserved(w, c)
 	for _, shard := range leaderless {
 		fmt.Fprintf(w, "Shard %d has no leader; its replicas are on nodes %v\n", shard.ID, shard.Replicas)
 	}

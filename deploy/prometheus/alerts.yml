@@ -70,6 +70,20 @@ groups:
         annotations:
           summary: Timers are more than 5 s late.
 
+      # Workers that are merely slow still ask some shard for jobs, so this takes the least of all nodes.
+      - alert: MillraceJobsUnserved
+        expr: min by (job, job_type) (millrace_jobs_idle_seconds) > 120
+        labels: {severity: page}
+        annotations:
+          summary: "Jobs of type {{ $labels.job_type }} are waiting, and no worker has asked for them in two minutes."
+
+      - alert: MillraceJobsOld
+        expr: max by (job, job_type) (millrace_jobs_oldest_seconds) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A job of type {{ $labels.job_type }} has been waiting for over 15 minutes."
+
       - alert: MillraceRequestsFail
         expr: |
           sum by (job) (rate(millrace_request_failures_total{code=~"UNKNOWN|UNAVAILABLE"}[2m]))

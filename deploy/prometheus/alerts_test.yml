@@ -165,3 +165,25 @@ tests:
             exp_annotations: {summary: A certificate of a expires within 30 days.}
           - exp_labels: {instance: b, severity: warning}
             exp_annotations: {summary: A certificate of b expires within 30 days.}
+
+  - name: a job type without workers pages, and one with too few warns
+    interval: 1m
+    input_series:
+      - {series: 'millrace_jobs_idle_seconds{job="millrace", instance="a", job_type="dead"}', values: "0+60x30"}
+      - {series: 'millrace_jobs_idle_seconds{job="millrace", instance="b", job_type="dead"}', values: "0+60x30"}
+      - {series: 'millrace_jobs_idle_seconds{job="millrace", instance="a", job_type="slow"}', values: "0+60x30"}
+      - {series: 'millrace_jobs_idle_seconds{job="millrace", instance="b", job_type="slow"}', values: "1x30"}
+      - {series: 'millrace_jobs_oldest_seconds{job="millrace", instance="a", job_type="slow"}', values: "0+60x30"}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MillraceJobsUnserved}
+      - {eval_time: 10m, alertname: MillraceJobsOld}
+      - eval_time: 4m
+        alertname: MillraceJobsUnserved
+        exp_alerts:
+          - exp_labels: {job: millrace, job_type: dead, severity: page}
+            exp_annotations: {summary: "Jobs of type dead are waiting, and no worker has asked for them in two minutes."}
+      - eval_time: 25m
+        alertname: MillraceJobsOld
+        exp_alerts:
+          - exp_labels: {job: millrace, job_type: slow, severity: warning}
+            exp_annotations: {summary: A job of type slow has been waiting for over 15 minutes.}

@@ -34,11 +34,13 @@ func (s *surveyor) activity() *api.Activity {
 	}
 }
 
-// addActivity gives each node its own report, and each shard its leader's.
+// addActivity gives each node its own report, and each shard its leader's. It adds up the job queues.
 func addActivity(cluster *api.Cluster, reports map[uint64]*wire.Report) {
 	for _, node := range cluster.Nodes {
 		node.Activity = reports[node.Id].GetActivity()
+		cluster.Queues = append(cluster.Queues, reports[node.Id].GetQueues()...)
 	}
+	cluster.Queues = api.MergeQueues(cluster.Queues)
 	for _, shard := range cluster.Shards {
 		for _, lead := range reports[shard.Leader].GetLeads() {
 			if lead.Group == shard.Id {

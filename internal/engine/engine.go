@@ -362,7 +362,7 @@ func (e *Engine) join(m *catalog.Map) error {
 func (e *Engine) makeParts() {
 	calls := newCaller(&e.core)
 	backups := &backups{core: &e.core, fs: e.BackupFS, dir: e.BackupDir, archive: e.host.Archive}
-	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures, version: e.Version}
+	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures, dispatcher: e.dispatcher, version: e.Version}
 	e.frontend = &frontend{
 		core: &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
 		localReads:  newLocalReads(e.runtime, e.background),

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/cluster/dispatch"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -23,12 +24,13 @@ const surveyTimeout = 600 * time.Millisecond
 // than its question.
 type surveyor struct {
 	*core
-	mesh     *mesh.Mesh
-	host     *replica.Host
-	rand     *rand.Rand
-	counters *shardhost.Counters
-	failures *Failures
-	version  string
+	mesh       *mesh.Mesh
+	host       *replica.Host
+	rand       *rand.Rand
+	counters   *shardhost.Counters
+	failures   *Failures
+	dispatcher *dispatch.Dispatcher
+	version    string
 
 	surveyID uint64
 	// reports is nil between surveys.
@@ -72,6 +74,7 @@ func (s *surveyor) beginSurvey() {
 func (s *surveyor) report(survey uint64) *wire.Report {
 	replicas := s.host.Status()
 	report := &wire.Report{Survey: survey, Answer: true, Trouble: s.whyNotReady(replicas), Activity: s.activity(), Version: s.version}
+	report.Queues = api.MergeQueues(append(s.counters.Queues(replicas), s.dispatcher.Workers()...))
 	for _, r := range replicas {
 		if r.Leading {
 			report.Leads = append(report.Leads, &wire.Leadership{Group: r.Group, Term: r.Term, TimerLateness: r.Lateness.Milliseconds()})

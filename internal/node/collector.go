@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/platform/version"
 	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/security/certs"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
@@ -56,6 +58,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("frame_bytes_sent_total", "Bytes sent to other nodes.", float64(bytes))
 	s.counter("frames_relayed_total", "Frames passed on for other nodes, inside its own.", float64(h.Relayed))
 	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
+	s.queues(c.engine.Counters.Queues(h.Replicas))
 	s.tally(c.engine.Counters.Tally())
 	for _, r := range h.Replicas {
 		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r, c.engine.Counters.ViewLag(r.Group))
@@ -128,6 +131,30 @@ func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.gauge("replica_disk_bytes", "Size of the replica's store.", float64(r.Store.DiskBytes))
 	s.gauge("replica_compaction_debt_bytes", "Bytes that compaction has yet to rewrite.", float64(r.Store.CompactionDebt))
 	s.gauge("replica_l0_sublevels", "Checkpoints that compaction has yet to merge.", float64(r.Store.L0Sublevels))
+}
+
+// maxLabelledQueues bounds the job types that a node names in its metrics, because models choose those names.
+const maxLabelledQueues = 20
+
+// queues names the types with the oldest jobs. The others are added up under the empty name.
+func (s scrape) queues(all []*api.JobQueue) {
+	others := new(api.JobQueue)
+	for n, q := range all {
+		if n < maxLabelledQueues && utf8.ValidString(q.Type) && q.Type != "" {
+			s.with("job_type", q.Type).queue(q)
+			continue
+		}
+		others.Waiting += q.Waiting
+		others.OldestAge = max(others.OldestAge, q.OldestAge)
+		others.Idle = max(others.Idle, q.Idle)
+	}
+	s.with("job_type", "").queue(others)
+}
+
+func (s scrape) queue(q *api.JobQueue) {
+	s.gauge("jobs_waiting", "Jobs that no worker holds, on the shards that this node leads.", float64(q.Waiting))
+	s.gauge("jobs_oldest_seconds", "How long the oldest waiting job has been queued.", float64(q.OldestAge)/1000)
+	s.gauge("jobs_idle_seconds", "How long jobs have been waiting since a worker last asked for them.", float64(q.Idle)/1000)
 }
 
 func (s scrape) tally(t shard.Tally) {

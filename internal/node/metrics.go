@@ -15,8 +15,8 @@ import (
 
 // metrics counts requests as they pass, and has a collector read the rest when scraped.
 //
-// No label takes its value from a client or a model. So a node has as many series
-// with a million processes as with one.
+// Only the names of a few job types come from a client or a model. So a node has about as many
+// series with a million processes as with one.
 type metrics struct {
 	registry *prometheus.Registry
 

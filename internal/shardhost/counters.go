@@ -3,6 +3,8 @@ package shardhost
 import (
 	"sync"
 
+	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard"
 )
 
@@ -13,6 +15,8 @@ type Counters struct {
 	tally shard.Tally
 	// viewLags has the replicas whose views are behind, by shard, led here or not.
 	viewLags map[uint64]uint64
+	// queues has the last census of each shard that is led here. Its reports are never changed.
+	queues map[uint64][]*api.JobQueue
 }
 
 func (c *Counters) add(t *shard.Tally) {
@@ -45,4 +49,29 @@ func (c *Counters) ViewLag(shard uint64) uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.viewLags[shard]
+}
+
+func (c *Counters) setQueues(shard uint64, report []*api.JobQueue) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.queues == nil {
+		c.queues = map[uint64][]*api.JobQueue{}
+	}
+	c.queues[shard] = report
+	if len(report) == 0 {
+		delete(c.queues, shard)
+	}
+}
+
+// Queues returns the jobs that wait for a worker on those of some replicas that lead.
+func (c *Counters) Queues(replicas []replica.Status) []*api.JobQueue {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var all []*api.JobQueue
+	for _, r := range replicas {
+		if r.Leading {
+			all = append(all, c.queues[r.Group]...)
+		}
+	}
+	return api.MergeQueues(all)
 }

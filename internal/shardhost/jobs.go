@@ -32,6 +32,8 @@ type jobLeaser struct {
 type jobQueue struct {
 	// from is where an activation begins to read. All jobs before it are leased.
 	from shard.JobPlace
+	// askedAt is when a worker last asked for these jobs, or else when the first was offered.
+	askedAt time.Duration
 	// rateLimit is nil unless a burst has filled the queue. withheld says that the limit is used up, and that
 	// no worker is told of the queue meanwhile.
 	rateLimit *jobRateLimit
@@ -65,7 +67,7 @@ func (j *jobLeaser) end() {
 // offer records that the job at a place has no lease.
 func (j *jobLeaser) offer(jobType string, place shard.JobPlace) {
 	if q := j.queues[jobType]; q == nil {
-		j.queues[jobType] = &jobQueue{from: place}
+		j.queues[jobType] = &jobQueue{from: place, askedAt: j.Runtime.Now()}
 		j.Node.Supply(j.ID, jobType, true)
 	} else if place.Compare(q.from) < 0 {
 		q.from = place
@@ -123,6 +125,7 @@ func (j *jobLeaser) onOffer(jobType string) bool {
 // activate leases the first free jobs of a queue, and drops the queue if none is left.
 func (j *jobLeaser) activate(ask *api.ActivateJobs, q *jobQueue) (found []*api.Job) {
 	until := j.Runtime.Now() + time.Duration(ask.Timeout)*time.Millisecond
+	q.askedAt = j.Runtime.Now()
 	deadline := j.env.Now() + ask.Timeout
 	limit := min(int(ask.MaxJobs), j.allowance(q), maxLeases-len(j.leases))
 

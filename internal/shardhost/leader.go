@@ -34,6 +34,7 @@ type leaderState struct {
 	reads          *readScheduler
 	endWaiters     *endWaiters
 	batches        *batchRunner
+	census         *queueCensus
 
 	startEvents *startEventSync
 	disk        *diskReporter
@@ -48,6 +49,7 @@ func newLeaderState(s *Host) *leaderState {
 	l.versionWaiters = &versionWaiters{leaderState: l}
 	l.reads = newReadScheduler(l)
 	l.endWaiters = &endWaiters{leaderState: l, waiting: map[uint64][]endWaiter{}}
+	l.census = &queueCensus{leader: l, counts: map[string]*queueCount{}}
 	l.batches = &batchRunner{leader: l}
 	l.startEvents = &startEventSync{leader: l}
 	l.disk = &diskReporter{leader: l}
@@ -60,6 +62,7 @@ func (l *leaderState) end() {
 	l.ended = true
 	l.barriers.dropAll()
 	l.jobs.end()
+	l.Counters.setQueues(l.ID, nil)
 	l.versionWaiters.end()
 	l.reads.end()
 	l.endWaiters.end()
@@ -100,6 +103,7 @@ func (l *leaderState) tick() {
 	l.versionWaiters.expire(now)
 	l.endWaiters.expire(now)
 	l.batches.poll()
+	l.census.tick(now)
 	l.after(tick, l.tick)
 }
 

@@ -58,6 +58,7 @@ type Dispatcher struct {
 	closed  bool
 	ticking bool
 	gossip  gossipBatch
+	workers workerList
 }
 
 // A typeState is all that this node knows about one job type.
@@ -104,7 +105,7 @@ type supply struct {
 
 // New returns a dispatcher with no workers.
 func New(config Config) *Dispatcher {
-	d := &Dispatcher{Config: config, types: map[string]*typeState{}}
+	d := &Dispatcher{Config: config, types: map[string]*typeState{}, workers: workerList{polledAt: map[workerID]time.Duration{}}}
 	mesh.Handle(d.Mesh, mesh.Demand, d.receiveDemand)
 	mesh.Handle(d.Mesh, mesh.Supply, d.receiveSupply)
 	return d
@@ -139,6 +140,7 @@ func (d *Dispatcher) Activate(ctx context.Context, ask *api.ActivateJobs, done f
 		wait = defaultWait
 	}
 	d.polls++
+	d.workers.note(ask, d.Runtime.Now())
 	t := d.typeState(ask.Type)
 	t.polls = append(t.polls, &poll{ctx, ask, d.Runtime.Now() + wait, done})
 	d.match(t)

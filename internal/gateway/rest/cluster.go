@@ -25,6 +25,23 @@ type Cluster struct {
 	Moves           []Move   `json:"moves"`
 	Settled         bool     `json:"settled" doc:"No move is under way, and none is needed."`
 	ClusterVersion  uint32   `json:"clusterVersion,omitempty" doc:"The newest cluster version that all nodes know. The shards switch to it."`
+
+	Queues []JobQueue `json:"queues,omitempty" doc:"The job types that have waiting jobs or workers, the one with the oldest job first."`
+}
+
+// A JobQueue describes the jobs of one type that no worker holds.
+type JobQueue struct {
+	Type      string   `json:"type"`
+	Waiting   uint64   `json:"waiting" doc:"Counted in the background, at up to 4,096 jobs a second on each shard."`
+	Counting  bool     `json:"counting,omitempty" doc:"The first count is not finished, so there are more."`
+	OldestAge int64    `json:"oldestAge" doc:"Milliseconds since the oldest was queued."`
+	Idle      int64    `json:"idle" doc:"Milliseconds that jobs have been waiting since a worker last asked for them, or since their leader was elected."`
+	Unserved  bool     `json:"unserved" doc:"It has been idle for a minute."`
+	Workers   []string `json:"workers" doc:"The names of up to 20 workers that have polled in the last 70 s."`
+}
+
+func jobQueueOf(q *api.JobQueue) JobQueue {
+	return JobQueue{q.Type, q.Waiting, q.Counting, q.OldestAge, q.Idle, q.Unserved(), append([]string{}, q.Workers...)}
 }
 
 // A Move is the replacement of a shard by one or more successors, which take over its keys.
@@ -88,7 +105,7 @@ func clusterOf(resp *api.Response) Cluster {
 		Nodes: list(c.GetNodes(), func(n *api.Node) Node {
 			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.ClusterVersion, n.Version, activityOf(n.Activity)}
 		}),
-		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), ClusterVersion: c.GetClusterVersion(),
+		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), ClusterVersion: c.GetClusterVersion(), Queues: list(c.GetQueues(), jobQueueOf),
 		Moves: list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
 	}
 }

@@ -368,7 +368,7 @@ func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchPlan_Type.Descriptor instead.
 func (BatchPlan_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79, 0}
 }
 
 type Batch_State int32
@@ -428,7 +428,7 @@ func (x Batch_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Batch_State.Descriptor instead.
 func (Batch_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83, 0}
 }
 
 type RequestBatch struct {
@@ -6291,7 +6291,9 @@ type Cluster struct {
 	// No move is under way, and none is needed.
 	Settled bool `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`
 	// The id of the catalog's group, which changes when it moves.
-	CatalogGroup  uint64 `protobuf:"varint,8,opt,name=catalog_group,json=catalogGroup,proto3" json:"catalog_group,omitempty"`
+	CatalogGroup uint64 `protobuf:"varint,8,opt,name=catalog_group,json=catalogGroup,proto3" json:"catalog_group,omitempty"`
+	// The job types that have waiting jobs or workers. The one with the oldest job comes first.
+	Queues        []*JobQueue `protobuf:"bytes,170,rep,name=queues,proto3" json:"queues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6389,6 +6391,102 @@ func (x *Cluster) GetCatalogGroup() uint64 {
 	return 0
 }
 
+func (x *Cluster) GetQueues() []*JobQueue {
+	if x != nil {
+		return x.Queues
+	}
+	return nil
+}
+
+// JobQueue describes the jobs of one type that no worker holds.
+type JobQueue struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Type    string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Waiting uint64                 `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Some shard has not finished its first count, so there are more.
+	Counting bool `protobuf:"varint,3,opt,name=counting,proto3" json:"counting,omitempty"`
+	// How long the oldest has been queued.
+	OldestAge int64 `protobuf:"varint,4,opt,name=oldest_age,json=oldestAge,proto3" json:"oldest_age,omitempty"`
+	// How long jobs have been waiting since a worker last asked for them, or since their leader was elected.
+	Idle int64 `protobuf:"varint,5,opt,name=idle,proto3" json:"idle,omitempty"`
+	// The names of some workers that have polled in the last 70 s.
+	Workers       []string `protobuf:"bytes,6,rep,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobQueue) Reset() {
+	*x = JobQueue{}
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobQueue) ProtoMessage() {}
+
+func (x *JobQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobQueue.ProtoReflect.Descriptor instead.
+func (*JobQueue) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
+}
+
+func (x *JobQueue) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *JobQueue) GetWaiting() uint64 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
+func (x *JobQueue) GetCounting() bool {
+	if x != nil {
+		return x.Counting
+	}
+	return false
+}
+
+func (x *JobQueue) GetOldestAge() int64 {
+	if x != nil {
+		return x.OldestAge
+	}
+	return 0
+}
+
+func (x *JobQueue) GetIdle() int64 {
+	if x != nil {
+		return x.Idle
+	}
+	return 0
+}
+
+func (x *JobQueue) GetWorkers() []string {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
 // Move replaces a shard, or the catalog's group, by its successors.
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -6402,7 +6500,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6414,7 +6512,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6427,7 +6525,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Move) GetFrom() *Shard {
@@ -6479,7 +6577,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6491,7 +6589,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6504,7 +6602,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Node) GetId() uint64 {
@@ -6616,7 +6714,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6628,7 +6726,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6641,7 +6739,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Activity) GetUptime() int64 {
@@ -6709,7 +6807,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6721,7 +6819,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6734,7 +6832,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -6789,7 +6887,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6801,7 +6899,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6814,7 +6912,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Erase) GetInstanceKey() uint64 {
@@ -6841,7 +6939,7 @@ type BatchPlan struct {
 
 func (x *BatchPlan) Reset() {
 	*x = BatchPlan{}
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6853,7 +6951,7 @@ func (x *BatchPlan) String() string {
 func (*BatchPlan) ProtoMessage() {}
 
 func (x *BatchPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6866,7 +6964,7 @@ func (x *BatchPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPlan.ProtoReflect.Descriptor instead.
 func (*BatchPlan) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *BatchPlan) GetType() BatchPlan_Type {
@@ -6909,7 +7007,7 @@ type SteerBatch struct {
 
 func (x *SteerBatch) Reset() {
 	*x = SteerBatch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6921,7 +7019,7 @@ func (x *SteerBatch) String() string {
 func (*SteerBatch) ProtoMessage() {}
 
 func (x *SteerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6934,7 +7032,7 @@ func (x *SteerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerBatch.ProtoReflect.Descriptor instead.
 func (*SteerBatch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *SteerBatch) GetBatchKey() uint64 {
@@ -6962,7 +7060,7 @@ type GetBatches struct {
 
 func (x *GetBatches) Reset() {
 	*x = GetBatches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6974,7 +7072,7 @@ func (x *GetBatches) String() string {
 func (*GetBatches) ProtoMessage() {}
 
 func (x *GetBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6987,7 +7085,7 @@ func (x *GetBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatches.ProtoReflect.Descriptor instead.
 func (*GetBatches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GetBatches) GetBatchKey() uint64 {
@@ -7008,7 +7106,7 @@ type Batches struct {
 
 func (x *Batches) Reset() {
 	*x = Batches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7020,7 +7118,7 @@ func (x *Batches) String() string {
 func (*Batches) ProtoMessage() {}
 
 func (x *Batches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7033,7 +7131,7 @@ func (x *Batches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batches.ProtoReflect.Descriptor instead.
 func (*Batches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Batches) GetBatches() []*Batch {
@@ -7073,7 +7171,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7085,7 +7183,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7098,7 +7196,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Batch) GetKey() uint64 {
@@ -7192,7 +7290,7 @@ type BatchOrder struct {
 
 func (x *BatchOrder) Reset() {
 	*x = BatchOrder{}
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7204,7 +7302,7 @@ func (x *BatchOrder) String() string {
 func (*BatchOrder) ProtoMessage() {}
 
 func (x *BatchOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7217,7 +7315,7 @@ func (x *BatchOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOrder.ProtoReflect.Descriptor instead.
 func (*BatchOrder) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *BatchOrder) GetId() uint64 {
@@ -7251,7 +7349,7 @@ type BatchFailure struct {
 
 func (x *BatchFailure) Reset() {
 	*x = BatchFailure{}
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7263,7 +7361,7 @@ func (x *BatchFailure) String() string {
 func (*BatchFailure) ProtoMessage() {}
 
 func (x *BatchFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7276,7 +7374,7 @@ func (x *BatchFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
 func (*BatchFailure) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *BatchFailure) GetInstanceKey() uint64 {
@@ -7796,7 +7894,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\x04R\x04keys\"3\n" +
 	"\x05Drain\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\xbe\x02\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\xee\x02\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\x04R\x04self\x12'\n" +
@@ -7806,7 +7904,16 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x0fcluster_version\x18P \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x05moves\x18\x06 \x03(\v2\x11.millrace.v1.MoveR\x05moves\x12\x18\n" +
 	"\asettled\x18\a \x01(\bR\asettled\x12#\n" +
-	"\rcatalog_group\x18\b \x01(\x04R\fcatalogGroup\"l\n" +
+	"\rcatalog_group\x18\b \x01(\x04R\fcatalogGroup\x12.\n" +
+	"\x06queues\x18\xaa\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\"\xa1\x01\n" +
+	"\bJobQueue\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\tR\x04type\x12\x18\n" +
+	"\awaiting\x18\x02 \x01(\x04R\awaiting\x12\x1a\n" +
+	"\bcounting\x18\x03 \x01(\bR\bcounting\x12\x1d\n" +
+	"\n" +
+	"oldest_age\x18\x04 \x01(\x03R\toldestAge\x12\x12\n" +
+	"\x04idle\x18\x05 \x01(\x03R\x04idle\x12\x18\n" +
+	"\aworkers\x18\x06 \x03(\tR\aworkers\"l\n" +
 	"\x04Move\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.millrace.v1.ShardR\x04from\x12\"\n" +
 	"\x02to\x18\x02 \x03(\v2\x12.millrace.v1.ShardR\x02to\x12\x18\n" +
@@ -7933,7 +8040,7 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(State)(0),                // 1: millrace.v1.State
@@ -8015,30 +8122,31 @@ var file_millrace_v1_api_proto_goTypes = []any{
 	(*Keys)(nil),              // 77: millrace.v1.Keys
 	(*Drain)(nil),             // 78: millrace.v1.Drain
 	(*Cluster)(nil),           // 79: millrace.v1.Cluster
-	(*Move)(nil),              // 80: millrace.v1.Move
-	(*Node)(nil),              // 81: millrace.v1.Node
-	(*Activity)(nil),          // 82: millrace.v1.Activity
-	(*Shard)(nil),             // 83: millrace.v1.Shard
-	(*Erase)(nil),             // 84: millrace.v1.Erase
-	(*BatchPlan)(nil),         // 85: millrace.v1.BatchPlan
-	(*SteerBatch)(nil),        // 86: millrace.v1.SteerBatch
-	(*GetBatches)(nil),        // 87: millrace.v1.GetBatches
-	(*Batches)(nil),           // 88: millrace.v1.Batches
-	(*Batch)(nil),             // 89: millrace.v1.Batch
-	(*BatchOrder)(nil),        // 90: millrace.v1.BatchOrder
-	(*BatchFailure)(nil),      // 91: millrace.v1.BatchFailure
-	(*Search)(nil),            // 92: millrace.v1.Search
-	(*Count)(nil),             // 93: millrace.v1.Count
-	(*GetDefinition)(nil),     // 94: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 95: millrace.v1.ReadFeed
-	(*Place)(nil),             // 96: millrace.v1.Place
-	(*Coverage)(nil),          // 97: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 98: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 99: millrace.v1.Variable
-	(*HourCount)(nil),         // 100: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 101: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 102: millrace.v1.FeedCursor
-	(*Condition)(nil),         // 103: millrace.v1.Condition
+	(*JobQueue)(nil),          // 80: millrace.v1.JobQueue
+	(*Move)(nil),              // 81: millrace.v1.Move
+	(*Node)(nil),              // 82: millrace.v1.Node
+	(*Activity)(nil),          // 83: millrace.v1.Activity
+	(*Shard)(nil),             // 84: millrace.v1.Shard
+	(*Erase)(nil),             // 85: millrace.v1.Erase
+	(*BatchPlan)(nil),         // 86: millrace.v1.BatchPlan
+	(*SteerBatch)(nil),        // 87: millrace.v1.SteerBatch
+	(*GetBatches)(nil),        // 88: millrace.v1.GetBatches
+	(*Batches)(nil),           // 89: millrace.v1.Batches
+	(*Batch)(nil),             // 90: millrace.v1.Batch
+	(*BatchOrder)(nil),        // 91: millrace.v1.BatchOrder
+	(*BatchFailure)(nil),      // 92: millrace.v1.BatchFailure
+	(*Search)(nil),            // 93: millrace.v1.Search
+	(*Count)(nil),             // 94: millrace.v1.Count
+	(*GetDefinition)(nil),     // 95: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 96: millrace.v1.ReadFeed
+	(*Place)(nil),             // 97: millrace.v1.Place
+	(*Coverage)(nil),          // 98: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 99: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 100: millrace.v1.Variable
+	(*HourCount)(nil),         // 101: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 102: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 103: millrace.v1.FeedCursor
+	(*Condition)(nil),         // 104: millrace.v1.Condition
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	9,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -8048,10 +8156,10 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	18,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
 	17,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
 	38,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	92,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	93,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	94,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	95,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	93,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	94,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	95,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	96,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
 	14,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
 	15,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
 	16,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
@@ -8079,10 +8187,10 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	78,  // 35: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
 	55,  // 36: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
 	53,  // 37: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	85,  // 38: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
-	86,  // 39: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
-	87,  // 40: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
-	84,  // 41: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
+	86,  // 38: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
+	87,  // 39: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
+	88,  // 40: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
+	85,  // 41: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
 	0,   // 42: millrace.v1.Response.code:type_name -> millrace.v1.Code
 	48,  // 43: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
 	62,  // 44: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
@@ -8101,7 +8209,7 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	47,  // 57: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
 	56,  // 58: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
 	54,  // 59: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	88,  // 60: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
+	89,  // 60: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
 	12,  // 61: millrace.v1.Start.await:type_name -> millrace.v1.Await
 	25,  // 62: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
 	27,  // 63: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
@@ -8130,54 +8238,55 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	1,   // 86: millrace.v1.View.state:type_name -> millrace.v1.State
 	48,  // 87: millrace.v1.View.definition:type_name -> millrace.v1.Definition
 	65,  // 88: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	96,  // 89: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	97,  // 90: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	96,  // 91: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	97,  // 89: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	98,  // 90: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	97,  // 91: millrace.v1.Item.place:type_name -> millrace.v1.Place
 	63,  // 92: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	98,  // 93: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	99,  // 94: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	99,  // 93: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	100, // 94: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
 	62,  // 95: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
 	67,  // 96: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	100, // 97: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	97,  // 98: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	101, // 97: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	98,  // 98: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
 	48,  // 99: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	101, // 100: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	102, // 100: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
 	69,  // 101: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	102, // 102: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	102, // 103: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	103, // 102: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	103, // 103: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
 	48,  // 104: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
 	73,  // 105: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
 	63,  // 106: millrace.v1.Instance.summary:type_name -> millrace.v1.View
 	71,  // 107: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	101, // 108: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	102, // 108: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
 	73,  // 109: millrace.v1.Journal.events:type_name -> millrace.v1.Event
 	62,  // 110: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
 	4,   // 111: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
 	75,  // 112: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	81,  // 113: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	83,  // 114: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	80,  // 115: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	83,  // 116: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	83,  // 117: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	82,  // 118: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	5,   // 119: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
-	103, // 120: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
-	29,  // 121: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
-	6,   // 122: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
-	89,  // 123: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
-	97,  // 124: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
-	85,  // 125: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
-	90,  // 126: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
-	6,   // 127: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
-	91,  // 128: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
-	6,   // 129: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
-	7,   // 130: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	8,   // 131: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	131, // [131:132] is the sub-list for method output_type
-	130, // [130:131] is the sub-list for method input_type
-	130, // [130:130] is the sub-list for extension type_name
-	130, // [130:130] is the sub-list for extension extendee
-	0,   // [0:130] is the sub-list for field type_name
+	82,  // 113: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	84,  // 114: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	81,  // 115: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	80,  // 116: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
+	84,  // 117: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	84,  // 118: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	83,  // 119: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	5,   // 120: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	104, // 121: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	29,  // 122: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	6,   // 123: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	90,  // 124: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	98,  // 125: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	86,  // 126: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	91,  // 127: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	6,   // 128: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	92,  // 129: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	6,   // 130: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	7,   // 131: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	8,   // 132: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	132, // [132:133] is the sub-list for method output_type
+	131, // [131:132] is the sub-list for method input_type
+	131, // [131:131] is the sub-list for extension type_name
+	131, // [131:131] is the sub-list for extension extendee
+	0,   // [0:131] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -8256,7 +8365,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   85,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

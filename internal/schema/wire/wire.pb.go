@@ -1551,7 +1551,9 @@ type Report struct {
 	Leads    []*Leadership `protobuf:"bytes,4,rep,name=leads,proto3" json:"leads,omitempty"`
 	Activity *api.Activity `protobuf:"bytes,90,opt,name=activity,proto3" json:"activity,omitempty"`
 	// As in millrace.v1.Node.
-	Version       string `protobuf:"bytes,170,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,170,opt,name=version,proto3" json:"version,omitempty"`
+	// The jobs of the shards that it leads, and the workers that poll it.
+	Queues        []*api.JobQueue `protobuf:"bytes,171,rep,name=queues,proto3" json:"queues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1626,6 +1628,13 @@ func (x *Report) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *Report) GetQueues() []*api.JobQueue {
+	if x != nil {
+		return x.Queues
+	}
+	return nil
 }
 
 type Leadership struct {
@@ -1831,14 +1840,15 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06Supply\x12\x19\n" +
 	"\bjob_type\x18\x01 \x01(\tR\ajobType\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\x04R\x05shard\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\x04R\x04node\"\xd4\x01\n" +
+	"\x04node\x18\x03 \x01(\x04R\x04node\"\x84\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x122\n" +
 	"\x05leads\x18\x04 \x03(\v2\x1c.millrace.wire.v1.LeadershipR\x05leads\x121\n" +
 	"\bactivity\x18Z \x01(\v2\x15.millrace.v1.ActivityR\bactivity\x12\x19\n" +
-	"\aversion\x18\xaa\x01 \x01(\tR\aversion\"]\n" +
+	"\aversion\x18\xaa\x01 \x01(\tR\aversion\x12.\n" +
+	"\x06queues\x18\xab\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\"]\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
@@ -1888,6 +1898,7 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*record.Change)(nil),       // 25: millrace.record.v1.Change
 	(*record.Member)(nil),       // 26: millrace.record.v1.Member
 	(*api.Activity)(nil),        // 27: millrace.v1.Activity
+	(*api.JobQueue)(nil),        // 28: millrace.v1.JobQueue
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
@@ -1906,11 +1917,12 @@ var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	17, // 13: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
 	20, // 14: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
 	27, // 15: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	28, // 16: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }

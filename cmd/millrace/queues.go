@@ -1,0 +1,64 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+func init() { root.AddCommand(queuesCommand()) }
+
+func queuesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "queues",
+		Short: "Show for each job type how many jobs wait, for how long, and which workers poll",
+		Args:  cobra.NoArgs,
+	}
+	remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		var cluster rest.Cluster
+		if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
+			return err
+		}
+		return r.report(append([]rest.JobQueue{}, cluster.Queues...), func(w io.Writer) { describeQueues(w, cluster) })
+	})
+	return cmd
+}
+
+func describeQueues(w io.Writer, c rest.Cluster) {
+	tableRow(w, "TYPE", "WAITING", "OLDEST", "WORKERS")
+	for _, q := range c.Queues {
+		waiting := fmt.Sprint(q.Waiting)
+		if q.Counting {
+			waiting = "at least " + waiting
+		}
+		var workers []string
+		for _, name := range q.Workers {
+			workers = append(workers, strconv.Quote(name))
+		}
+		tableRow(w, q.Type, waiting, wholeSeconds(q.OldestAge), cmp.Or(strings.Join(workers, ", "), "none"))
+	}
+	describeUnserved(w, c)
+	for _, shard := range c.Shards {
+		if shard.Leader == nil {
+			fmt.Fprintf(w, "Shard %d has no leader, so its jobs are not counted\n", shard.ID)
+		}
+	}
+}
+
+func describeUnserved(w io.Writer, c rest.Cluster) {
+	for _, q := range c.Queues {
+		if q.Unserved {
+			fmt.Fprintf(w, "Jobs of type %q are waiting, and no worker has asked for them in %s\n", q.Type, wholeSeconds(q.Idle))
+		}
+	}
+}
+
+func wholeSeconds(millis int64) time.Duration { return time.Duration(millis/1000) * time.Second }

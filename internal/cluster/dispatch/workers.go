@@ -1,0 +1,52 @@
+package dispatch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+const (
+	// workerLife is how long a worker is listed after its last poll began. It outlasts the longest poll.
+	workerLife = 70 * time.Second
+	// maxWorkers bounds the list, because clients choose the names. Further workers are served, but not listed.
+	maxWorkers = 256
+)
+
+// A workerList remembers who has lately polled this node. It is only for operators to look at.
+type workerList struct {
+	polledAt map[workerID]time.Duration
+	// prunedAt is when the silent workers were last forgotten.
+	prunedAt time.Duration
+}
+
+type workerID struct{ jobType, name string }
+
+func (l *workerList) note(ask *api.ActivateJobs, now time.Duration) {
+	if now-l.prunedAt > workerLife {
+		l.prune(now)
+	}
+	id := workerID{ask.Type, ask.Worker}
+	if _, listed := l.polledAt[id]; listed || len(l.polledAt) < maxWorkers {
+		l.polledAt[id] = now
+	}
+}
+
+func (l *workerList) prune(now time.Duration) {
+	l.prunedAt = now
+	maps.DeleteFunc(l.polledAt, func(_ workerID, at time.Duration) bool { return now-at > workerLife })
+}
+
+// Workers returns one queue, without jobs, for each worker that has lately polled this node.
+func (d *Dispatcher) Workers() []*api.JobQueue {
+	d.workers.prune(d.Runtime.Now())
+	byName := func(a, b workerID) int { return cmp.Or(cmp.Compare(a.jobType, b.jobType), cmp.Compare(a.name, b.name)) }
+	var polled []*api.JobQueue
+	for _, id := range slices.SortedFunc(maps.Keys(d.workers.polledAt), byName) {
+		polled = append(polled, &api.JobQueue{Type: id.jobType, Workers: []string{id.name}})
+	}
+	return polled
+}

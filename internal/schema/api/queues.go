@@ -1,0 +1,46 @@
+package api
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+const (
+	// unservedAfter is how long jobs may wait with no worker asking for them, in milliseconds.
+	unservedAfter = 60_000
+	// maxNamedWorkers bounds the workers that a queue names.
+	maxNamedWorkers = 20
+)
+
+// Unserved reports whether jobs have been waiting for a while, and no worker has asked for them meanwhile.
+func (q *JobQueue) Unserved() bool { return q.Idle >= unservedAfter }
+
+// MergeQueues adds up what several shards or nodes report of each job type. It changes none of the parts.
+// The queue with the oldest job comes first.
+func MergeQueues(parts []*JobQueue) []*JobQueue {
+	byType := map[string]*JobQueue{}
+	for _, part := range parts {
+		q := byType[part.Type]
+		if q == nil {
+			q = &JobQueue{Type: part.Type}
+			byType[part.Type] = q
+		}
+		if part.Waiting > 0 && (q.Waiting == 0 || part.Idle < q.Idle) {
+			q.Idle = part.Idle
+		}
+		q.Waiting += part.Waiting
+		q.Counting = q.Counting || part.Counting
+		q.OldestAge = max(q.OldestAge, part.OldestAge)
+		q.Workers = append(q.Workers, part.Workers...)
+	}
+	merged := slices.SortedFunc(maps.Values(byType), func(a, b *JobQueue) int {
+		return cmp.Or(cmp.Compare(b.OldestAge, a.OldestAge), cmp.Compare(a.Type, b.Type))
+	})
+	for _, q := range merged {
+		slices.Sort(q.Workers)
+		q.Workers = slices.Compact(q.Workers)
+		q.Workers = q.Workers[:min(len(q.Workers), maxNamedWorkers)]
+	}
+	return merged
+}

@@ -1,0 +1,112 @@
+package shardhost
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+const (
+	// censusEvery is how often a census goes on. Each time it reads up to rowsPerCensus, which takes a few
+	// milliseconds, and up to rowsPerTurn of one queue.
+	censusEvery                = time.Second
+	rowsPerCensus, rowsPerTurn = 16384, 4096
+	// rowsPerSeek is what it costs to begin reading a queue.
+	rowsPerSeek = 64
+	// maxReportedQueues bounds a shard's report. It has the queues with the oldest jobs.
+	maxReportedQueues = 100
+)
+
+// A queueCensus counts the jobs that wait for a worker, by type.
+//
+// A stored counter would cost every job two more writes, and would be wrong after a split. So the leader
+// counts the rows instead, in the background, and only those of queues that have jobs without a lease. A long
+// queue takes several turns, and its count is then as old as its last whole pass.
+type queueCensus struct {
+	leader *leaderState
+	counts map[string]*queueCount
+	// lastType is the type that had the last turn, and nextAt is when the census goes on.
+	lastType string
+	nextAt   time.Duration
+}
+
+type queueCount struct {
+	// cursor is where the pass under way goes on, and soFar is what that pass has counted.
+	cursor shard.JobPlace
+	soFar  uint64
+	// whole is the count of the last whole pass, and passed says that there has been one.
+	whole  uint64
+	passed bool
+	// oldest is when the oldest job without a lease was queued, or zero if there is none.
+	oldest int64
+}
+
+func (c *queueCensus) tick(now time.Duration) {
+	if now < c.nextAt {
+		return
+	}
+	c.nextAt = now + censusEvery
+	queues := c.leader.jobs.queues
+	maps.DeleteFunc(c.counts, func(jobType string, _ *queueCount) bool { return queues[jobType] == nil })
+	types := slices.Sorted(maps.Keys(queues))
+	first, _ := slices.BinarySearch(types, c.lastType+"\x00")
+	for turn, rows := 0, 0; turn < len(types) && rows < rowsPerCensus; turn++ {
+		c.lastType = types[(first+turn)%len(types)]
+		rows += c.takeTurn(c.lastType, queues[c.lastType])
+	}
+	c.leader.Counters.setQueues(c.leader.ID, c.report(now))
+}
+
+// takeTurn goes on counting one queue, and returns how many rows that was worth.
+func (c *queueCensus) takeTurn(jobType string, q *jobQueue) int {
+	count := c.counts[jobType]
+	if count == nil {
+		count = new(queueCount)
+		c.counts[jobType] = count
+	}
+	fromHead := count.cursor.Compare(q.from) <= 0
+	if fromHead {
+		count.cursor = q.from
+		count.soFar = 0
+		count.oldest = 0
+	} else {
+		count.oldest = max(count.oldest, q.from.Since)
+	}
+	rows := 0
+	c.leader.shard.Jobs(jobType, count.cursor, func(place shard.JobPlace, _ uint64) bool {
+		count.cursor = place
+		rows++
+		if _, leased := c.leader.leases[place.Key]; !leased && rows <= rowsPerTurn {
+			count.oldest = cmp.Or(count.oldest, place.Since)
+			count.soFar++
+		}
+		return rows <= rowsPerTurn
+	})
+	if rows <= rowsPerTurn {
+		count.whole = count.soFar
+		count.passed = true
+		count.cursor = shard.JobPlace{}
+	}
+	return rowsPerSeek + rows
+}
+
+func (c *queueCensus) report(now time.Duration) []*api.JobQueue {
+	var report []*api.JobQueue
+	for _, jobType := range slices.Sorted(maps.Keys(c.counts)) {
+		count := c.counts[jobType]
+		if count.oldest == 0 {
+			continue
+		}
+		age := max(0, c.leader.env.Now()-count.oldest)
+		report = append(report, &api.JobQueue{
+			Type: jobType, Waiting: max(count.whole, count.soFar), Counting: !count.passed, OldestAge: age,
+			Idle: min(age, (now - c.leader.jobs.queues[jobType].askedAt).Milliseconds()),
+		})
+	}
+	slices.SortStableFunc(report, func(a, b *api.JobQueue) int { return cmp.Compare(b.OldestAge, a.OldestAge) })
+	return report[:min(len(report), maxReportedQueues)]
+}

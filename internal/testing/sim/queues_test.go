@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// queue returns what the cluster says of a job type, which is nothing if it does not list it.
+func (w *world) queue(jobType string) *api.JobQueue {
+	queues := w.sendUntilAnswered(&api.Request{Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}}, w.nodes...).GetCluster().Queues
+	if at := slices.IndexFunc(queues, func(q *api.JobQueue) bool { return q.Type == jobType }); at >= 0 {
+		return queues[at]
+	}
+	return new(api.JobQueue)
+}
+
+func TestAQueueShowsItsBacklogAndWhoPolls(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		// One instance's jobs are on one shard, and these are more than the census reads in a turn.
+		const jobs = 5000
+		w.deploy(sketched("wide", "pack: serviceTask; job engrave; each item =for i in 1..5000 return i\nstart -> pack -> end"))
+		w.startMany("wide", 1)
+		w.sleep(20 * time.Second)
+		q := w.queue("engrave")
+		w.must(q.Waiting == jobs && !q.Counting && !q.Unserved() && len(q.Workers) == 0, "a young backlog is %v", q)
+
+		w.sleep(45 * time.Second)
+		q = w.queue("engrave")
+		w.must(q.Unserved() && q.OldestAge > 60_000, "a backlog that nobody polls is %v", q)
+
+		ask := &api.ActivateJobs{Type: "engrave", Worker: "ada", Timeout: 3_600_000, MaxJobs: 10}
+		taken := len(w.sendUntilAnswered(&api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: ask}}, w.nodes...).GetJobs().Jobs)
+		w.sleep(6 * time.Second)
+		q = w.queue("engrave")
+		w.must(taken > 0 && int(q.Waiting) == jobs-taken && !q.Unserved() && slices.Equal(q.Workers, []string{"ada"}), "after %d were taken it is %v", taken, q)
+
+		// The leases end with their leader, and the next one counts afresh.
+		w.stopAll(record.Reboot, w.nodes...)()
+		w.sleep(80 * time.Second)
+		q = w.queue("engrave")
+		w.must(q.Waiting == jobs && q.Unserved() && len(q.Workers) == 0, "once its worker has gone it is %v", q)
+	})
+}
