@@ -55,8 +55,10 @@ export const getText = (path: string) => call("GET", path);
 
 export const get = async <Reply>(path: string): Promise<Reply> => parseJSON(await getText(path));
 
-export const search = async <Item>(what: string, query: object): Promise<Found<Item>> =>
-  parseJSON(await call("POST", `v2/${what}/search`, query));
+/** ask is for a read that has a body. */
+export const ask = async <Reply>(path: string, body: object): Promise<Reply> => parseJSON(await call("POST", path, body));
+
+export const search = <Item>(what: string, query: object) => ask<Found<Item>>(`v2/${what}/search`, query);
 
 export async function write<Reply>(method: string, path: string, body: object, requestId: string): Promise<Reply> {
   return parseJSON((await call(method, path, body, requestId)) || "null");

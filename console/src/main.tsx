@@ -1,12 +1,14 @@
 import { render } from "preact";
 import { useEffect, useRef } from "preact/hooks";
 import type { Reading } from "./hooks";
+import { BatchesPage, BatchPage } from "./pages/batches";
 import { ClusterPage } from "./pages/cluster";
 import { IncidentsPage } from "./pages/incidents";
 import { InstancePage } from "./pages/instance";
 import { InstancesPage } from "./pages/instances";
 import { ProcessPage } from "./pages/process";
 import { ProcessesPage } from "./pages/processes";
+import { QueuesPage } from "./pages/queues";
 import { MessagePage, SendPage, SignalPage } from "./pages/send";
 import { TimersPage } from "./pages/timers";
 import { Page } from "./parts/layout";
@@ -20,6 +22,8 @@ const sections = {
   processes: "Processes",
   instances: "Instances",
   incidents: "Incidents",
+  batches: "Batches",
+  queues: "Queues",
   timers: "Timers",
   send: "Send",
 };
@@ -64,6 +68,12 @@ function Screen({ place: { section, key, query }, pulse }: { place: Place; pulse
       return <InstancePage instanceKey={key} version={query.version} />;
     case "incidents":
       return <IncidentsPage query={query} />;
+    case "batches":
+      return <BatchesPage />;
+    case "batches/KEY":
+      return <BatchPage batchKey={key} />;
+    case "queues":
+      return <QueuesPage pulse={pulse} />;
     case "timers":
       return <TimersPage />;
     case "send":
@@ -115,13 +125,17 @@ function Finder() {
 }
 
 function Health({ pulse: { value, error } }: { pulse: Reading<Pulse> }) {
-  const { tone, text } = error
+  const {
+    tone,
+    text,
+    section = "",
+  }: { tone: string; text: string; section?: string } = error
     ? { tone: "bad", text: "No answer" }
     : value
       ? verdict(value.cluster)
       : { tone: "", text: "Connecting" };
   return (
-    <a class={`health ${tone}`} href="#/" aria-live="polite">
+    <a class={`health ${tone}`} href={link(section)} aria-live="polite">
       {text}
     </a>
   );

@@ -2,7 +2,7 @@
 // so no node keeps a history, and the console's begins when it is opened.
 import { useRef } from "preact/hooks";
 import { get } from "./api";
-import { sum } from "./format";
+import { plural, sum } from "./format";
 import { often, useRead } from "./hooks";
 import type { Activity, Cluster } from "./replies";
 
@@ -58,11 +58,17 @@ export function usePulse() {
 export const promisedLateness = 5000;
 
 /** verdict is the worst thing that can be said of a cluster. */
-export function verdict({ nodes, shards }: Cluster): { tone: "good" | "warn" | "bad"; text: string } {
+export function verdict({ nodes, shards, queues = [] }: Cluster): {
+  tone: "good" | "warn" | "bad";
+  text: string;
+  section?: string;
+} {
   const leaderless = shards.filter((shard) => shard.leader === null).length;
   const unready = nodes.filter((node) => node.state !== "READY").length;
   if (leaderless > 0) return { tone: "bad", text: `${leaderless} of ${shards.length} shards without a leader` };
   if (shards.some((shard) => shard.timerLateness > promisedLateness)) return { tone: "bad", text: "Timers are late" };
   if (unready > 0) return { tone: "warn", text: `${unready} of ${nodes.length} nodes not ready` };
+  const unserved = queues.filter((queue) => queue.unserved).length;
+  if (unserved > 0) return { tone: "warn", text: `${plural(unserved, "job type")} without workers`, section: "queues" };
   return { tone: "good", text: "Healthy" };
 }

@@ -11,6 +11,17 @@ export interface Cluster {
   nodes: Node[];
   shards: Shard[];
   moves: Move[];
+  queues?: JobQueue[];
+}
+
+export interface JobQueue {
+  type: string;
+  waiting: number;
+  counting?: boolean;
+  oldestAge: number;
+  idle: number;
+  unserved: boolean;
+  workers: string[];
 }
 
 export interface Node {
@@ -178,4 +189,28 @@ export interface Deployment {
     form?: { formId: string; version: number };
   }[];
   unreachedNodes: number[];
+}
+
+export type BatchType =
+  | "RESOLVE_INCIDENT"
+  | "CANCEL_PROCESS_INSTANCE"
+  | "MIGRATE_PROCESS_INSTANCE"
+  | "MODIFY_PROCESS_INSTANCE"
+  | "DELETE_PROCESS_INSTANCE";
+
+export interface BatchPreview extends Gathered {
+  totalItems: number;
+  hasMoreTotalItems: boolean;
+}
+
+export interface BatchOperation extends Gathered {
+  batchOperationKey: Key;
+  batchOperationType: BatchType;
+  state: "CREATED" | "ACTIVE" | "SUSPENDED" | "CANCELED" | "COMPLETED" | "FAILED";
+  startDate: Time;
+  endDate?: Time;
+  operationsTotalCount: number;
+  operationsCompletedCount: number;
+  operationsFailedCount: number;
+  failures: { processInstanceKey?: Key; errorMessage: string }[];
 }

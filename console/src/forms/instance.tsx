@@ -1,4 +1,5 @@
 import { write } from "../api";
+import { go } from "../place";
 import type { Instance } from "../replies";
 import { Dialog, Field, Form, VariablesField } from "./form";
 
@@ -55,5 +56,24 @@ export function InstanceActions({ of: { processInstanceKey: key, businessId, wai
         )}
       </Dialog>
     </>
+  );
+}
+
+/** Erase is what can be done to an instance that has ended. */
+export function Erase({ of: { processInstanceKey: key, businessId } }: { of: Instance }) {
+  return (
+    <Dialog button="Erase" title={`Erase ${businessId ?? key}?`}>
+      {() => (
+        <Form
+          verb="Erase it"
+          dangerous
+          submit={(_, id) => write("POST", `v2/process-instances/${key}/deletion`, {}, id).then(() => go("instances"))}
+        >
+          <p tabindex={-1} autofocus>
+            Its journal and variables are deleted. Backups and exports keep their copies. This cannot be undone.
+          </p>
+        </Form>
+      )}
+    </Dialog>
   );
 }

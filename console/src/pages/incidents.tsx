@@ -1,4 +1,5 @@
 import { words } from "../format";
+import { RetryAll } from "../forms/batch";
 import { Field } from "../forms/form";
 import { Retry } from "../forms/retry";
 import { Filters, sharedFilter } from "../parts/filters";
@@ -25,11 +26,14 @@ const columns: Column<Incident>[] = [
   { name: "Action", numeric: true, cell: (incident) => <Retry label="Retry" incidents={[incident]} /> },
 ];
 
-const retryAll = (incidents: Incident[]) =>
-  incidents.length > 1 && <Retry label={`Retry these ${incidents.length}`} incidents={incidents} />;
-
 export function IncidentsPage({ query }: { query: Query }) {
   const filter = { ...sharedFilter(query), state: "ACTIVE", errorMessage: query.message && { $like: `*${query.message}*` } };
+  const retryAll = (incidents: Incident[]) => (
+    <>
+      {incidents.length > 1 && <Retry label={`Retry these ${incidents.length}`} incidents={incidents} />}
+      {incidents.length > 0 && <RetryAll filter={filter} />}
+    </>
+  );
   const none =
     Object.keys(query).length > 0 ? (
       <Empty title="No open incident matches" />

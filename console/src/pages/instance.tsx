@@ -2,7 +2,7 @@ import { useEffect, useState } from "preact/hooks";
 import { get, search } from "../api";
 import type { Mark } from "../drawing";
 import { moment, plural, words } from "../format";
-import { InstanceActions } from "../forms/instance";
+import { Erase, InstanceActions } from "../forms/instance";
 import { Retry } from "../forms/retry";
 import { often, useRead, useSettled } from "../hooks";
 import { nameOf, useModel, type Model } from "../model";
@@ -25,7 +25,7 @@ export function InstancePage({ instanceKey, version }: { instanceKey: Key; versi
       title={now?.businessId ?? `Instance ${instanceKey}`}
       beside={now && <State of={now} />}
       lead={now && <Origin of={now} />}
-      aside={now?.state === "ACTIVE" && <InstanceActions of={now} />}
+      aside={now && (now.state === "ACTIVE" ? <InstanceActions of={now} /> : <Erase of={now} />)}
     >
       <Loaded reading={reading}>
         {(now) => <History key={version} now={now} asked={Number.parseInt(version ?? "") || present} />}

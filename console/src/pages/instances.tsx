@@ -1,5 +1,6 @@
 import { parseJSON } from "../api";
 import { duration, moment } from "../format";
+import { ChangeAll } from "../forms/batch";
 import { Choice, Field } from "../forms/form";
 import { Filters, sharedFilter } from "../parts/filters";
 import { Page, Table, type Column } from "../parts/layout";
@@ -45,6 +46,8 @@ const columns: Column<View>[] = [
 ];
 
 export function InstancesPage({ query }: { query: Query }) {
+  const changeAll = (views: View[]) =>
+    Object.keys(query).length > 0 && views.length > 0 && <ChangeAll filter={filterOf(query)} />;
   const none =
     Object.keys(query).length > 0 ? (
       <Empty title="No instance matches">Instances that ended longer ago than the cluster's retention are no longer kept.</Empty>
@@ -75,7 +78,7 @@ export function InstancesPage({ query }: { query: Query }) {
         <Field label="Started until" name="until" type="datetime-local" defaultValue={query.until} />
       </Filters>
 
-      <Results<View> what="process-instances" filter={filterOf(query)} newestBy="startDate" none={none}>
+      <Results<View> what="process-instances" filter={filterOf(query)} newestBy="startDate" none={none} actions={changeAll}>
         {(views) => <Table rows={views} id={(view) => view.processInstanceKey} columns={columns} />}
       </Results>
     </Page>

@@ -1,0 +1,136 @@
+import { useState } from "preact/hooks";
+import { ask, write } from "../api";
+import { plural } from "../format";
+import { useRead } from "../hooks";
+import { Loaded, MissingShards } from "../parts/states";
+import { go } from "../place";
+import type { BatchOperation, BatchPreview, BatchType } from "../replies";
+import { Dialog, Field, Form, type Entries } from "./form";
+
+interface Action {
+  verb: string;
+  route: string;
+  /** effect completes a sentence that begins with the number of instances. */
+  effect: string;
+}
+
+export const actions: Record<BatchType, Action> = {
+  RESOLVE_INCIDENT: {
+    verb: "Retry incidents",
+    route: "incident-resolution",
+    effect: "will have all their incidents retried once.",
+  },
+  CANCEL_PROCESS_INSTANCE: {
+    verb: "Cancel instances",
+    route: "cancellation",
+    effect: "will be cancelled, with their children. This cannot be undone.",
+  },
+  MIGRATE_PROCESS_INSTANCE: {
+    verb: "Migrate instances",
+    route: "migration",
+    effect: "will be migrated. Those whose active elements are not all mapped are left as they are.",
+  },
+  MODIFY_PROCESS_INSTANCE: { verb: "Move to another element", route: "modification", effect: "will be moved." },
+  DELETE_PROCESS_INSTANCE: {
+    verb: "Erase ended instances",
+    route: "deletion",
+    effect: "will be erased, with their journals and variables. This cannot be undone.",
+  },
+};
+
+const pairsPattern = String.raw`[^=,]+=[^=,]+(,[^=,]+=[^=,]+)*`;
+
+/** pairs reads "source=target, source=target". */
+const pairs = (text = "") =>
+  text
+    .split(",")
+    .map((pair) => pair.split("=").map((id) => id.trim()))
+    .filter(([source, target]) => source && target)
+    .map(([sourceElementId, targetElementId]) => ({ sourceElementId, targetElementId }));
+
+function instructions(type: BatchType, target?: string, elements?: string) {
+  if (type === "MIGRATE_PROCESS_INSTANCE")
+    return { migrationPlan: { targetProcessDefinitionKey: target, mappingInstructions: pairs(elements) } };
+  return type === "MODIFY_PROCESS_INSTANCE" ? { moveInstructions: pairs(elements) } : {};
+}
+
+/** BatchForm shows how many instances an operation would change, and begins it. */
+function BatchForm({ type, filter }: { type: BatchType; filter: object }) {
+  const [target, setTarget] = useState("");
+  const [elements, setElements] = useState("");
+  const { verb, route, effect } = actions[type];
+  const body = { filter, ...instructions(type, target, elements) };
+  const preview = useRead(
+    () => ask<BatchPreview>("api/v1/batch-operations/preview", { ...body, batchOperationType: type }),
+    [JSON.stringify(body)],
+  );
+  async function begin(_: Entries, requestId: string) {
+    const { batchOperationKey } = await write<BatchOperation>("POST", `v2/process-instances/${route}`, body, requestId);
+    go(`batches/${batchOperationKey}`);
+  }
+  return (
+    <Form verb={verb} dangerous={type !== "RESOLVE_INCIDENT"} submit={begin}>
+      {type === "MIGRATE_PROCESS_INSTANCE" && (
+        <Field
+          label="Target definition key"
+          name="target"
+          required
+          pattern="\d+"
+          onInput={(event) => setTarget(event.currentTarget.value)}
+        />
+      )}
+      {(type === "MIGRATE_PROCESS_INSTANCE" || type === "MODIFY_PROCESS_INSTANCE") && (
+        <Field
+          label="Elements"
+          name="elements"
+          required
+          pattern={pairsPattern}
+          placeholder="source=target, source=target"
+          hint="The ids of the elements where instances are now, and where they are to be."
+          onInput={(event) => setElements(event.currentTarget.value)}
+        />
+      )}
+      <Loaded reading={preview}>
+        {(found) => (
+          <>
+            <MissingShards of={found} />
+            <p>
+              <strong>
+                {found.hasMoreTotalItems && "At least "}
+                {plural(found.totalItems, "instance")}
+              </strong>{" "}
+              {effect}
+            </p>
+          </>
+        )}
+      </Loaded>
+    </Form>
+  );
+}
+
+export const RetryAll = ({ filter }: { filter: object }) => (
+  <Dialog button="Retry all matching" title="Retry the incidents of all matching instances">
+    {() => <BatchForm type="RESOLVE_INCIDENT" filter={filter} />}
+  </Dialog>
+);
+
+export function ChangeAll({ filter }: { filter: object }) {
+  const [type, setType] = useState<BatchType>("RESOLVE_INCIDENT");
+  return (
+    <Dialog button="Change all matching" title="Change all matching instances">
+      {() => (
+        <div class="form">
+          <div class="field">
+            <label for="batch-type">Operation</label>
+            <select id="batch-type" value={type} onChange={(event) => setType(event.currentTarget.value as BatchType)}>
+              {Object.entries(actions).map(([value, { verb }]) => (
+                <option value={value}>{verb}</option>
+              ))}
+            </select>
+          </div>
+          <BatchForm key={type} type={type} filter={filter} />
+        </div>
+      )}
+    </Dialog>
+  );
+}

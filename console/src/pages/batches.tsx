@@ -1,0 +1,112 @@
+import { get, search, write } from "../api";
+import { count, moment, words } from "../format";
+import { actions } from "../forms/batch";
+import { often, useRead, useWriter } from "../hooks";
+import { Card, Page, Table, Tile, type Column, type Tone } from "../parts/layout";
+import { Empty, Loaded, MissingShards, Notice, WriteFailure } from "../parts/states";
+import { InstanceLink, Nothing, Pill, When } from "../parts/values";
+import { link } from "../place";
+import type { BatchOperation, Key } from "../replies";
+
+const tones: Record<BatchOperation["state"], Tone> = {
+  CREATED: "warn",
+  ACTIVE: "live",
+  SUSPENDED: "warn",
+  CANCELED: "",
+  COMPLETED: "good",
+  FAILED: "bad",
+};
+
+const state = (of: BatchOperation) => <Pill tone={tones[of.state]}>{words(of.state)}</Pill>;
+
+const columns: Column<BatchOperation>[] = [
+  { name: "Operation", cell: (b) => <a href={link(`batches/${b.batchOperationKey}`)}>{actions[b.batchOperationType].verb}</a> },
+  { name: "State", cell: state },
+  { name: "Began", cell: (b) => <When time={b.startDate} /> },
+  { name: "Changed", numeric: true, cell: (b) => count(b.operationsCompletedCount) },
+  { name: "Failed", numeric: true, cell: (b) => count(b.operationsFailedCount) },
+  { name: "Of", numeric: true, cell: (b) => count(b.operationsTotalCount) },
+];
+
+export function BatchesPage() {
+  const reading = useRead(async () => (await search<BatchOperation>("batch-operations", {})).items, [], often);
+  return (
+    <Page title="Batch operations" lead="Each changes all the instances that meet a filter.">
+      <MissingShards of={reading.value?.[0]} />
+      <Card title="Newest operations">
+        <Loaded reading={reading}>
+          {(all) =>
+            all.length > 0 ? (
+              <Table rows={all} id={(b) => b.batchOperationKey} columns={columns} />
+            ) : (
+              <Empty title="No batch operations">
+                Begin one from a filtered list of <a href={link("instances")}>instances</a>, or from the{" "}
+                <a href={link("incidents")}>incidents</a>.
+              </Empty>
+            )
+          }
+        </Loaded>
+      </Card>
+    </Page>
+  );
+}
+
+const failureColumns: Column<BatchOperation["failures"][number]>[] = [
+  {
+    name: "Instance",
+    cell: ({ processInstanceKey }) => (processInstanceKey ? <InstanceLink to={{ processInstanceKey }} /> : <Nothing />),
+  },
+  { name: "Reason", cell: (failure) => <div class="cause">{failure.errorMessage}</div> },
+];
+
+export function BatchPage({ batchKey }: { batchKey: Key }) {
+  const reading = useRead(() => get<BatchOperation>(`v2/batch-operations/${batchKey}`), [], often);
+  const writer = useWriter();
+  const order = (label: string, route: string) => (
+    <button
+      aria-busy={writer.busy}
+      onClick={() => writer.busy || writer.send(route, (id) => write("POST", `v2/batch-operations/${batchKey}/${route}`, {}, id))}
+    >
+      {label}
+    </button>
+  );
+  const batch = reading.value;
+  const orders = batch && !batch.endDate && (
+    <>
+      {batch.state === "ACTIVE" ? order("Suspend", "suspension") : order("Resume", "resumption")}
+      {order("Cancel the rest", "cancellation")}
+    </>
+  );
+  return (
+    <Page
+      title={batch ? actions[batch.batchOperationType].verb : "Batch operation"}
+      beside={batch && state(batch)}
+      lead={batch && `key ${batchKey} · began ${moment(batch.startDate)}`}
+      aside={orders}
+    >
+      <WriteFailure error={writer.error} />
+      <Loaded reading={reading}>{(batch) => <Progress of={batch} />}</Loaded>
+    </Page>
+  );
+}
+
+function Progress({ of: batch }: { of: BatchOperation }) {
+  const { operationsCompletedCount: changed, operationsFailedCount: failed, operationsTotalCount: total } = batch;
+  return (
+    <>
+      <MissingShards of={batch} />
+      {batch.state === "CREATED" && <Notice tone="warn">Some shards have not got this operation. Resuming it tells them.</Notice>}
+      <div class="tiles">
+        <Tile label="Changed" value={count(changed)} unit={`of ${batch.state === "COMPLETED" ? "" : "about "}${count(total)}`}>
+          <progress aria-label="Progress" max={total || 1} value={changed + failed} />
+        </Tile>
+        <Tile label="Failed" value={count(failed)} tone={failed > 0 ? "bad" : ""} />
+      </div>
+      {batch.failures.length > 0 && (
+        <Card title="First failures">
+          <Table rows={batch.failures} id={(failure) => failure.processInstanceKey ?? ""} columns={failureColumns} />
+        </Card>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,40 @@
+import { count, duration } from "../format";
+import type { Reading } from "../hooks";
+import { Card, Page, Table, type Column } from "../parts/layout";
+import { Empty, Loaded, MissingShards } from "../parts/states";
+import { Nothing, Pill } from "../parts/values";
+import type { Pulse } from "../pulse";
+import type { JobQueue } from "../replies";
+
+function workers(queue: JobQueue) {
+  if (queue.unserved) return <Pill tone="bad">None for {duration(queue.idle)}</Pill>;
+  if (queue.workers.length === 0) return <Pill tone="warn">None</Pill>;
+  return queue.workers.map((name) => name || "(no name)").join(", ");
+}
+
+const columns: Column<JobQueue>[] = [
+  { name: "Job type", cell: (queue) => <code>{queue.type}</code> },
+  { name: "Workers", cell: workers },
+  { name: "Waiting", numeric: true, cell: (queue) => (queue.counting ? "≥ " : "") + count(queue.waiting) },
+  { name: "Oldest", numeric: true, cell: (queue) => (queue.waiting > 0 ? duration(queue.oldestAge) : <Nothing />) },
+];
+
+export function QueuesPage({ pulse }: { pulse: Reading<Pulse> }) {
+  const leaderless = pulse.value?.cluster.shards.filter((shard) => shard.leader === null) ?? [];
+  return (
+    <Page title="Queues" lead="The jobs that no worker holds, and the workers that have polled in the last 70 seconds.">
+      <MissingShards of={{ missingShards: leaderless.map((shard) => shard.id) }} />
+      <Card title="Job types">
+        <Loaded reading={pulse}>
+          {({ cluster: { queues } }) =>
+            queues ? (
+              <Table rows={queues} id={(queue) => queue.type} columns={columns} />
+            ) : (
+              <Empty title="No job is waiting, and no worker is polling" />
+            )
+          }
+        </Loaded>
+      </Card>
+    </Page>
+  );
+}

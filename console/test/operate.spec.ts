@@ -1,0 +1,66 @@
+import { expect } from "@playwright/test";
+import { button, heading, order, rows, shipment, submit, test, tile } from "./cluster";
+
+const shipments = 60;
+
+test("the queues show a backlog, and then its worker", async ({ page, programs }) => {
+  await programs.deploy(shipment);
+  await Promise.all(Array.from({ length: shipments }, (_, n) => programs.start("shipment", `S-${n}`, order)));
+  await page.goto("/#/queues");
+  await expect(rows(page, "Job types").locator("td")).toHaveText(["book-carrier", "None", `${shipments}`, /s$/]);
+  await programs.work("book-carrier", shipments, "failure", { retries: 0, errorMessage: "the carrier is down" });
+  await expect(rows(page, "Job types").locator("td")).toHaveText(["book-carrier", "(no name)", "0", "–"]);
+});
+
+test("a backlog that nobody polls is not healthy", async ({ page }) => {
+  // It takes a node a minute to say so, and the simulation tests that it does.
+  await page.route("**/api/v1/cluster", async (route) => {
+    const cluster = await (await route.fetch()).json();
+    const queues = [{ type: "label", waiting: 1e6, oldestAge: 90_000, idle: 90_000, unserved: true, workers: [] }];
+    await route.fulfill({ json: { ...cluster, queues } });
+  });
+  await page.goto("/");
+  await page.getByRole("link", { name: "1 job type without workers" }).click();
+  await expect(rows(page, "Job types")).toContainText("None for 1.5 min");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("more incidents than a page holds are retried at once", async ({ page }) => {
+  await page.goto("/#/incidents?message=carrier");
+  await button(page, "Retry all matching").click();
+  await expect(page.getByRole("dialog")).toContainText(`${shipments} instances will have`);
+  await button(page, "Retry incidents").click();
+  await expect(heading(page)).toContainText("Completed");
+  await expect(tile(page, "Changed")).toHaveText(`${shipments}`);
+  await page.goto("/#/incidents");
+  await expect(page.getByText("No open incidents")).toBeVisible();
+});
+
+test("a move that cannot be made says why, and the instances are then cancelled and erased", async ({ page }) => {
+  async function choose(operation: string) {
+    await page.goto("/#/instances?businessId=S-1*");
+    await button(page, "Change all matching").click();
+    await page.getByLabel("Operation").selectOption({ label: operation });
+  }
+  async function begin(operation: string, instances: number) {
+    await expect(page.getByRole("dialog")).toContainText(`${instances} instances will`);
+    await button(page, operation).click();
+    await expect(heading(page)).toContainText("Completed");
+  }
+  await choose("Move to another element");
+  await page.getByLabel("Elements").fill("book-carrier=nowhere");
+  await begin("Move to another element", 11);
+  await expect(rows(page, "First failures").first()).toContainText("nowhere");
+
+  await choose("Cancel instances");
+  await begin("Cancel instances", 11);
+  await page.goto("/#/instances?businessId=S-1");
+  await rows(page, "Results").getByRole("link", { name: "S-1" }).click();
+  await submit(page, "Erase", {}, "Erase it");
+  await expect(heading(page)).toContainText("Instances");
+
+  await choose("Erase ended instances");
+  await begin("Erase ended instances", 10);
+  await page.getByRole("link", { name: "Batches" }).click();
+  await expect(rows(page, "Newest operations")).toHaveCount(4);
+});
