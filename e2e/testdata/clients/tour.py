@@ -58,3 +58,9 @@ assert client.publish_message(data=sdk.MessagePublicationRequest(name="unheard",
 assert client.broadcast_signal(data=sdk.SignalBroadcastRequest(signal_name="unheard")).signal_key
 deletion = client.delete_resource(definition.process_definition_key, data=None)
 assert deletion.resource_key == definition.process_definition_key
+
+erasure = client.delete_process_instances_batch_operation(
+    data=sdk.ProcessInstanceDeletionBatchOperationRequest.from_dict({"filter": {"processDefinitionId": "tour-child"}})
+)
+assert client.get_batch_operation(erasure.batch_operation_key).batch_operation_type == "DELETE_PROCESS_INSTANCE"
+assert len(client.search_batch_operations().items) == 1

@@ -138,12 +138,16 @@ type BatchOperation struct {
 	BatchCreated
 	State                    string         `json:"state" doc:"ACTIVE, SUSPENDED, CANCELED, COMPLETED or FAILED. It is CREATED while some shard has not logged it."`
 	StartDate                Time           `json:"startDate"`
-	EndDate                  Time           `json:"endDate,omitempty"`
+	EndDate                  NullableTime   `json:"endDate"`
 	OperationsTotalCount     uint64         `json:"operationsTotalCount" doc:"An estimate, until the operation has completed."`
 	OperationsCompletedCount uint64         `json:"operationsCompletedCount"`
 	OperationsFailedCount    uint64         `json:"operationsFailedCount"`
 	Failures                 []BatchFailure `json:"failures" doc:"The first few. A list of operations leaves them out."`
 	MissingShards            []uint64       `json:"missingShards" doc:"The shards that did not answer, and are not counted."`
+
+	ActorType Null   `json:"actorType"`
+	ActorID   Null   `json:"actorId"`
+	Errors    []Null `json:"errors" doc:"Always empty: see failures."`
 }
 
 // A BatchFailure is an instance that refused a batch operation.
@@ -169,10 +173,10 @@ func batchPageOf(resp *api.Response) BatchPage {
 		}
 		return BatchOperation{
 			BatchCreated: BatchCreated{Key(b.Key), b.Plan.Type.String()},
-			State:        b.State.String(), StartDate: timeOf(b.CreatedAt), EndDate: optionalTime(b.EndedAt),
+			State:        b.State.String(), StartDate: timeOf(b.CreatedAt), EndDate: nullableTime(b.EndedAt),
 			OperationsTotalCount: total, OperationsCompletedCount: b.Completed, OperationsFailedCount: b.Failed,
 			Failures:      list(b.Failures, func(f *api.BatchFailure) BatchFailure { return BatchFailure{Key(f.InstanceKey), f.Detail} }),
-			MissingShards: ids(all.Coverage.GetMissingShards()),
+			MissingShards: ids(all.Coverage.GetMissingShards()), Errors: []Null{},
 		}
 	})
 	return BatchPage{items, Paging{TotalItems: uint64(len(items)), HasMoreTotalItems: len(items) == api.MaxListedBatches}}
