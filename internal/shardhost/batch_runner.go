@@ -1,6 +1,7 @@
 package shardhost
 
 import (
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -9,11 +10,14 @@ import (
 // targetsPerSlice is about as many small instances as one slice has the work for.
 const targetsPerSlice = 250
 
+// batchFlow has the least weight, so slices yield to requests and timers. Its source sets it apart from the sweeps.
+var batchFlow = flow.ID{Class: flow.Background, Source: 1}
+
 // A batchRunner is the leader's side of batch operations; see shard/batch_operation.go. It searches the
 // view for the next instances of an operation, and logs them as a slice.
 //
-// Only one slice is under way at a time, however many operations are active. Each therefore waits for the
-// commands that were ahead of the one before, and a request is never behind more than one slice.
+// Only one slice is under way at a time, however many operations are active. A request is therefore never
+// behind more than one slice.
 type batchRunner struct {
 	leader *leaderState
 	// busy is set from the beginning of a search until its slice has been applied or has failed.
@@ -61,7 +65,7 @@ func (b *batchRunner) poll() {
 }
 
 func (b *batchRunner) propose(slice *record.BatchSlice) {
-	b.leader.propose(&record.Command{BatchSlice: slice}, func(ok bool) {
+	b.leader.proposeAs(flow.Ticket{Flow: batchFlow}, &record.Command{BatchSlice: slice}, func(ok bool) {
 		b.busy = false
 		if ok {
 			b.leader.after(0, b.poll)
