@@ -55,6 +55,7 @@ func TestEveryClientCommandWorks(t *testing.T) {
 	require.Contains(t, d.run("message", "paid", "--key", "o-1", "--variables", `{"price": 2}`), "Published paid")
 	d.waitOf(key, "TIMER")
 	require.Regexp(t, `(?s)"total":6.*TIMER at hold`, d.run("instances", name))
+	require.Contains(t, d.run("move-timer", name, "hold", "2999-01-01T00:00:00Z"), "is due 2999")
 	require.Contains(t, d.run("cancel", name), "Cancelled")
 	require.Regexp(t, `(?s)INSTANCE_STARTED.*remark.*SIGNAL_RECEIVED.*MESSAGE_RECEIVED +pay.*INSTANCE_TERMINATED`, d.run("journal", name))
 	requireFolds(d, key)

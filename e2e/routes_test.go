@@ -54,6 +54,8 @@ func TestEveryRouteWorks(t *testing.T) {
 	useViewRoutes(d, definition.ProcessDefinitionKey)
 	useJobRoutes(d, key)
 	useEventRoutes(d, key, o)
+	d.must(post(object{"elementId": d.waitOf(key, "TIMER").ElementID, "dueAt": "2999-01-01T00:00:00Z"}, "/api/v1/instances/%d/timers", key))
+	require.EqualValues(t, "2999-01-01T00:00:00.000Z", d.waitOf(key, "TIMER").DueAt)
 	d.must(post(nil, "/v2/process-instances/%d/cancellation", key))
 	require.Equal(t, "TERMINATED", d.instance(key).State)
 	require.Equal(t, requireFolds(d, key)[2:5], read[rest.Journal](d, "/api/v1/instances/%d/journal?from=3&limit=3", key).Events)

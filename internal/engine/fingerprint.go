@@ -59,6 +59,8 @@ func fingerprint(req *api.Request) uint64 {
 		f = f.number(18).number(op.DeleteResource.ResourceKey)
 	case *api.Request_CreateBatch:
 		f = f.number(170).encoding(op.CreateBatch)
+	case *api.Request_MoveTimer:
+		f = f.number(174).encoding(op.MoveTimer)
 	case *api.Request_Erase:
 		f = f.number(173)
 	case *api.Request_BeginBackup:

@@ -133,6 +133,9 @@ func (c *check) op() {
 		c.steerBatch(op.SteerBatch)
 	case *api.Request_GetBatches:
 		c.position("batch operation key", op.GetBatches.BatchKey)
+	case *api.Request_MoveTimer:
+		c.key("instance key", op.MoveTimer.InstanceKey)
+		c.required("id of the timer event", op.MoveTimer.ElementId)
 	case *api.Request_Erase:
 		c.key("instance key", op.Erase.InstanceKey)
 	case *api.Request_CompleteUserTask:

@@ -74,6 +74,8 @@ func (ir *instanceRequests) run(inst *process.Instance, req *api.Request, cause 
 		return ir.runner.Send(inst, cause, op.SendMessage)
 	case *api.Request_Modify:
 		return ir.runner.Modify(inst, cause, op.Modify)
+	case *api.Request_MoveTimer:
+		return ir.runner.MoveTimer(inst, cause, op.MoveTimer)
 	case *api.Request_Migrate:
 		return ir.messageWaits.migrate(inst, cause, op.Migrate)
 	case *api.Request_CompleteUserTask:

@@ -41,6 +41,7 @@ var routes = []route{
 	{"GET", "/api/v1/instances/{key}", api.RoleRead, "Read an instance from its shard", withQuery(getInstance, "version"), replyOf(instanceOf)},
 	{"GET", "/api/v1/instances/{key}/journal", api.RoleRead, "Read a journal", withQuery(getJournal, "from", "limit"), replyOf(journalOf)},
 	{"POST", "/api/v1/instances/{key}/messages", api.RoleWrite, "Send a message to an instance", withBody(sendMessage), noContent},
+	{"POST", "/api/v1/instances/{key}/timers", api.RoleWrite, "Move a timer", withBody(moveTimer), noContent},
 	{"GET", "/api/v1/messages/{key}", api.RoleRead, "Read the status of a message", withQuery(getMessage), replyOf(messageStatusOf)},
 	{"GET", "/api/v1/signals/{key}", api.RoleRead, "Read the status of a signal", withQuery(getSignal), replyOf(signalStatusOf)},
 	{"GET", "/api/v1/shards/{id}/instances", api.RoleRead, "List the instances of a shard", withQuery(listInstances, "after"), replyOf(keysOf)},

@@ -368,7 +368,7 @@ func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchPlan_Type.Descriptor instead.
 func (BatchPlan_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80, 0}
 }
 
 type Batch_State int32
@@ -428,7 +428,7 @@ func (x Batch_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Batch_State.Descriptor instead.
 func (Batch_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84, 0}
 }
 
 type RequestBatch struct {
@@ -579,6 +579,7 @@ type Request struct {
 	//	*Request_SteerBatch
 	//	*Request_GetBatches
 	//	*Request_Erase
+	//	*Request_MoveTimer
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1002,6 +1003,15 @@ func (x *Request) GetErase() *Erase {
 	return nil
 }
 
+func (x *Request) GetMoveTimer() *MoveTimer {
+	if x != nil {
+		if x, ok := x.Op.(*Request_MoveTimer); ok {
+			return x.MoveTimer
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -1166,6 +1176,10 @@ type Request_Erase struct {
 	Erase *Erase `protobuf:"bytes,173,opt,name=erase,proto3,oneof"`
 }
 
+type Request_MoveTimer struct {
+	MoveTimer *MoveTimer `protobuf:"bytes,174,opt,name=move_timer,json=moveTimer,proto3,oneof"`
+}
+
 func (*Request_Start) isRequest_Op() {}
 
 func (*Request_Publish) isRequest_Op() {}
@@ -1245,6 +1259,8 @@ func (*Request_SteerBatch) isRequest_Op() {}
 func (*Request_GetBatches) isRequest_Op() {}
 
 func (*Request_Erase) isRequest_Op() {}
+
+func (*Request_MoveTimer) isRequest_Op() {}
 
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -6877,6 +6893,68 @@ func (x *Shard) GetTimerLateness() int64 {
 	return 0
 }
 
+// MoveTimer gives the timers of one timer event of an instance another due time.
+type MoveTimer struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	InstanceKey uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	ElementId   string                 `protobuf:"bytes,2,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
+	// A time that has passed means now.
+	DueAt         int64 `protobuf:"varint,3,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveTimer) Reset() {
+	*x = MoveTimer{}
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveTimer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveTimer) ProtoMessage() {}
+
+func (x *MoveTimer) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveTimer.ProtoReflect.Descriptor instead.
+func (*MoveTimer) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *MoveTimer) GetInstanceKey() uint64 {
+	if x != nil {
+		return x.InstanceKey
+	}
+	return 0
+}
+
+func (x *MoveTimer) GetElementId() string {
+	if x != nil {
+		return x.ElementId
+	}
+	return ""
+}
+
+func (x *MoveTimer) GetDueAt() int64 {
+	if x != nil {
+		return x.DueAt
+	}
+	return 0
+}
+
 // Erase deletes an instance that has ended, with its journal and its variables.
 type Erase struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6887,7 +6965,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6899,7 +6977,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6912,7 +6990,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Erase) GetInstanceKey() uint64 {
@@ -6939,7 +7017,7 @@ type BatchPlan struct {
 
 func (x *BatchPlan) Reset() {
 	*x = BatchPlan{}
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6951,7 +7029,7 @@ func (x *BatchPlan) String() string {
 func (*BatchPlan) ProtoMessage() {}
 
 func (x *BatchPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6964,7 +7042,7 @@ func (x *BatchPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPlan.ProtoReflect.Descriptor instead.
 func (*BatchPlan) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *BatchPlan) GetType() BatchPlan_Type {
@@ -7007,7 +7085,7 @@ type SteerBatch struct {
 
 func (x *SteerBatch) Reset() {
 	*x = SteerBatch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7019,7 +7097,7 @@ func (x *SteerBatch) String() string {
 func (*SteerBatch) ProtoMessage() {}
 
 func (x *SteerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7032,7 +7110,7 @@ func (x *SteerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerBatch.ProtoReflect.Descriptor instead.
 func (*SteerBatch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *SteerBatch) GetBatchKey() uint64 {
@@ -7060,7 +7138,7 @@ type GetBatches struct {
 
 func (x *GetBatches) Reset() {
 	*x = GetBatches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7072,7 +7150,7 @@ func (x *GetBatches) String() string {
 func (*GetBatches) ProtoMessage() {}
 
 func (x *GetBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7085,7 +7163,7 @@ func (x *GetBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatches.ProtoReflect.Descriptor instead.
 func (*GetBatches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GetBatches) GetBatchKey() uint64 {
@@ -7106,7 +7184,7 @@ type Batches struct {
 
 func (x *Batches) Reset() {
 	*x = Batches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7118,7 +7196,7 @@ func (x *Batches) String() string {
 func (*Batches) ProtoMessage() {}
 
 func (x *Batches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7131,7 +7209,7 @@ func (x *Batches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batches.ProtoReflect.Descriptor instead.
 func (*Batches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Batches) GetBatches() []*Batch {
@@ -7171,7 +7249,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7183,7 +7261,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7196,7 +7274,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Batch) GetKey() uint64 {
@@ -7290,7 +7368,7 @@ type BatchOrder struct {
 
 func (x *BatchOrder) Reset() {
 	*x = BatchOrder{}
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7302,7 +7380,7 @@ func (x *BatchOrder) String() string {
 func (*BatchOrder) ProtoMessage() {}
 
 func (x *BatchOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7315,7 +7393,7 @@ func (x *BatchOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOrder.ProtoReflect.Descriptor instead.
 func (*BatchOrder) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *BatchOrder) GetId() uint64 {
@@ -7349,7 +7427,7 @@ type BatchFailure struct {
 
 func (x *BatchFailure) Reset() {
 	*x = BatchFailure{}
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7361,7 +7439,7 @@ func (x *BatchFailure) String() string {
 func (*BatchFailure) ProtoMessage() {}
 
 func (x *BatchFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7374,7 +7452,7 @@ func (x *BatchFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
 func (*BatchFailure) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *BatchFailure) GetInstanceKey() uint64 {
@@ -7400,7 +7478,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"u\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\x12/\n" +
-	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xa6\x13\n" +
+	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xe0\x13\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -7455,7 +7533,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"steerBatch\x12;\n" +
 	"\vget_batches\x18\xac\x01 \x01(\v2\x17.millrace.v1.GetBatchesH\x00R\n" +
 	"getBatches\x12+\n" +
-	"\x05erase\x18\xad\x01 \x01(\v2\x12.millrace.v1.EraseH\x00R\x05eraseB\x04\n" +
+	"\x05erase\x18\xad\x01 \x01(\v2\x12.millrace.v1.EraseH\x00R\x05erase\x128\n" +
+	"\n" +
+	"move_timer\x18\xae\x01 \x01(\v2\x16.millrace.v1.MoveTimerH\x00R\tmoveTimerB\x04\n" +
 	"\x02op\"\xa9\b\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
@@ -7947,7 +8027,12 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\x04R\breplicas\x12\x1b\n" +
 	"\tfirst_key\x18\x04 \x01(\x04R\bfirstKey\x12\x19\n" +
 	"\blast_key\x18\x05 \x01(\x04R\alastKey\x12%\n" +
-	"\x0etimer_lateness\x18Z \x01(\x03R\rtimerLateness\"*\n" +
+	"\x0etimer_lateness\x18Z \x01(\x03R\rtimerLateness\"d\n" +
+	"\tMoveTimer\x12!\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12\x1d\n" +
+	"\n" +
+	"element_id\x18\x02 \x01(\tR\telementId\x12\x15\n" +
+	"\x06due_at\x18\x03 \x01(\x03R\x05dueAt\"*\n" +
 	"\x05Erase\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"\xf9\x02\n" +
 	"\tBatchPlan\x12/\n" +
@@ -8040,7 +8125,7 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(State)(0),                // 1: millrace.v1.State
@@ -8127,26 +8212,27 @@ var file_millrace_v1_api_proto_goTypes = []any{
 	(*Node)(nil),              // 82: millrace.v1.Node
 	(*Activity)(nil),          // 83: millrace.v1.Activity
 	(*Shard)(nil),             // 84: millrace.v1.Shard
-	(*Erase)(nil),             // 85: millrace.v1.Erase
-	(*BatchPlan)(nil),         // 86: millrace.v1.BatchPlan
-	(*SteerBatch)(nil),        // 87: millrace.v1.SteerBatch
-	(*GetBatches)(nil),        // 88: millrace.v1.GetBatches
-	(*Batches)(nil),           // 89: millrace.v1.Batches
-	(*Batch)(nil),             // 90: millrace.v1.Batch
-	(*BatchOrder)(nil),        // 91: millrace.v1.BatchOrder
-	(*BatchFailure)(nil),      // 92: millrace.v1.BatchFailure
-	(*Search)(nil),            // 93: millrace.v1.Search
-	(*Count)(nil),             // 94: millrace.v1.Count
-	(*GetDefinition)(nil),     // 95: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 96: millrace.v1.ReadFeed
-	(*Place)(nil),             // 97: millrace.v1.Place
-	(*Coverage)(nil),          // 98: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 99: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 100: millrace.v1.Variable
-	(*HourCount)(nil),         // 101: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 102: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 103: millrace.v1.FeedCursor
-	(*Condition)(nil),         // 104: millrace.v1.Condition
+	(*MoveTimer)(nil),         // 85: millrace.v1.MoveTimer
+	(*Erase)(nil),             // 86: millrace.v1.Erase
+	(*BatchPlan)(nil),         // 87: millrace.v1.BatchPlan
+	(*SteerBatch)(nil),        // 88: millrace.v1.SteerBatch
+	(*GetBatches)(nil),        // 89: millrace.v1.GetBatches
+	(*Batches)(nil),           // 90: millrace.v1.Batches
+	(*Batch)(nil),             // 91: millrace.v1.Batch
+	(*BatchOrder)(nil),        // 92: millrace.v1.BatchOrder
+	(*BatchFailure)(nil),      // 93: millrace.v1.BatchFailure
+	(*Search)(nil),            // 94: millrace.v1.Search
+	(*Count)(nil),             // 95: millrace.v1.Count
+	(*GetDefinition)(nil),     // 96: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 97: millrace.v1.ReadFeed
+	(*Place)(nil),             // 98: millrace.v1.Place
+	(*Coverage)(nil),          // 99: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 100: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 101: millrace.v1.Variable
+	(*HourCount)(nil),         // 102: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 103: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 104: millrace.v1.FeedCursor
+	(*Condition)(nil),         // 105: millrace.v1.Condition
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	9,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -8156,10 +8242,10 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	18,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
 	17,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
 	38,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	93,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	94,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	95,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	96,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	94,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	95,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	96,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	97,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
 	14,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
 	15,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
 	16,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
@@ -8187,106 +8273,107 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	78,  // 35: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
 	55,  // 36: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
 	53,  // 37: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	86,  // 38: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
-	87,  // 39: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
-	88,  // 40: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
-	85,  // 41: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
-	0,   // 42: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	48,  // 43: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	62,  // 44: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	60,  // 45: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	63,  // 46: millrace.v1.Response.view:type_name -> millrace.v1.View
-	64,  // 47: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	66,  // 48: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	68,  // 49: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	49,  // 50: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	70,  // 51: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	72,  // 52: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	74,  // 53: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	76,  // 54: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	77,  // 55: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	79,  // 56: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	47,  // 57: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
-	56,  // 58: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	54,  // 59: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	89,  // 60: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
-	12,  // 61: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	25,  // 62: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	27,  // 63: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	26,  // 64: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	29,  // 65: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	33,  // 66: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	33,  // 67: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	37,  // 68: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	12,  // 69: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	48,  // 70: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	50,  // 71: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	51,  // 72: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	52,  // 73: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	2,   // 74: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
-	52,  // 75: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	51,  // 76: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	57,  // 77: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	51,  // 78: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	58,  // 79: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	59,  // 80: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	58,  // 81: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	61,  // 82: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	48,  // 83: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	3,   // 84: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	48,  // 85: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	1,   // 86: millrace.v1.View.state:type_name -> millrace.v1.State
-	48,  // 87: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	65,  // 88: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	97,  // 89: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	98,  // 90: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	97,  // 91: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	63,  // 92: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	99,  // 93: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	100, // 94: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	62,  // 95: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	67,  // 96: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	101, // 97: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	98,  // 98: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	48,  // 99: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	102, // 100: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	69,  // 101: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	103, // 102: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	103, // 103: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	48,  // 104: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	73,  // 105: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	63,  // 106: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	71,  // 107: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	102, // 108: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
-	73,  // 109: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	62,  // 110: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	4,   // 111: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	75,  // 112: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	82,  // 113: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	84,  // 114: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	81,  // 115: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	80,  // 116: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
-	84,  // 117: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	84,  // 118: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	83,  // 119: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	5,   // 120: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
-	104, // 121: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
-	29,  // 122: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
-	6,   // 123: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
-	90,  // 124: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
-	98,  // 125: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
-	86,  // 126: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
-	91,  // 127: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
-	6,   // 128: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
-	92,  // 129: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
-	6,   // 130: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
-	7,   // 131: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	8,   // 132: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	132, // [132:133] is the sub-list for method output_type
-	131, // [131:132] is the sub-list for method input_type
-	131, // [131:131] is the sub-list for extension type_name
-	131, // [131:131] is the sub-list for extension extendee
-	0,   // [0:131] is the sub-list for field type_name
+	87,  // 38: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
+	88,  // 39: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
+	89,  // 40: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
+	86,  // 41: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
+	85,  // 42: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
+	0,   // 43: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	48,  // 44: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	62,  // 45: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	60,  // 46: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	63,  // 47: millrace.v1.Response.view:type_name -> millrace.v1.View
+	64,  // 48: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	66,  // 49: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	68,  // 50: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	49,  // 51: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	70,  // 52: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	72,  // 53: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	74,  // 54: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	76,  // 55: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	77,  // 56: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	79,  // 57: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	47,  // 58: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
+	56,  // 59: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	54,  // 60: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	90,  // 61: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
+	12,  // 62: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	25,  // 63: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	27,  // 64: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	26,  // 65: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	29,  // 66: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	33,  // 67: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	33,  // 68: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	37,  // 69: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	12,  // 70: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	48,  // 71: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	50,  // 72: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	51,  // 73: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	52,  // 74: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	2,   // 75: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
+	52,  // 76: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	51,  // 77: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	57,  // 78: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	51,  // 79: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	58,  // 80: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	59,  // 81: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	58,  // 82: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	61,  // 83: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	48,  // 84: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	3,   // 85: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	48,  // 86: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	1,   // 87: millrace.v1.View.state:type_name -> millrace.v1.State
+	48,  // 88: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	65,  // 89: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	98,  // 90: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	99,  // 91: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	98,  // 92: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	63,  // 93: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	100, // 94: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	101, // 95: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	62,  // 96: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	67,  // 97: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	102, // 98: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	99,  // 99: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	48,  // 100: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	103, // 101: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	69,  // 102: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	104, // 103: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	104, // 104: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	48,  // 105: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	73,  // 106: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	63,  // 107: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	71,  // 108: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	103, // 109: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	73,  // 110: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	62,  // 111: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	4,   // 112: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	75,  // 113: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	82,  // 114: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	84,  // 115: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	81,  // 116: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	80,  // 117: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
+	84,  // 118: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	84,  // 119: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	83,  // 120: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	5,   // 121: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	105, // 122: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	29,  // 123: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	6,   // 124: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	91,  // 125: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	99,  // 126: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	87,  // 127: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	92,  // 128: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	6,   // 129: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	93,  // 130: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	6,   // 131: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	7,   // 132: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	8,   // 133: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	133, // [133:134] is the sub-list for method output_type
+	132, // [132:133] is the sub-list for method input_type
+	132, // [132:132] is the sub-list for extension type_name
+	132, // [132:132] is the sub-list for extension extendee
+	0,   // [0:132] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -8336,6 +8423,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_SteerBatch)(nil),
 		(*Request_GetBatches)(nil),
 		(*Request_Erase)(nil),
+		(*Request_MoveTimer)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Definition)(nil),
@@ -8365,7 +8453,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   86,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

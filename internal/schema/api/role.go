@@ -49,7 +49,7 @@ func (r *Request) Role() Role {
 			return RoleAdmin
 		}
 		return RoleWrite
-	case *Request_SteerBatch:
+	case *Request_SteerBatch, *Request_MoveTimer:
 		return RoleWrite
 	case *Request_Erase:
 		return RoleAdmin

@@ -1,0 +1,38 @@
+package process
+
+import "github.com/millrace-io/millrace/internal/schema/api"
+
+// maxMovedTimers bounds the work of one request. An element has many timers inside a multi-instance activity.
+const maxMovedTimers = 1000
+
+// MoveTimer gives the scheduled timers of a timer event another due time. Each is cancelled and scheduled
+// again, and so later fires like any other timer.
+func (r *Runner) MoveTimer(inst *Instance, c Cause, req *api.MoveTimer) ([]byte, *Refusal) {
+	if inst.State != api.State_ACTIVE {
+		return nil, inst.hasEnded()
+	}
+	if req.DueAt > lastDueAt {
+		return nil, refuse(api.Code_INVALID_ARGUMENT, "the due time must be before the year 10000")
+	}
+	var timers []*Wait
+	for w := range inst.Waits() {
+		// A job's back-off and the pause of a long step are timer waits too, but not timer events.
+		if w.Kind == TimerWait && w.element.ID == req.ElementId && w.element.Job == nil && w.element != inst.root.element {
+			timers = append(timers, w)
+		}
+	}
+	if len(timers) == 0 {
+		return nil, refuse(api.Code_INVALID_STATE, "instance %d has no scheduled timer at element %q: it may have fired already", inst.Key, req.ElementId)
+	}
+	if len(timers) > maxMovedTimers {
+		return nil, refuse(api.Code_TOO_LARGE, "element %q has %d timers, and at most %d can be moved at once", req.ElementId, len(timers), maxMovedTimers)
+	}
+	r.begin(inst, &c)
+	for _, w := range timers {
+		// A due time in the past would make a cycle catch up on occurrences that never were.
+		moved := event{kind: timerScheduled, element: w.element, subject: w.token.id, name: w.Name, dueAt: max(req.DueAt, c.Time)}
+		r.emit(w.closed())
+		r.emit(&moved)
+	}
+	return r.finish(), nil
+}
