@@ -26,6 +26,12 @@ An operation has no home shard. Its orders (suspend, resume, cancel) are a set t
 suspension cannot undo a later resumption. The price is that a node which dies while creating an operation leaves it on some shards only, until the client repeats the request. Envelopes from a home shard would mend that,
 but need their own rules for splits.
 
+## Measured
+
+Three nodes with one core each ran on a machine that was busy with other work. One request resolved 100,000 incidents in 4.3 s, while 200 shipments a second went on. The worst p99 of the
+shipments' requests was 93 ms over those 15 s, against 35 ms without the operation. A second request took 7.0 s, with one node killed after a second and restarted three seconds later.
+Every journal then had exactly the two resolutions. This is one run of each, and nothing has been measured on a larger cluster.
+
 ## What nearly went wrong
 
 - The change feed took an erased instance for a loss to retention, which would have stopped every export. A small row now marks the erasure until the retention is over.

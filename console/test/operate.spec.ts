@@ -64,3 +64,19 @@ test("a move that cannot be made says why, and the instances are then cancelled 
   await page.getByRole("link", { name: "Batches" }).click();
   await expect(rows(page, "Newest operations")).toHaveCount(4);
 });
+
+test("a timer is put off, and then fired now", async ({ page, programs }) => {
+  const key = await programs.start("shipment", "T-1", order);
+  await programs.call(`/v2/process-instances/${key}/modification`, {
+    terminateInstructions: [{ elementId: "book-carrier" }],
+    activateInstructions: [{ elementId: "hold" }],
+  });
+  const journal = async () => (await page.request.get(`/api/v1/instances/${key}/journal`)).text();
+  await page.goto(`/#/instances/${key}`);
+  await submit(page, "Move timer", { Due: "2999-01-01T00:00" }, "Move");
+  await expect.poll(journal).toContain("2999-01-01T00:00:00.000Z");
+  await expect(page.getByRole("dialog")).toBeHidden();
+  expect(await journal()).not.toContain("TIMER_FIRED");
+  await submit(page, "Move timer", {}, "Move");
+  await expect.poll(journal).toContain("TIMER_FIRED");
+});

@@ -57,7 +57,7 @@ type Config struct {
 // Run runs a node until ctx ends or the node cannot go on.
 func Run(ctx context.Context, c Config) error {
 	return run(ctx, c, func(l *listeners) {
-		c.Logger.Info("listening", "http", l.httpListener.Addr(), "grpc", l.grpcListener.Addr(), "peers", c.PeerListen, "version", version.Current())
+		c.Logger.Info("listening", "http", l.httpListener.Addr().String(), "grpc", l.grpcListener.Addr().String(), "peers", c.PeerListen, "version", version.Current())
 	})
 }
 

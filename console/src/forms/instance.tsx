@@ -1,13 +1,33 @@
 import { write } from "../api";
 import { go } from "../place";
 import type { Instance } from "../replies";
-import { Dialog, Field, Form, VariablesField } from "./form";
+import { Choice, Dialog, Field, Form, VariablesField, type Entries } from "./form";
 
 /** InstanceActions are what can be done to an active instance. */
 export function InstanceActions({ of: { processInstanceKey: key, businessId, waits } }: { of: Instance }) {
   const awaited = waits.find((wait) => wait.kind === "MESSAGE")?.name;
+  const timers = [...new Set(waits.filter((wait) => wait.kind === "TIMER").map((wait) => wait.elementId))];
+  function moveTimer(entries: Entries, requestId: string) {
+    const due = entries.text("due");
+    return write(
+      "POST",
+      `api/v1/instances/${key}/timers`,
+      { elementId: entries.text("element"), dueAt: due && new Date(due) },
+      requestId,
+    );
+  }
   return (
     <>
+      {timers.length > 0 && (
+        <Dialog button="Move timer" title="Move a timer, or fire it now">
+          {(close) => (
+            <Form verb="Move" submit={(e, id) => moveTimer(e, id).then(close)}>
+              <Choice label="Timer" name="element" options={timers.map((id) => [id, id])} />
+              <Field label="Due" name="due" type="datetime-local" hint="Leave this empty to fire it now." />
+            </Form>
+          )}
+        </Dialog>
+      )}
       <Dialog button="Send message" title="Send a message to this instance">
         {(close) => (
           <Form
