@@ -134,6 +134,14 @@ func (c *cluster) requireExported(db *database) {
 	got, err := query[rest.FeedEvent](db, "SELECT event FROM millrace_events ORDER BY process_instance_key, version")
 	require.NoError(c.t, err)
 	require.Equal(c.t, want, got)
+
+	counts := map[string]int{}
+	for _, e := range want {
+		counts[e.Type]++
+	}
+	require.Equal(c.t, counts["INSTANCE_STARTED"], db.number("SELECT coalesce(sum(started), 0)::int FROM millrace_daily"))
+	require.Equal(c.t, counts["INSTANCE_COMPLETED"], db.number("SELECT coalesce(sum(completed), 0)::int FROM millrace_daily"))
+	require.Equal(c.t, counts["INCIDENT_RAISED"], db.number("SELECT count(*) FROM millrace_incidents"))
 }
 
 func TestPostgresGetsEachEventOnceWhateverFails(t *testing.T) {

@@ -22,3 +22,30 @@ CREATE TABLE IF NOT EXISTS millrace_cursors (
     -- When events were last passed over, if ever.
     lost_at timestamptz
 );
+
+-- CREATE INDEX IF NOT EXISTS would wait for every other exporter's transaction, even if the index exists.
+DO $$ BEGIN
+    IF to_regclass('millrace_daily') IS NULL THEN
+        -- Events arrive roughly in the order of time, so a BRIN index finds a day and costs an insert little.
+        CREATE INDEX millrace_events_time ON millrace_events USING brin (time) WITH (autosummarize = on);
+        CREATE INDEX millrace_events_business_id ON millrace_events (business_id) WHERE version = 1;
+
+        CREATE VIEW millrace_incidents AS
+        SELECT time, process_definition_id, process_instance_key, business_id, element_id, event
+        FROM millrace_events WHERE type = 'INCIDENT_RAISED';
+
+        -- Days are in the session's time zone. The bounds are on the column itself, so that the index applies.
+        CREATE VIEW millrace_daily AS
+        SELECT day::date AS day, counts.*
+        FROM generate_series(date_trunc('day', now()) - interval '30 days', now(), interval '1 day') AS day,
+        LATERAL (
+            SELECT process_definition_id,
+                count(*) FILTER (WHERE type = 'INSTANCE_STARTED')    AS started,
+                count(*) FILTER (WHERE type = 'INSTANCE_COMPLETED')  AS completed,
+                count(*) FILTER (WHERE type = 'INSTANCE_TERMINATED') AS terminated,
+                count(*) FILTER (WHERE type = 'INCIDENT_RAISED')     AS incidents
+            FROM millrace_events WHERE time >= day AND time < day + interval '1 day'
+            GROUP BY process_definition_id
+        ) AS counts;
+    END IF;
+END $$;
