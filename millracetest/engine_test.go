@@ -163,3 +163,15 @@ func TestEachAssertionCanFailAndShowsTheJournal(t *testing.T) {
 		require.Contains(t, test.message, "JOB_COMPLETED book-carrier")
 	}
 }
+
+func TestAStartCycleFromThePastFiresAtOnceAndCountsFromThen(t *testing.T) {
+	deployed := time.Date(2030, time.May, 1, 14, 30, 0, 0, time.UTC)
+	engine := millracetest.NewAt(t, deployed)
+	engine.Deploy(sketch("p", "tick: startEvent; cycle R3/2020-01-01T09:00:00Z/P1D\ntick -> end"))
+	engine.Advance(10 * day)
+	var starts []time.Duration
+	for _, instance := range engine.Instances("p") {
+		starts = append(starts, instance.State().StartedAt.Sub(deployed))
+	}
+	require.Equal(t, []time.Duration{0, day, 2 * day}, starts)
+}

@@ -20,6 +20,7 @@ func init() { root.AddCommand(checkCommand()) }
 type verdict struct {
 	Deployable bool     `json:"deployable"`
 	Problems   []string `json:"problems"`
+	Warnings   []string `json:"warnings"`
 	Processes  []string `json:"processes"`
 	Decisions  []string `json:"decisions"`
 	Forms      []string `json:"forms"`
@@ -58,7 +59,7 @@ func judge(files []string) (*verdict, error) {
 		}
 		resources = append(resources, &api.Resource{Name: file, Content: content})
 	}
-	v := &verdict{Problems: []string{}, Processes: []string{}, Decisions: []string{}, Forms: []string{}}
+	v := &verdict{Problems: []string{}, Warnings: append([]string{}, deployment.Warnings(resources)...), Processes: []string{}, Decisions: []string{}, Forms: []string{}}
 	deploy := &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: resources}}}
 	gateway.Checked(v).Submit(context.Background(), deploy, func(resp *api.Response) {
 		v.Deployable = resp.Code == api.Code_OK
@@ -97,6 +98,7 @@ func (v *verdict) describe(w io.Writer) {
 		}
 	}
 	list("", v.Problems)
+	list("Warning: ", v.Warnings)
 	list("Would deploy process ", v.Processes)
 	list("Would deploy decision ", v.Decisions)
 	list("Would deploy form ", v.Forms)

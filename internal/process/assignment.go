@@ -46,7 +46,7 @@ func (p *taskParts) value(text bpmn.Text) (value feel.Value) {
 
 func (p *taskParts) refuse(what string, text bpmn.Text, value feel.Value, want string) {
 	if p.failure == nil {
-		p.failure = wrongType(what, text.Expression, value, want)
+		p.failure = p.runner.wrongType(what, text.Expression, value, want)
 	}
 }
 

@@ -19,6 +19,8 @@ type expressionScope struct {
 	seed feel.Seed
 	// result is what the token is about to add to its body's output collection.
 	result []byte
+	// inputs is what the latest expression has read.
+	inputs inputs
 }
 
 func (s *expressionScope) reset(t *token) { *s = expressionScope{token: t} }
@@ -35,6 +37,7 @@ func (s *expressionScope) Variable(name string) ([]byte, bool) {
 	case value == nil:
 		value = t.lookup(name)
 	}
+	s.inputs.note(name, value)
 	return value, value != nil
 }
 
@@ -44,6 +47,7 @@ func (s *expressionScope) Seed() feel.Seed { return s.seed }
 // seededScope returns the scope with a deterministic seed for FEEL's random functions. Each
 // evaluation adds to the step's work, so each gets a different seed.
 func (r *Runner) seededScope() *expressionScope {
+	r.scope.inputs = inputs{}
 	r.scope.seed = feel.Seed{r.inst.Key, r.inst.Version, uint64(r.work)}
 	return &r.scope
 }
@@ -57,7 +61,7 @@ func (r *Runner) evaluate(expression *feel.Expression) (feel.Value, *failure) {
 	value, steps, err := expression.Eval(r.seededScope(), r.clock())
 	r.work += expressionWork + steps*feelStepWork
 	if err != nil {
-		return nil, fail(extractValueError, "evaluating %.200q failed: %v", expression, err)
+		return nil, fail(extractValueError, "evaluating %.200q failed: %v%s", expression, err, r.scope.inputs.explain())
 	}
 	return value, nil
 }
@@ -79,7 +83,7 @@ func (r *Runner) evaluateCondition(what string, condition *feel.Expression) (boo
 	value, f := r.evaluate(condition)
 	holds, ok := value.(bool)
 	if f == nil && !ok {
-		f = wrongType(what, condition, value, "true or false")
+		f = r.wrongType(what, condition, value, "true or false")
 	}
 	return holds, f
 }
@@ -102,7 +106,7 @@ func (r *Runner) evaluateName(what string, text bpmn.Text) (string, *failure) {
 	}
 	name := textOf(value)
 	if name == "" || len(name) > api.MaxName {
-		return "", wrongType(what, text.Expression, value, "a string or number of 1 to 256 bytes")
+		return "", r.wrongType(what, text.Expression, value, "a string or number of 1 to 256 bytes")
 	}
 	return name, nil
 }
@@ -118,7 +122,7 @@ func (r *Runner) evaluateKey(text bpmn.Text) (string, *failure) {
 	}
 	key := textOf(value)
 	if _, isString := value.(string); key == "" && !isString || len(key) > api.MaxName {
-		return "", wrongType("correlation key", text.Expression, value, "a string or number of up to 256 bytes")
+		return "", r.wrongType("correlation key", text.Expression, value, "a string or number of up to 256 bytes")
 	}
 	return key, nil
 }
@@ -134,17 +138,17 @@ func textOf(value feel.Value) string {
 	return ""
 }
 
-// wrongType returns the failure for a value of the wrong type. expression is nil for a static
-// value.
-func wrongType(what string, expression *feel.Expression, value feel.Value, want string) *failure {
+// wrongType returns the failure for a value of the wrong type. expression is the one that was evaluated
+// last, or nil for a static value.
+func (r *Runner) wrongType(what string, expression *feel.Expression, value feel.Value, want string) *failure {
 	got := feel.TypeName(value)
 	if text := textOf(value); text != "" || value == "" {
 		got = fmt.Sprintf("the %s %.60q", got, text)
 	}
-	if expression != nil {
-		what = fmt.Sprintf("%s %.200q", what, expression)
+	if expression == nil {
+		return fail(extractValueError, "the %s is %s, but must be %s", what, got, want)
 	}
-	return fail(extractValueError, "the %s is %s, but must be %s", what, got, want)
+	return fail(extractValueError, "the %s %.200q is %s, but must be %s%s", what, expression, got, want, r.scope.inputs.explain())
 }
 
 func tooMuchWork() *failure {

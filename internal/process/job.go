@@ -48,7 +48,7 @@ func (r *Runner) evaluateRetries(text bpmn.Text) (int32, *failure) {
 
 	retries, err := strconv.ParseUint(textOf(value), 10, 31)
 	if err != nil {
-		return 0, wrongType("number of retries", text.Expression, value, "a whole number that is not negative")
+		return 0, r.wrongType("number of retries", text.Expression, value, "a whole number that is not negative")
 	}
 	return int32(retries), nil
 }

@@ -137,7 +137,7 @@ func (r *Runner) enterLoop(t *token) *failure {
 		return f
 	}
 	if list[0] != '[' {
-		return fail(extractValueError, "the input collection %.200q is %.60s, but must be a list", model.Items, list)
+		return fail(extractValueError, "the input collection %.200q is %.60s, but must be a list%s", model.Items, list, r.scope.inputs.explain())
 	}
 	doc, f := document(inputCollection, list)
 	switch total := countItems(list); {
@@ -162,6 +162,7 @@ func (r *Runner) evaluatePath(expression *feel.Expression, path []string) ([]byt
 	if path == nil {
 		return r.evaluateJSON(expression)
 	}
+	r.scope.inputs = inputs{}
 	value, _ := r.scope.Variable(path[0])
 	for _, name := range path[1:] {
 		if len(value) == 0 || value[0] != '{' {

@@ -28,7 +28,7 @@ func (r *Runner) awaitTime(e *event, trigger *bpmn.Trigger) *failure {
 		due, ok = after(r.clock(), value)
 	}
 	if !ok || due.After(time.UnixMilli(lastDueAt)) {
-		return wrongType(what, trigger.Time.Expression, value, want)
+		return r.wrongType(what, trigger.Time.Expression, value, want)
 	}
 	// Rounding down would fire early. A time long past only has to be past.
 	e.kind = timerScheduled
@@ -47,7 +47,7 @@ func (r *Runner) awaitCycle(e *event, trigger *bpmn.Trigger, since int64) *failu
 	}
 	c, err := cycle.Parse(textOf(value))
 	if err != nil {
-		return wrongType("timer's cycle", trigger.Time.Expression, value, "a cycle such as R5/PT10M or 0 0 9 * * MON-FRI")
+		return r.wrongType("timer's cycle", trigger.Time.Expression, value, "a cycle such as R5/PT10M or 0 0 9 * * MON-FRI")
 	}
 	r.work += cycleWork
 	if due, ok := c.First(since, r.now); ok {

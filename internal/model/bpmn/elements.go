@@ -197,6 +197,8 @@ func (p *parser) mappings(e *Element, n *node) {
 		tag := mapping.Name.Local
 		source := mapping.attr("source")
 		switch {
+		case oneOf(tag, "input", "output") && strings.TrimSpace(mapping.attr("target")) == "":
+			p.warn(mapping, "a mapping without a target is ignored: name a variable, or remove it")
 		case tag == "output":
 			e.Outputs = append(e.Outputs, p.mapping(mapping, source))
 		case tag != "input":

@@ -23,7 +23,7 @@ func (p *parser) loop(n *node, activity *Element) *Loop {
 		case tag == "completionCondition" && child.content() != "":
 			loop.Until = p.expression(child, "completion condition", child.content())
 		case tag == "loopCardinality":
-			p.refuse(child, "loopCardinality is not supported: use an input collection such as =for i in 1..5 return i")
+			p.warn(child, "loopCardinality is ignored, and the input collection decides how often the activity runs: remove it")
 		case tag != "completionCondition" && !isDrawing(tag):
 			p.refuseUnsupported(child)
 		}

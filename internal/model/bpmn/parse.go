@@ -23,12 +23,24 @@ const (
 // Parse returns the executable processes of a BPMN file. Its error lists every
 // problem, one a line, as "file:line: element: what is wrong: what to do".
 func Parse(resourceName string, xml []byte) ([]*Process, error) {
+	processes, _, err := parse(resourceName, xml)
+	return processes, err
+}
+
+// Warnings lists what Parse passes over in a file although its author may expect an effect. They have
+// the same form as the problems.
+func Warnings(resourceName string, xml []byte) []string {
+	_, warnings, _ := parse(resourceName, xml)
+	return warnings
+}
+
+func parse(resourceName string, xml []byte) (processes []*Process, warnings []string, err error) {
 	root, line, err := readXML(xml)
 	if err != nil {
-		return nil, fmt.Errorf("%s:%d: not a well-formed BPMN file: %w", resourceName, line, err)
+		return nil, nil, fmt.Errorf("%s:%d: not a well-formed BPMN file: %w", resourceName, line, err)
 	}
 	if root.Name.Space != bpmnSpace || root.Name.Local != "definitions" {
-		return nil, fmt.Errorf("%s:%d: not a BPMN 2.0 file: its root must be <definitions xmlns=%q>", resourceName, root.line, bpmnSpace)
+		return nil, nil, fmt.Errorf("%s:%d: not a BPMN 2.0 file: its root must be <definitions xmlns=%q>", resourceName, root.line, bpmnSpace)
 	}
 	p := parser{
 		byID:       map[string]*node{},
@@ -38,17 +50,19 @@ func Parse(resourceName string, xml []byte) ([]*Process, error) {
 		associated: map[string][]string{},
 	}
 	p.findAssociations(root)
-	processes := p.definitions(root)
+	processes = p.definitions(root)
+	warnings = describe(resourceName, p.warnings, "warnings")
 	if len(p.problems) > 0 {
-		return nil, p.refusal(resourceName)
+		return nil, warnings, errors.New(strings.Join(describe(resourceName, p.problems, "problems"), "\n"))
 	}
-	return processes, nil
+	return processes, warnings, nil
 }
 
 // A parser goes on after a problem, so that one deployment shows them all.
 type parser struct {
 	byID     map[string]*node
 	problems []problem
+	warnings []problem
 	// These keep a message that many events share from being
 	// compiled, evaluated and complained about for each of them.
 	named      map[*node]*Trigger
@@ -71,8 +85,12 @@ func (p *parser) refuse(at *node, format string, args ...any) {
 	p.problems = append(p.problems, problem{at, text})
 }
 
-func (p *parser) refusal(resourceName string) error {
-	shown := p.problems[:min(len(p.problems), maxProblems)]
+// warn notes something that Camunda accepts and ignores, and so do we.
+func (p *parser) warn(at *node, text string) { p.warnings = append(p.warnings, problem{at, text}) }
+
+// describe returns a line for each of the first problems or warnings, and counts the rest.
+func describe(resourceName string, all []problem, what string) []string {
+	shown := all[:min(len(all), maxProblems)]
 	slices.SortStableFunc(shown, func(a, b problem) int { return cmp.Compare(a.at.line, b.at.line) })
 	var lines []string
 	for _, problem := range shown {
@@ -80,10 +98,10 @@ func (p *parser) refusal(resourceName string) error {
 		lines = append(lines, fmt.Sprintf("%s:%d: %.100s %.256q: %.*s",
 			resourceName, problem.at.line, owner.Name.Local, owner.attr("id"), maxProblemLength, problem.text))
 	}
-	if more := len(p.problems) - len(shown); more > 0 {
-		lines = append(lines, fmt.Sprintf("%s: and %d more problems", resourceName, more))
+	if more := len(all) - len(shown); more > 0 {
+		lines = append(lines, fmt.Sprintf("%s: and %d more %s", resourceName, more, what))
 	}
-	return errors.New(strings.Join(lines, "\n"))
+	return lines
 }
 
 func (p *parser) definitions(root *node) (processes []*Process) {

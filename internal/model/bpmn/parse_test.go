@@ -29,6 +29,9 @@ func TestParse(t *testing.T) {
 		if err != nil {
 			return err.Error()
 		}
+		for _, warning := range Warnings("m.bpmn", xml) {
+			out += "warning: " + warning + "\n"
+		}
 		for _, p := range processes {
 			out += fmt.Sprintf("%s: %d elements, %d flows, started by %q\n", p.ID, len(p.Elements)-1, len(p.Flows), p.MessageStarts)
 		}

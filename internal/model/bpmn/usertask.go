@@ -44,7 +44,10 @@ func (p *parser) userTask(e *Element, n *node) {
 		e.Kind = JobTask
 		e.Job = &Job{Type: Text{Static: userTaskJobType}, Retries: Text{Static: "1"}, Headers: task.Headers}
 	}
-	p.allowExtensions(n, "ioMapping", "taskHeaders", "userTask", "assignmentDefinition", "taskSchedule", "formDefinition", "priorityDefinition")
+	if leftover := n.extension("taskDefinition"); leftover != nil {
+		p.warn(leftover, "a user task ignores zeebe:taskDefinition: remove it, or make the element a service task")
+	}
+	p.allowExtensions(n, "taskDefinition", "ioMapping", "taskHeaders", "userTask", "assignmentDefinition", "taskSchedule", "formDefinition", "priorityDefinition")
 	p.mappings(e, n)
 }
 

@@ -51,6 +51,14 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 	return sources, errors.Join(p.problems...)
 }
 
+// Warnings lists what a deployment of the files accepts and ignores, though it may be a mistake.
+func Warnings(resources []*api.Resource) (warnings []string) {
+	for _, r := range resources {
+		warnings = append(warnings, bpmn.Warnings(r.Name, r.Content)...) // Other kinds of file have none.
+	}
+	return warnings
+}
+
 type parser struct {
 	definedIn map[name]string
 	problems  []error

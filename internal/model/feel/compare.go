@@ -49,8 +49,8 @@ func ordering(holds func(order int) bool) operator {
 }
 
 func (m *machine) compare(a, b Value) (order int, ok bool) {
-	m.touch(a)
-	m.touch(b)
+	m.inspect(a)
+	m.inspect(b)
 	switch x := a.(type) {
 	case Number:
 		y, ok := b.(Number)
@@ -70,7 +70,7 @@ func (m *machine) compare(a, b Value) (order int, ok bool) {
 }
 
 func (m *machine) equal(a, b Value) bool {
-	m.spend(1)
+	m.read(1)
 	switch x := a.(type) {
 	case nil, bool:
 		return a == b

@@ -12,8 +12,10 @@ type compiler struct {
 	// call of a function literal from a mistyped built-in.
 	locals []local
 	// nodes counts what has been compiled, to price a body that runs repeatedly.
-	nodes  int
-	height int
+	nodes int
+	// readingNodes counts those of them that build nothing.
+	readingNodes int
+	height       int
 }
 
 type local struct {
@@ -28,11 +30,25 @@ func (c *compiler) compile(n node) code {
 		panic(refuse(0, "the expression nests more than %d deep: name its parts in a context", maxNesting))
 	}
 	c.nodes++
+	if onlyReads(n) {
+		c.readingNodes++
+	}
 	outer := len(c.locals)
 	run := c.compileNode(n)
 	c.locals = c.locals[:outer]
 	c.height--
 	return run
+}
+
+// onlyReads reports whether a node builds no value, apart from what it charges for itself.
+func onlyReads(n node) bool {
+	switch n := n.(type) {
+	case literalNode, nameNode, pathNode, ifNode:
+		return true
+	case binaryNode:
+		return precedence[n.operator] <= comparisonLevel
+	}
+	return false
 }
 
 func (c *compiler) compileNode(n node) code {
@@ -78,11 +94,14 @@ func (c *compiler) compileNode(n node) code {
 // repeated compiles a node that may run many times, and charges each run for all its nodes.
 // Other nodes run at most once, so the size of the source bounds them.
 func (c *compiler) repeated(n node) code {
-	before := c.nodes
+	nodesBefore := c.nodes
+	readingBefore := c.readingNodes
 	run := c.compile(n)
-	steps := c.nodes - before
+	reading := c.readingNodes - readingBefore
+	building := c.nodes - nodesBefore - reading
+	reads := readsPerRepeat + reading + building*readsPerStep
 	return func(m *machine, f *frame) Value {
-		m.spend(steps)
+		m.read(reads)
 		return run(m, f)
 	}
 }
@@ -103,6 +122,9 @@ func (c *compiler) binary(n binaryNode) code {
 		return logical(left, right, n.operator == "or")
 	}
 	operate := operators[n.operator]
+	if precedence[n.operator] == comparisonLevel { // A comparison charges for its operands itself.
+		return func(m *machine, f *frame) Value { return operate(m, left(m, f), right(m, f)) }
+	}
 	return func(m *machine, f *frame) Value {
 		a := left(m, f)
 		b := right(m, f)

@@ -26,7 +26,7 @@ func collect(each walk, body code) code {
 	return func(m *machine, f *frame) Value {
 		results := List{}
 		iterable := each(m, f, func(f *frame) bool {
-			m.spend(2)
+			m.spend(3)
 			results = append(results, body(m, &frame{name: "partial", value: slices.Clip(results), parent: f}))
 			return true
 		})
@@ -84,6 +84,7 @@ func counter(name string, start, end code) walk {
 			step = -1
 		}
 		for visit(&frame{name: name, value: integer(i), parent: f}) && i != last {
+			m.spend(2) // Each turn builds a number.
 			i += step
 		}
 		return true
@@ -118,6 +119,7 @@ func (c *compiler) filter(n filterNode) code {
 		for _, item := range list {
 			entries, _ := item.(*Context)
 			if condition(m, &frame{name: "item", value: item, entries: entries, parent: f}) == true {
+				m.spend(1)
 				kept = append(kept, item)
 			}
 		}

@@ -18,6 +18,11 @@ const (
 	// maxSteps bounds time. It bounds memory other than text as well, since a step allocates
 	// no more than one small value.
 	maxSteps = 200_000
+	// readsPerStep prices the operations that build nothing, such as finding a name or comparing
+	// two short values. They take about a tenth of the time of a step, and a join is little else.
+	readsPerStep = 16
+	// readsPerRepeat is charged for each turn of a loop, a filter or a function, whose frame is soon garbage.
+	readsPerRepeat = 4
 	// maxTextBytes bounds all the strings that an evaluation reads in, builds and returns.
 	maxTextBytes = 16 << 20
 	// bytesPerStep is how much text one step may scan, and copiedPerStep how much can be
@@ -48,8 +53,10 @@ type machine struct {
 	now   time.Time
 	// steps and text are what is left of the budgets.
 	steps, text int64
-	depth       int
-	variables   []variable
+	// reads have been done and not yet charged. They are fewer than readsPerStep.
+	reads     int
+	depth     int
+	variables []variable
 	// arguments is a stack, so that calling a built-in function allocates nothing.
 	arguments []Value
 	patterns  map[string]*pattern
@@ -70,6 +77,7 @@ func acquireMachine(scope Scope, now time.Time, variables int) *machine {
 	m.now = now
 	m.steps = maxSteps
 	m.text = maxTextBytes
+	m.reads = 0
 	m.depth = 0
 	m.prepare(variables)
 	return m
@@ -123,6 +131,29 @@ func (m *machine) spend(steps int) {
 	m.steps -= int64(steps)
 	if m.steps < 0 {
 		panic(abort{errSteps})
+	}
+}
+
+// read charges for operations that build nothing.
+func (m *machine) read(reads int) {
+	m.reads += reads
+	if m.reads >= readsPerStep {
+		m.spend(m.reads / readsPerStep)
+		m.reads %= readsPerStep
+	}
+}
+
+// readText charges for one operation that scans a text.
+func (m *machine) readText(text string) { m.read(1 + len(text)/bytesPerStep*readsPerStep) }
+
+// inspect charges for comparing v, without what v contains.
+func (m *machine) inspect(v Value) {
+	if text, ok := v.(string); ok {
+		m.readText(text)
+	} else if n, ok := v.(Number); ok && n.d.Exponent == 0 {
+		m.read(1) // Numbers with the same exponent need no scaling.
+	} else {
+		m.touch(v)
 	}
 }
 
@@ -185,7 +216,7 @@ func (m *machine) measure(v Value) {
 // lookup searches the frames from the inside out, and then the scope.
 func (m *machine) lookup(f *frame, name string, slot int) Value {
 	for ; f != nil; f = f.parent {
-		m.spend(1 + len(name)/bytesPerStep)
+		m.readText(name)
 		if f.entries != nil {
 			if v, ok := f.entries.Get(name); ok {
 				return v

@@ -1,5 +1,7 @@
 package feel
 
+import "strings"
+
 func (p *parser) primary() node {
 	switch t := p.peek(0); {
 	case t.kind == numberToken:
@@ -150,12 +152,30 @@ func (p *parser) context() node {
 		if p.peek(0).kind == stringToken {
 			name = p.take().text
 		} else {
-			name = p.spacedName()
+			name = p.contextKey()
 		}
 		p.expect(":")
 		n.entries = append(n.entries, namedNode{name, p.expression()})
 	})
 	return n
+}
+
+// contextKey reads a name that may have spaces, and also hyphens, as in {Content-Type: "text/plain"}.
+func (p *parser) contextKey() string {
+	parts := []string{p.spacedName()}
+	for p.peek(0).is("-") {
+		before := p.peek(-1)
+		hyphen := p.take()
+		after := p.peek(0)
+		if after.kind != wordToken && after.kind != numberToken || hyphen.offset != before.offset+len(before.text) || after.offset != hyphen.offset+1 {
+			panic(refuse(hyphen.offset, `a hyphen in a key must stand directly between two words: put this key in double quotes`))
+		}
+		parts = append(parts, "-", p.take().text)
+		for p.peek(0).kind == wordToken || p.peek(0).kind == numberToken {
+			parts = append(parts, " ", p.take().text)
+		}
+	}
+	return strings.Join(parts, "")
 }
 
 func (p *parser) conditional() node {

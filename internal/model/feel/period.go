@@ -12,9 +12,10 @@ type Period struct {
 	exact        DayTimeDuration
 }
 
-// ParsePeriod reads a duration such as PT48H, P2W or P1M2DT3.5S.
+// ParsePeriod reads a duration such as PT48H, P2W or P1M2DT3.5S. Its letters may be in either case, as
+// for Camunda's timers.
 func ParsePeriod(s string) (Period, error) {
-	p, units := parsePeriod(s)
+	p, units := parsePeriod(strings.ToUpper(s))
 	if units == 0 {
 		return Period{}, fmt.Errorf("%.64q is not an ISO 8601 duration: write it like PT48H, P14D or P1M2DT3.5S", s)
 	}

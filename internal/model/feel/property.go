@@ -4,14 +4,17 @@ import "time"
 
 // property evaluates v.name. On a list it gives the property of each item.
 func (m *machine) property(v Value, name string) Value {
+	if context, ok := v.(*Context); ok {
+		m.readText(name)
+		entry, _ := context.Get(name)
+		return entry
+	}
 	m.spend(1 + len(name)/bytesPerStep)
 	switch v := v.(type) {
-	case *Context:
-		entry, _ := v.Get(name)
-		return entry
 	case List:
 		m.descend()
 		defer m.ascend()
+		m.spend(len(v))
 		projected := make(List, len(v))
 		for i, item := range v {
 			projected[i] = m.property(item, name)
