@@ -65,6 +65,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	useBatchRoutes(d)
 	useDecisionRoutes(d)
 	useFormRoutes(d)
+	useLookUpRoutes(d)
 	backup := answer[rest.Backup](d, post(nil, "/api/v1/backups")).ID
 	await(t, "the backup is complete", func() bool { return read[rest.Backup](d, "/api/v1/backups/%d", backup).State == "COMPLETE" })
 }

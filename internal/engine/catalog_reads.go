@@ -43,6 +43,9 @@ func (f *frontend) searchDefinitions(op *api.Search, done func(*api.Response)) {
 			return api.Failure(api.Code_INVALID_ARGUMENT, "minPosition names version %d of the catalog, which is at %d: send a position that this cluster gave",
 				op.MinCatalogVersion, m.Version())
 		}
+		if op.Kind != api.Search_DEFINITIONS {
+			return matchingDecisions(m, op)
+		}
 		return matchingDefinitions(m, op)
 	}, done)
 }

@@ -115,6 +115,10 @@ func (f *frontend) getResource(op *api.GetResource, done func(*api.Response)) {
 		f.getTaskForm(op.Key, done)
 		return
 	}
+	if op.Kind == api.GetResource_DEFINITION {
+		f.getStartForm(op.Key, done)
+		return
+	}
 	find := func(m *catalog.Map) *catalog.Resource { return resourceOfKind(m, op.Kind, op.Key) }
 	f.readResource(resourceQuery{fmt.Sprint(strings.ToLower(op.Kind.String()), " ", op.Key), find, f.describeResource}, done)
 }
@@ -133,6 +137,24 @@ func (f *frontend) getTaskForm(key uint64, done func(*api.Response)) {
 			find := func(m *catalog.Map) *catalog.Resource { return m.BoundResource(binding) }
 			f.readResource(resourceQuery{fmt.Sprintf("the task's version of form %q", task.FormId), find, f.describeResource}, done)
 		}
+	})
+}
+
+// getStartForm answers without a resource if the definition names no form.
+func (f *frontend) getStartForm(key uint64, done func(*api.Response)) {
+	f.getDefinition(key, func(response *api.Response) {
+		if response.Code != api.Code_OK {
+			done(response)
+			return
+		}
+		form := response.GetFound().Items[0].Instance.Definition.StartForm
+		if form == nil {
+			done(new(api.Response))
+			return
+		}
+		binding := &record.Binding{Kind: record.Binding_FORM, Id: form.Id, Type: record.Binding_Type(form.Binding), Tag: form.VersionTag, From: key}
+		find := func(m *catalog.Map) *catalog.Resource { return m.BoundResource(binding) }
+		f.readResource(resourceQuery{fmt.Sprintf("the definition's version of form %q", form.Id), find, f.describeResource}, done)
 	})
 }
 

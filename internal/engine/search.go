@@ -10,7 +10,7 @@ import (
 
 func (f *frontend) search(op *api.Search, done func(*api.Response)) {
 	m := f.catalog.Map()
-	if op.Kind == api.Search_DEFINITIONS {
+	if op.Kind.InCatalog() {
 		f.searchDefinitions(op, done)
 		return
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -22,6 +23,9 @@ func (c *check) search(s *api.Search) {
 	if api.Fields[s.Kind] == nil {
 		c.invalid("there is no search of kind %d", s.Kind)
 	}
+	if s.Kind == api.Search_TASK_VARIABLES || s.Kind == api.Search_EFFECTIVE_TASK_VARIABLES {
+		c.oneTask(s.Conditions)
+	}
 	operands := 0
 	for _, condition := range s.Conditions {
 		operands += len(condition.Operands)
@@ -29,6 +33,14 @@ func (c *check) search(s *api.Search) {
 	}
 	if len(s.Conditions) > maxConditions || operands > maxOperands {
 		c.invalid("the filter has %d conditions with %d values: give at most %d with %d", len(s.Conditions), operands, maxConditions, maxOperands)
+	}
+}
+
+// oneTask refuses a search for a task's variables unless it names exactly one task.
+func (c *check) oneTask(conditions []*api.Condition) {
+	onTask := slices.DeleteFunc(slices.Clone(conditions), func(c *api.Condition) bool { return c.Field != api.FieldUserTaskKey })
+	if len(onTask) != 1 || onTask[0].Operator != api.Condition_IN || len(onTask[0].Operands) != 1 {
+		c.invalid("this search is for the variables of one user task: give its key once")
 	}
 }
 
@@ -51,7 +63,7 @@ func (c *check) condition(kind api.Search_Kind, condition *api.Condition) {
 	default:
 		c.invalid("there is no operator %d", condition.Operator)
 	}
-	if condition.Field == api.FieldState {
+	if condition.Field == api.FieldState || condition.Field == api.FieldSubscriptionState {
 		c.states(kind, condition)
 	}
 }

@@ -2,6 +2,7 @@ package process
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -36,6 +37,25 @@ func (inst *Instance) Scopes() iter.Seq[ActiveElement] {
 
 // Holder returns the element that owns the wait. The wait closes when that element ends.
 func (w *Wait) Holder() ActiveElement { return ActiveElement{w.token} }
+
+// Element returns the element that waits. It differs from the holder's for a boundary event, for example.
+func (w *Wait) Element() *bpmn.Element { return w.element }
+
+// Retries returns how many attempts the element's job has left.
+func (a ActiveElement) Retries() int32 { return a.token.job.retries }
+
+// JobHeaders returns the custom headers of the element's job, as a JSON object.
+func (a ActiveElement) JobHeaders() []byte { return a.token.jobHeaders() }
+
+// ScopesAround returns the scopes that an active element sees variables in, from the process to the element
+// itself. It returns none for any other key.
+func (inst *Instance) ScopesAround(key uint64) (scopes []ActiveElement) {
+	for t := inst.tokenWith(key); t != nil; t = t.parent {
+		scopes = append(scopes, ActiveElement{t})
+	}
+	slices.Reverse(scopes)
+	return scopes
+}
 
 // Element returns the element of the model.
 func (a ActiveElement) Element() *bpmn.Element { return a.token.element }

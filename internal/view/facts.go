@@ -122,6 +122,27 @@ func ofVariable(v *api.Variable) search.Facts {
 	}
 }
 
+// ofWait returns the facts of a job or of a message subscription.
+func ofWait(w *api.Wait) search.Facts {
+	return func(c search.Condition) search.Verdict {
+		switch c.Field {
+		case api.FieldJobKey:
+			return c.Number(int64(w.Key))
+		case api.FieldType, api.FieldMessageName:
+			return c.Texts(w.Name)
+		case api.FieldCorrelationKey:
+			return c.Texts(w.CorrelationKey)
+		case api.FieldRetries:
+			return c.Number(int64(w.Retries))
+		case api.FieldElementID:
+			return c.Texts(w.ElementId)
+		case api.FieldElementInstanceKey:
+			return c.Optional(int64(w.ElementInstanceKey))
+		}
+		return search.Unknown
+	}
+}
+
 func ofUserTask(task *api.UserTask) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {

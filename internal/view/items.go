@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -45,7 +46,13 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 				emit(new(api.Item), 0, "")
 			}
 		case api.Search_VARIABLES:
-			s.variables(kept, emit)
+			s.variables(kept, kept.Scopes(), nil, emit)
+		case api.Search_TASK_VARIABLES, api.Search_EFFECTIVE_TASK_VARIABLES:
+			s.taskVariables(kept, emit)
+		case api.Search_JOBS:
+			s.waits(kept, process.JobWait, emit)
+		case api.Search_MESSAGE_SUBSCRIPTIONS:
+			s.waits(kept, process.MessageWait, emit)
 		case api.Search_USER_TASKS:
 			s.userTasks(kept, emit)
 		default:
@@ -102,15 +109,58 @@ func (s *Search) userTasks(kept shard.Kept, emit emitter) {
 	}
 }
 
-func (s *Search) variables(kept shard.Kept, emit emitter) {
-	for scope := range kept.Scopes() {
+// waits emits the open jobs or the open message subscriptions.
+func (s *Search) waits(kept shard.Kept, kind process.WaitKind, emit emitter) {
+	for w := range kept.Waits() {
+		if w.Kind != kind || s.passed(kept, w.ID) {
+			continue
+		}
+		if s.pauseBefore(kept, w.ID) {
+			return
+		}
+		item := &api.Item{Wait: &api.Wait{
+			ElementId: w.Element().ID, ElementInstanceKey: w.Holder().Key(), Since: w.OpenedAt,
+			Key: w.JobKey, Name: w.Name, CorrelationKey: w.CorrelationKey, Retries: w.Holder().Retries(),
+		}}
+		if !s.admits(ofWait(item.Wait)) {
+			continue
+		}
+		if kind == process.JobWait {
+			item.Job = &api.Job{CustomHeaders: w.Holder().JobHeaders()}
+		}
+		if !emit(item, w.ID, "") {
+			return
+		}
+	}
+}
+
+// A hider reports whether a variable of a scope is to be left out.
+type hider func(scope process.ActiveElement, name string) bool
+
+func (s *Search) taskVariables(kept shard.Kept, emit emitter) {
+	task, _ := s.filter.Listed(api.FieldUserTaskKey) // The gateway has checked that there is one.
+	scopes := kept.ScopesAround(uint64(task.Operands[0].Number))
+	var hides hider
+	if s.req.Kind == api.Search_EFFECTIVE_TASK_VARIABLES {
+		hides = func(scope process.ActiveElement, name string) bool {
+			inner := scopes[slices.Index(scopes, scope)+1:]
+			s.Charge(costOfItem * time.Duration(len(inner)))
+			return !s.Exceeded() && slices.ContainsFunc(inner, func(other process.ActiveElement) bool { return other.Variable(name) != nil })
+		}
+	}
+	s.variables(kept, slices.Values(scopes), hides, emit)
+}
+
+// variables emits the variables of some scopes, which must come oldest first. hides may be nil.
+func (s *Search) variables(kept shard.Kept, scopes iter.Seq[process.ActiveElement], hides hider, emit emitter) {
+	for scope := range scopes {
 		if s.passed(kept, scope.Version()) {
 			continue
 		}
 		if s.pauseBefore(kept, scope.Version()) {
 			return
 		}
-		for _, v := range s.firstVariables(kept, scope) {
+		for _, v := range s.firstVariables(kept, scope, hides) {
 			v.Truncated = s.req.Truncate && len(v.Value) > maxShownValue
 			if v.Truncated {
 				v.Value = v.Value[:maxShownValue]
@@ -125,7 +175,7 @@ func (s *Search) variables(kept shard.Kept, emit emitter) {
 
 // firstVariables returns the matching variables of a scope in the order of their names: enough to fill the page,
 // and one more. A scope may have hundreds of thousands, which would take too long to sort.
-func (s *Search) firstVariables(kept shard.Kept, scope process.ActiveElement) (found []*api.Variable) {
+func (s *Search) firstVariables(kept shard.Kept, scope process.ActiveElement, hides hider) (found []*api.Variable) {
 	wanted := int(s.req.Limit) + 1
 	cut := func() {
 		slices.SortFunc(found, func(a, b *api.Variable) int { return cmp.Compare(a.Name, b.Name) })
@@ -141,7 +191,7 @@ func (s *Search) firstVariables(kept shard.Kept, scope process.ActiveElement) (f
 			continue
 		}
 		v := &api.Variable{Name: string(name), Value: value, ScopeKey: scope.Key()}
-		if !s.admits(ofVariable(v)) {
+		if !s.admits(ofVariable(v)) || hides != nil && hides(scope, v.Name) {
 			continue
 		}
 		found = append(found, v)

@@ -34,8 +34,19 @@ func (v *View) clauses(kind api.Search_Kind, f search.Filter) []clause {
 		all := v.clause(kind, index.State, f)
 		all.decisive = false
 		return []clause{all}
+	case api.Search_JOBS:
+		// A job's type is not the type of its element, which is what the index knows.
+		withoutType := slices.DeleteFunc(slices.Clone(f), func(c search.Condition) bool { return c.Field == api.FieldType })
+		return v.clause(kind, index.Element, withoutType).narrowed(func(term index.Term) bool { return v.element(term).Job != nil })
+	case api.Search_MESSAGE_SUBSCRIPTIONS:
+		return v.clause(kind, index.State, f).narrowed(func(term index.Term) bool { return api.State(term.Value()) == api.State_ACTIVE })
 	}
 	return v.instanceClauses(f)
+}
+
+// narrowed returns c with only some of its terms, as the sole clause of a search that the index cannot count.
+func (c clause) narrowed(keep func(index.Term) bool) []clause {
+	return []clause{{terms: slices.DeleteFunc(c.terms, func(term index.Term) bool { return !keep(term) })}}
 }
 
 func (v *View) instanceClauses(f search.Filter) []clause {

@@ -13,7 +13,13 @@ assert.deepEqual([deployed.processes.length, deployed.decisions.length, deployed
 const [{ processDefinitionKey }] = await search("searchProcessDefinitions", { processDefinitionId: "tour" });
 assert.equal((await client.getProcessDefinition({ processDefinitionKey }, atOnce)).version, 1);
 assert.match(await client.getProcessDefinitionXml({ processDefinitionKey }, atOnce), /tour-child/);
+assert.equal((await client.getStartProcessForm({ processDefinitionKey }, atOnce)).formId, "review");
+await client.getStatus();
 
+const [{ decisionDefinitionKey }] = await search("searchDecisionDefinitions", { decisionDefinitionId: "customs-check" });
+const [{ decisionRequirementsKey }] = await search("searchDecisionRequirements", {});
+assert.equal((await client.getDecisionDefinition({ decisionDefinitionKey }, atOnce)).decisionRequirementsKey, decisionRequirementsKey);
+assert.equal((await client.getDecisionRequirements({ decisionRequirementsKey }, atOnce)).resourceName, "customs-check.dmn");
 const inputs = { country: "NL", items: [{ price: 2, quantity: 3 }] };
 assert.match((await client.evaluateDecision({ decisionDefinitionId: "customs-check", variables: inputs })).output, /green/);
 
@@ -22,6 +28,11 @@ const { processInstanceKey } = started;
 assert.equal(started.businessId, "T-1");
 assert.equal((await client.getProcessInstance({ processInstanceKey }, atOnce)).endDate, null);
 
+assert.equal((await search("searchJobs", { processInstanceKey }))[0].type, "weigh");
+assert.equal((await search("searchMessageSubscriptions", { processInstanceKey }))[0].correlationKey, "Oslo");
+assert.equal((await client.getProcessDefinitionInstanceStatistics({}, atOnce)).items[0].activeInstancesWithoutIncidentCount, 1);
+assert.equal((await search("getProcessDefinitionInstanceVersionStatistics", { processDefinitionId: "tour" }))[0].processDefinitionVersion, 1);
+
 const activate = async () => (await client.activateJobs({ type: "weigh", timeout: 60_000, maxJobsToActivate: 1 })).jobs[0];
 const { jobKey } = await activate();
 await client.failJob({ jobKey, retries: 0, errorMessage: "no scales" });
@@ -29,6 +40,8 @@ const [incident] = await search("searchIncidents", { processInstanceKey, state: 
 const [element] = await search("searchElementInstances", { processInstanceKey, state: "ACTIVE" });
 assert.deepEqual([incident.jobKey, element.incidentKey], [jobKey, incident.incidentKey]);
 assert.equal((await client.getProcessDefinitionStatistics({ processDefinitionKey }, atOnce)).items[0].incidents, 1);
+assert.equal((await client.getIncident({ incidentKey: incident.incidentKey }, atOnce)).errorMessage, "no scales");
+assert.ok((await client.getElementInstance({ elementInstanceKey: element.elementInstanceKey }, atOnce)).hasIncident);
 await client.updateJob({ jobKey, changeset: { retries: 1 } });
 await client.resolveIncident({ incidentKey: incident.incidentKey });
 await client.completeJob({ jobKey: (await activate()).jobKey, variables: { weight: 3 } });
@@ -39,11 +52,15 @@ assert.equal(assignee, null);
 await client.assignUserTask({ userTaskKey, assignee: "ada" });
 assert.equal((await client.getUserTask({ userTaskKey }, atOnce)).assignee, "ada");
 assert.equal((await client.getUserTaskForm({ userTaskKey }, atOnce)).formId, "review");
+assert.equal((await client.searchUserTaskVariables({ userTaskKey }, atOnce)).items.length, 2);
+assert.equal((await client.searchUserTaskEffectiveVariables({ userTaskKey }, atOnce)).items.length, 2);
 await client.completeUserTask({ userTaskKey });
 
 await client.pinClock({ timestamp: Date.now() + 60_000 }); // This waits for the child.
 const [child] = await search("searchProcessInstances", { parentProcessInstanceKey: processInstanceKey });
 assert.equal(child.state, "COMPLETED");
+assert.equal((await client.getProcessInstanceCallHierarchy({ processInstanceKey: child.processInstanceKey }, atOnce)).length, 2);
+assert.equal((await client.getProcessInstanceStatistics({ processInstanceKey: child.processInstanceKey }, atOnce)).items[0].completed, 1);
 assert.deepEqual(await search("searchProcessInstances", { processDefinitionId: "none" }), []);
 
 assert.ok((await client.publishMessage({ name: "unheard", correlationKey: "k" })).messageKey);

@@ -17,7 +17,13 @@ assert (len(deployed.processes), len(deployed.decisions), len(deployed.forms)) =
 [definition] = search(client.search_process_definitions, sdk.ProcessDefinitionSearchQuery, processDefinitionId="tour")
 assert client.get_process_definition(definition.process_definition_key).version == 1
 assert "tour-child" in client.get_process_definition_xml(definition.process_definition_key)
+assert client.get_start_process_form(definition.process_definition_key).form_id == "review"
+client.get_status()
 
+[decision] = search(client.search_decision_definitions, sdk.DecisionDefinitionSearchQuery, decisionDefinitionId="customs-check")
+[file] = search(client.search_decision_requirements, sdk.DecisionRequirementsSearchQuery)
+assert client.get_decision_definition(decision.decision_definition_key).decision_requirements_key == file.decision_requirements_key
+assert client.get_decision_requirements(file.decision_requirements_key).resource_name == "customs-check.dmn"
 inputs = {"country": "NL", "items": [{"price": 2, "quantity": 3}]}
 evaluation = client.evaluate_decision(data=sdk.DecisionEvaluationByID.from_dict({"decisionDefinitionId": "customs-check", "variables": inputs}))
 assert "green" in evaluation.output and evaluation.failure_message is None
@@ -28,6 +34,12 @@ key = started.process_instance_key
 assert started.business_id == "T-1"
 assert client.get_process_instance(key).end_date is None
 
+assert search(client.search_jobs, sdk.JobSearchQuery, processInstanceKey=key)[0].type_ == "weigh"
+assert search(client.search_message_subscriptions, sdk.MessageSubscriptionSearchQuery, processInstanceKey=key)[0].correlation_key == "Oslo"
+assert client.get_process_definition_instance_statistics().items[0].active_instances_without_incident_count == 1
+by_version = sdk.ProcessDefinitionInstanceVersionStatisticsQuery.from_dict({"filter": {"processDefinitionId": "tour"}})
+assert client.get_process_definition_instance_version_statistics(data=by_version).items[0].process_definition_version == 1
+
 activation = sdk.JobActivationRequest(type_="weigh", timeout=60_000, max_jobs_to_activate=1)
 [job] = client.activate_jobs(data=activation).jobs
 client.fail_job(job.job_key, data=sdk.JobFailRequest(retries=0, error_message="no scales"))
@@ -35,6 +47,8 @@ client.fail_job(job.job_key, data=sdk.JobFailRequest(retries=0, error_message="n
 [element] = search(client.search_element_instances, sdk.ElementInstanceSearchQuery, processInstanceKey=key, state="ACTIVE")
 assert (incident.job_key, element.incident_key) == (job.job_key, incident.incident_key)
 assert client.get_process_definition_statistics(definition.process_definition_key).items[0].incidents == 1
+assert client.get_incident(incident.incident_key).error_message == "no scales"
+assert client.get_element_instance(element.element_instance_key).has_incident
 client.update_job(job.job_key, data=sdk.JobUpdateRequest.from_dict({"changeset": {"retries": 1}}))
 client.resolve_incident(incident.incident_key)
 [job] = client.activate_jobs(data=activation).jobs
@@ -47,11 +61,15 @@ assert task.assignee is None
 client.assign_user_task(task.user_task_key, data=sdk.UserTaskAssignmentRequest(assignee="ada"))
 assert client.get_user_task(task.user_task_key).assignee == "ada"
 assert client.get_user_task_form(task.user_task_key).form_id == "review"
+assert len(client.search_user_task_variables(task.user_task_key).items) == 2
+assert len(client.search_user_task_effective_variables(task.user_task_key).items) == 2
 client.complete_user_task(task.user_task_key)
 
 client.pin_clock(data=sdk.ClockPinRequest(timestamp=int(time.time() * 1000) + 60_000))  # This waits for the child.
 [child] = search(client.search_process_instances, sdk.ProcessInstanceSearchQuery, parentProcessInstanceKey=key)
 assert child.state == "COMPLETED" and child.end_date is not None
+assert len(client.get_process_instance_call_hierarchy(child.process_instance_key)) == 2
+assert client.get_process_instance_statistics(child.process_instance_key).items[0].completed == 1
 assert search(client.search_process_instances, sdk.ProcessInstanceSearchQuery, processDefinitionId="none") == []
 
 assert client.publish_message(data=sdk.MessagePublicationRequest(name="unheard", correlation_key="k")).message_key

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"iter"
 	"maps"
 	"slices"
 
@@ -83,6 +84,17 @@ func (m *Map) Resource(key uint64) *Resource {
 		return r
 	}
 	return nil
+}
+
+// Resources yields all resources that are not deleted, with their keys, in the order of those.
+func (m *Map) Resources() iter.Seq2[uint64, *Resource] {
+	return func(yield func(uint64, *Resource) bool) {
+		for _, key := range slices.Sorted(maps.Keys(m.resources.byKey)) {
+			if r := m.Resource(key); r != nil && !yield(key, r) {
+				return
+			}
+		}
+	}
 }
 
 // BoundResource returns the decision or form that a binding names, or nil.

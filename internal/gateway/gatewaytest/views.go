@@ -29,6 +29,8 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 			Incident: &api.Incident{Key: 5, Type: "JOB_NO_RETRIES", Message: "no ship", RaisedAt: Time, JobKey: 7},
 		},
 		UserTask: &api.UserTask{Key: 6, InstanceKey: Key, Definition: instance.Definition, ElementId: "check", CreatedAt: Time},
+		Decision: decision(), Requirements: &api.Requirements{Key: 10, Id: "customs", Version: 4, Name: "Customs", ResourceName: "customs.dmn"},
+		Wait:     &api.Wait{ElementId: "book", ElementInstanceKey: 6, Since: Time, Key: 7, Name: "book", Retries: 3},
 		Variable: &api.Variable{Name: "port", Value: []byte(`"Oslo"`), ScopeKey: Key},
 	}}}
 	if req.GetSearch().GetLimit() == 1 && req.GetSearch().From == nil {
@@ -36,7 +38,7 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 		found.Exact = false
 	}
 	response := &api.Response{Result: &api.Response_Found{Found: found}}
-	if req.GetSearch().GetKind() == api.Search_DEFINITIONS {
+	if req.GetSearch().GetKind().InCatalog() {
 		found.Coverage = nil
 		response.CatalogVersion = 12
 	}

@@ -26,6 +26,7 @@ const (
 type call struct {
 	w       http.ResponseWriter
 	r       *http.Request
+	backend api.Backend
 	problem *Problem
 }
 

@@ -136,8 +136,8 @@ type ElementStatistics struct {
 	ElementID string `json:"elementId"`
 	Active    uint64 `json:"active" doc:"Without an incident."`
 	Incidents uint64 `json:"incidents"`
-	Completed uint64 `json:"completed" doc:"Always 0: only what is active is counted."`
-	Canceled  uint64 `json:"canceled" doc:"Always 0."`
+	Completed uint64 `json:"completed" doc:"Always 0 for a definition, of which only what is active is counted."`
+	Canceled  uint64 `json:"canceled" doc:"Always 0 for a definition."`
 }
 
 func statisticsOf(resp *api.Response) Statistics {

@@ -14,22 +14,32 @@ import (
 // A filter has the members that api.Fields lists for its kind of search. Each kind
 // has a type of its own, by which the OpenAPI document finds them.
 type (
-	filter           = map[string]json.RawMessage
-	instanceFilter   filter
-	definitionFilter filter
-	incidentFilter   filter
-	elementFilter    filter
-	variableFilter   filter
-	userTaskFilter   filter
+	filter             = map[string]json.RawMessage
+	instanceFilter     filter
+	definitionFilter   filter
+	incidentFilter     filter
+	elementFilter      filter
+	variableFilter     filter
+	userTaskFilter     filter
+	decisionFilter     filter
+	requirementsFilter filter
+	jobFilter          filter
+	subscriptionFilter filter
+	taskVariableFilter filter
 )
 
 var filterKinds = map[reflect.Type]api.Search_Kind{
-	reflect.TypeFor[instanceFilter]():   api.Search_INSTANCES,
-	reflect.TypeFor[definitionFilter](): api.Search_DEFINITIONS,
-	reflect.TypeFor[incidentFilter]():   api.Search_INCIDENTS,
-	reflect.TypeFor[elementFilter]():    api.Search_ELEMENTS,
-	reflect.TypeFor[variableFilter]():   api.Search_VARIABLES,
-	reflect.TypeFor[userTaskFilter]():   api.Search_USER_TASKS,
+	reflect.TypeFor[instanceFilter]():     api.Search_INSTANCES,
+	reflect.TypeFor[definitionFilter]():   api.Search_DEFINITIONS,
+	reflect.TypeFor[incidentFilter]():     api.Search_INCIDENTS,
+	reflect.TypeFor[elementFilter]():      api.Search_ELEMENTS,
+	reflect.TypeFor[variableFilter]():     api.Search_VARIABLES,
+	reflect.TypeFor[userTaskFilter]():     api.Search_USER_TASKS,
+	reflect.TypeFor[decisionFilter]():     api.Search_DECISIONS,
+	reflect.TypeFor[requirementsFilter](): api.Search_REQUIREMENTS,
+	reflect.TypeFor[jobFilter]():          api.Search_JOBS,
+	reflect.TypeFor[subscriptionFilter](): api.Search_MESSAGE_SUBSCRIPTIONS,
+	reflect.TypeFor[taskVariableFilter](): api.Search_TASK_VARIABLES,
 }
 
 var operators = map[string]api.Condition_Operator{

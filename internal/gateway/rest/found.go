@@ -32,14 +32,14 @@ type ProcessDefinition struct {
 	Version              int32  `json:"version"`
 	ResourceName         string `json:"resourceName"`
 	TenantID             string `json:"tenantId"`
-	HasStartForm         bool   `json:"hasStartForm" doc:"Always false."`
+	HasStartForm         bool   `json:"hasStartForm"`
 	State                string `json:"state" doc:"Always ACTIVE."`
 	VersionTag           Null   `json:"versionTag"`
 }
 
 func processDefinitionOf(item *api.Item) ProcessDefinition {
 	d := item.Instance.Definition
-	return ProcessDefinition{Key(d.Key), d.ProcessId, d.ProcessId, d.Version, d.ResourceName, defaultTenant, false, "ACTIVE", Null{}}
+	return ProcessDefinition{Key(d.Key), d.ProcessId, d.ProcessId, d.Version, d.ResourceName, defaultTenant, d.StartForm != nil, "ACTIVE", Null{}}
 }
 
 func definitionPageOf(resp *api.Response) DefinitionPage {

@@ -69,7 +69,7 @@ func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		serve(w, r)
 		return
 	}
-	// A pattern's wildcard also matches words, as in /v2/jobs/search.
+	// A pattern's wildcard also matches words, as in /v2/jobs/statistics.
 	if p := unserved(r); p != nil && strings.Contains(r.Pattern, "{") {
 		refuse(w, r, p)
 		return

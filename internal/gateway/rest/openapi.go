@@ -20,8 +20,11 @@ func openAPI() dict {
 		"/openapi.json": page("This document", nil),
 		"/healthz":      page("Whether the node is alive", nil),
 		"/readyz":       page("Whether every replica of the node is caught up and voting", dict{"503": dict{"description": "Not yet."}}),
-		"/metrics":      page("Metrics for Prometheus", nil),
-		"/":             page("Where to look next", nil),
+		"/v2/status": dict{"get": dict{"summary": "The same as /readyz, in Camunda's form", "responses": dict{
+			"204": dict{"description": "Ready."}, "503": dict{"description": "Not yet."},
+		}}},
+		"/metrics": page("Metrics for Prometheus", nil),
+		"/":        page("Where to look next", nil),
 	}
 	for _, route := range routes {
 		if paths[route.path] == nil {
@@ -73,6 +76,8 @@ func (s schemas) operation(r route) dict {
 	switch r.path {
 	case feedPath:
 		responses["409"] = s.problem("Refused: events after the cursor are no longer kept.")
+	case startFormPath:
+		responses["204"] = dict{"description": "The definition has no start form."}
 	case backupPath:
 		responses["409"] = s.problem("Refused: a later backup has taken its place.")
 	}

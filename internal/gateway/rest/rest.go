@@ -38,7 +38,11 @@ func New(backend api.Backend) *Mux {
 }
 
 func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Request) {
-	c := &call{w: w, r: r}
+	c := &call{w: w, r: r, backend: backend}
+	if route.request.compose != nil {
+		c.sendComposed(route.request.compose(c))
+		return
+	}
 	req := route.request.parse(c)
 	if c.problem != nil {
 		refuse(w, r, c.problem)
@@ -47,18 +51,7 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 	if req.RequestId == "" {
 		req.RequestId = r.Header.Get(RequestIDHeader)
 	}
-	answered := make(chan *api.Response, 1)
-	backend.Submit(r.Context(), req, func(resp *api.Response) { answered <- resp })
-	resp := <-answered
-	if errors.Is(context.Cause(r.Context()), api.ErrCredentialLapsed) {
-		// The answer is withheld. A status of 401 would claim that nothing was stored.
-		resp = api.Failure(api.Code_UNKNOWN, "%v, and a write may have taken effect: repeat it with a valid token and the same request id", api.ErrCredentialLapsed)
-	}
-	// Until the client has read it, the reply is in memory as a response and as a body.
-	memory.AccountOf(r.Context()).Hold(2 * resp.SizeVT())
-	if resp.CatalogVersion != 0 {
-		w.Header().Set(positionHeader, catalogPosition(resp.CatalogVersion))
-	}
+	resp := c.submit(req)
 	switch {
 	case resp.Code != api.Code_OK:
 		refuse(w, r, problemOf(resp))
@@ -69,6 +62,23 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 	default:
 		send(w, http.StatusOK, jsonType, route.reply.render(req, resp))
 	}
+}
+
+// submit waits for the answer to a request.
+func (c *call) submit(req *api.Request) *api.Response {
+	answered := make(chan *api.Response, 1)
+	c.backend.Submit(c.r.Context(), req, func(resp *api.Response) { answered <- resp })
+	resp := <-answered
+	if errors.Is(context.Cause(c.r.Context()), api.ErrCredentialLapsed) {
+		// The answer is withheld. A status of 401 would claim that nothing was stored.
+		resp = api.Failure(api.Code_UNKNOWN, "%v, and a write may have taken effect: repeat it with a valid token and the same request id", api.ErrCredentialLapsed)
+	}
+	// Until the client has read it, the reply is in memory as a response and as a body.
+	memory.AccountOf(c.r.Context()).Hold(2 * resp.SizeVT())
+	if resp.CatalogVersion != 0 {
+		c.w.Header().Set(positionHeader, catalogPosition(resp.CatalogVersion))
+	}
+	return resp
 }
 
 const jsonType = "application/json"

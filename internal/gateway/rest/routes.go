@@ -78,6 +78,22 @@ var routes = []route{
 	{"GET", "/v2/process-definitions/{key}/xml", api.RoleRead, "Read the XML of a definition", withQuery(getDefinition), replyOf(xmlOf)},
 	{"POST", "/v2/process-definitions/{key}/statistics/element-instances", api.RoleRead, "Count the elements of a definition",
 		withBody(countElements), replyOf(statisticsOf)},
+	{"POST", "/v2/decision-definitions/search", api.RoleRead, "Search decisions", withBody(searchDecisions), replyOf(decisionPageOf)},
+	{"POST", "/v2/decision-requirements/search", api.RoleRead, "Search DMN files", withBody(searchRequirements), replyOf(requirementsPageOf)},
+	{"POST", "/v2/jobs/search", api.RoleRead, "Search jobs", withBody(searchJobs), replyOf(jobPageOf)},
+	{"POST", "/v2/message-subscriptions/search", api.RoleRead, "Search message subscriptions", withBody(searchSubscriptions), replyOf(subscriptionPageOf)},
+	composed("GET", "/v2/decision-definitions/{key}", "Read a decision", readDecision),
+	composed("GET", "/v2/decision-requirements/{key}", "Describe a DMN file", readRequirements),
+	composed("GET", "/v2/incidents/{key}", "Read an incident", readIncident),
+	composed("GET", "/v2/element-instances/{key}", "Read an element instance", readElement),
+	composed("GET", startFormPath, "Read the start form of a definition", readStartForm),
+	composed("GET", "/v2/process-instances/{key}/call-hierarchy", "Read the callers of an instance", readCallHierarchy),
+	composed("GET", "/v2/process-instances/{key}/statistics/element-instances", "Count the elements of an instance", countElementsOfInstance),
+	composed("POST", "/v2/user-tasks/{key}/variables/search", "Search the variables of a user task", searchTaskVariables(api.Search_TASK_VARIABLES), "truncateValues"),
+	composed("POST", "/v2/user-tasks/{key}/effective-variables/search", "Search the effective variables of a user task",
+		searchTaskVariables(api.Search_EFFECTIVE_TASK_VARIABLES), "truncateValues"),
+	composed("POST", "/v2/process-definitions/statistics/process-instances", "Count instances by process", countByProcess),
+	composed("POST", "/v2/process-definitions/statistics/process-instances-by-version", "Count instances by version", countByVersion),
 	{"GET", "/api/v1/counts", api.RoleRead, "Count instances", withQuery(countInstances, "processDefinitionKey", "minPosition"), replyOf(countsOf)},
 	{"GET", "/api/v1/timers", api.RoleRead, "Count timers by hour", withQuery(countTimers, "hours", "minPosition"), replyOf(timersOf)},
 	{"GET", feedPath, api.RoleRead, "Read the change feed", withQuery(readFeed, "cursor", "limit", "acceptLoss"), replyOf(feedOf)},
@@ -98,6 +114,8 @@ type request struct {
 	parse func(*call) *api.Request
 	body  reflect.Type
 	query []string
+	// compose takes the place of parse and render for a reply that needs several reads; see composed.go.
+	compose func(*call) any
 }
 
 type reply struct {

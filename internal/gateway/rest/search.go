@@ -16,7 +16,7 @@ type searchRequest[Filter ~filter] struct {
 }
 
 type sorting struct {
-	Field string `json:"field" doc:"startDate for instances, processDefinitionKey for definitions, and processInstanceStartDate for the rest."`
+	Field string `json:"field" doc:"startDate for instances, their own key for what is deployed, and processInstanceStartDate for the rest."`
 	Order string `json:"order,omitempty" doc:"ASC, which is the default, or DESC."`
 }
 
@@ -50,8 +50,7 @@ func searchIncidents(c *call, b *incidentSearch) *api.Request {
 
 func searchIncidentsOfInstance(c *call, b *incidentSearch) *api.Request {
 	req := searchIncidents(c, b)
-	instance := &api.Condition{Field: api.FieldInstanceKey, Operands: []*api.Operand{{Number: int64(c.path("key"))}}}
-	req.GetSearch().Conditions = append(req.GetSearch().Conditions, instance)
+	req.GetSearch().Conditions = append(req.GetSearch().Conditions, c.keyIs(api.FieldInstanceKey))
 	return req
 }
 
@@ -80,7 +79,10 @@ func (b *searchRequest[Filter]) parse(c *call, kind api.Search_Kind) *api.Reques
 	}}}
 }
 
-var sortFields = map[api.Search_Kind]string{api.Search_INSTANCES: api.FieldStartDate, api.Search_DEFINITIONS: api.FieldDefinitionKey}
+var sortFields = map[api.Search_Kind]string{
+	api.Search_INSTANCES: api.FieldStartDate, api.Search_DEFINITIONS: api.FieldDefinitionKey,
+	api.Search_DECISIONS: api.FieldDecisionKey, api.Search_REQUIREMENTS: api.FieldRequirementsKey,
+}
 
 func (c *call) newestFirst(kind api.Search_Kind, sort []sorting) bool {
 	if len(sort) == 0 {
@@ -136,7 +138,7 @@ func pageOf[Item any](kind api.Search_Kind, resp *api.Response, convert func(*ap
 		paging.EndCursor = NullableText(base64.StdEncoding.EncodeToString(encoded))
 	}
 	page := Page[Item]{Items: list(found.GetItems(), convert), Page: paging, OnlyState: api.OnlyState[kind], Coverage: coverageOf(found.GetCoverage())}
-	if kind == api.Search_DEFINITIONS {
+	if kind.InCatalog() {
 		page.Position = catalogPosition(resp.CatalogVersion)
 	}
 	return page

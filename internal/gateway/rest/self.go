@@ -93,6 +93,13 @@ func HandleSelf(mux *Mux, self Self) {
 			fmt.Fprintln(w, "ready")
 		}
 	})
+	mux.Handle("GET", "/v2/status", api.RoleRead, func(w http.ResponseWriter, r *http.Request) {
+		if self.WhyNotReady(r.Context()) != "" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			w.WriteHeader(http.StatusNoContent)
+		}
+	})
 	mux.Handle("POST", setAsidePath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveSetAside(self, w, r) })
 	for _, route := range selfRoutes {
 		mux.Handle(route.method, route.path, route.role, func(w http.ResponseWriter, r *http.Request) { route.serve(self, w, r) })

@@ -43,8 +43,10 @@ func (p *parser) event(e *Element, n *node) {
 	if e.Kind == JobTask {
 		p.allowExtensions(n, "ioMapping", "taskDefinition", "taskHeaders")
 	} else {
-		// A start event's form is shown by the client, so the engine ignores it.
 		p.allowExtensions(n, "ioMapping", "formDefinition")
+		if form := n.extension("formDefinition"); e.Kind == StartEvent && form != nil && strings.TrimSpace(form.attr("formId")) != "" {
+			e.StartForm = new(p.binding(form, "formId"))
+		}
 	}
 	p.mappings(e, n)
 }

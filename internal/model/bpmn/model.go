@@ -148,7 +148,9 @@ type Element struct {
 	Script   *Script
 	Call     *Call
 	UserTask *UserTask
-	Decision *CalledDecision
+	// StartForm is the deployed form that a start event names. Only clients use it.
+	StartForm *Binding
+	Decision  *CalledDecision
 	// Default is the flow that a gateway takes if no condition holds.
 	Default *Flow
 }

@@ -111,6 +111,10 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			ListensAtMessageStart: process.ListensAtMessageStart(),
 			ListensAfterCall:      process.ListensAfterCall(),
 		}
+		if start := process.NoneStart; start != nil && start.StartForm != nil && start.StartForm.ID.Static != "" {
+			form := start.StartForm
+			deployed.Definition.StartForm = &api.StartForm{Id: form.ID.Static, Binding: int32(form.Type), VersionTag: form.Tag}
+		}
 		source.Processes = append(source.Processes, deployed)
 		if len(process.MessageStarts) > 0 || len(process.SignalStarts) > 0 {
 			p.startableBytes += len(r.Content)

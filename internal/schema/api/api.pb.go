@@ -169,6 +169,8 @@ const (
 	GetResource_REQUIREMENTS GetResource_Kind = 2
 	// Stands for the task's form.
 	GetResource_USER_TASK GetResource_Kind = 3
+	// Stands for the form of the definition's start event.
+	GetResource_DEFINITION GetResource_Kind = 4
 )
 
 // Enum value maps for GetResource_Kind.
@@ -178,12 +180,14 @@ var (
 		1: "DECISION",
 		2: "REQUIREMENTS",
 		3: "USER_TASK",
+		4: "DEFINITION",
 	}
 	GetResource_Kind_value = map[string]int32{
 		"FORM":         0,
 		"DECISION":     1,
 		"REQUIREMENTS": 2,
 		"USER_TASK":    3,
+		"DEFINITION":   4,
 	}
 )
 
@@ -211,7 +215,7 @@ func (x GetResource_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetResource_Kind.Descriptor instead.
 func (GetResource_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type UserTask_State int32
@@ -260,7 +264,7 @@ func (x UserTask_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UserTask_State.Descriptor instead.
 func (UserTask_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type MessageStatus_State int32
@@ -309,7 +313,7 @@ func (x MessageStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageStatus_State.Descriptor instead.
 func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68, 0}
 }
 
 // These are Camunda's names.
@@ -368,7 +372,7 @@ func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchPlan_Type.Descriptor instead.
 func (BatchPlan_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81, 0}
 }
 
 type Batch_State int32
@@ -428,7 +432,7 @@ func (x Batch_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Batch_State.Descriptor instead.
 func (Batch_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85, 0}
 }
 
 type RequestBatch struct {
@@ -3753,11 +3757,13 @@ func (x *Backup) GetFailure() string {
 }
 
 type Definition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
-	ProcessId     string                 `protobuf:"bytes,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Version       int32                  `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	ResourceName  string                 `protobuf:"bytes,4,opt,name=resource_name,json=resourceName,proto3" json:"resource_name,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Key          uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	ProcessId    string                 `protobuf:"bytes,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Version      int32                  `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	ResourceName string                 `protobuf:"bytes,4,opt,name=resource_name,json=resourceName,proto3" json:"resource_name,omitempty"`
+	// Set if its none start event names a deployed form.
+	StartForm     *StartForm `protobuf:"bytes,20,opt,name=start_form,json=startForm,proto3" json:"start_form,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3820,6 +3826,74 @@ func (x *Definition) GetResourceName() string {
 	return ""
 }
 
+func (x *Definition) GetStartForm() *StartForm {
+	if x != nil {
+		return x.StartForm
+	}
+	return nil
+}
+
+type StartForm struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in a UserTask.
+	Binding       int32  `protobuf:"varint,2,opt,name=binding,proto3" json:"binding,omitempty"`
+	VersionTag    string `protobuf:"bytes,3,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartForm) Reset() {
+	*x = StartForm{}
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartForm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartForm) ProtoMessage() {}
+
+func (x *StartForm) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartForm.ProtoReflect.Descriptor instead.
+func (*StartForm) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *StartForm) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *StartForm) GetBinding() int32 {
+	if x != nil {
+		return x.Binding
+	}
+	return 0
+}
+
+func (x *StartForm) GetVersionTag() string {
+	if x != nil {
+		return x.VersionTag
+	}
+	return ""
+}
+
 type Deployment struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Key         uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -3835,7 +3909,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +3921,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +3934,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Deployment) GetKey() uint64 {
@@ -3919,7 +3993,7 @@ type Requirements struct {
 
 func (x *Requirements) Reset() {
 	*x = Requirements{}
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3931,7 +4005,7 @@ func (x *Requirements) String() string {
 func (*Requirements) ProtoMessage() {}
 
 func (x *Requirements) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3944,7 +4018,7 @@ func (x *Requirements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requirements.ProtoReflect.Descriptor instead.
 func (*Requirements) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Requirements) GetKey() uint64 {
@@ -3998,7 +4072,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4084,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4097,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Decision) GetKey() uint64 {
@@ -4089,7 +4163,7 @@ type Form struct {
 
 func (x *Form) Reset() {
 	*x = Form{}
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4175,7 @@ func (x *Form) String() string {
 func (*Form) ProtoMessage() {}
 
 func (x *Form) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4188,7 @@ func (x *Form) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Form.ProtoReflect.Descriptor instead.
 func (*Form) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Form) GetKey() uint64 {
@@ -4163,7 +4237,7 @@ type GetResource struct {
 
 func (x *GetResource) Reset() {
 	*x = GetResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4249,7 @@ func (x *GetResource) String() string {
 func (*GetResource) ProtoMessage() {}
 
 func (x *GetResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4262,7 @@ func (x *GetResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResource.ProtoReflect.Descriptor instead.
 func (*GetResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetResource) GetKey() uint64 {
@@ -4216,7 +4290,7 @@ type StoredResource struct {
 
 func (x *StoredResource) Reset() {
 	*x = StoredResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4302,7 @@ func (x *StoredResource) String() string {
 func (*StoredResource) ProtoMessage() {}
 
 func (x *StoredResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4315,7 @@ func (x *StoredResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredResource.ProtoReflect.Descriptor instead.
 func (*StoredResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StoredResource) GetContent() []byte {
@@ -4271,7 +4345,7 @@ type EvaluateDecision struct {
 
 func (x *EvaluateDecision) Reset() {
 	*x = EvaluateDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4357,7 @@ func (x *EvaluateDecision) String() string {
 func (*EvaluateDecision) ProtoMessage() {}
 
 func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4370,7 @@ func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluateDecision.ProtoReflect.Descriptor instead.
 func (*EvaluateDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EvaluateDecision) GetDecisionId() string {
@@ -4336,7 +4410,7 @@ type Evaluation struct {
 
 func (x *Evaluation) Reset() {
 	*x = Evaluation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[49]
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4348,7 +4422,7 @@ func (x *Evaluation) String() string {
 func (*Evaluation) ProtoMessage() {}
 
 func (x *Evaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[49]
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +4435,7 @@ func (x *Evaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evaluation.ProtoReflect.Descriptor instead.
 func (*Evaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Evaluation) GetDecision() *Decision {
@@ -4413,7 +4487,7 @@ type EvaluatedDecision struct {
 
 func (x *EvaluatedDecision) Reset() {
 	*x = EvaluatedDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4425,7 +4499,7 @@ func (x *EvaluatedDecision) String() string {
 func (*EvaluatedDecision) ProtoMessage() {}
 
 func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4438,7 +4512,7 @@ func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedDecision.ProtoReflect.Descriptor instead.
 func (*EvaluatedDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EvaluatedDecision) GetDecision() *Decision {
@@ -4488,7 +4562,7 @@ type EvaluatedValue struct {
 
 func (x *EvaluatedValue) Reset() {
 	*x = EvaluatedValue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[51]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4500,7 +4574,7 @@ func (x *EvaluatedValue) String() string {
 func (*EvaluatedValue) ProtoMessage() {}
 
 func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[51]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4513,7 +4587,7 @@ func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedValue.ProtoReflect.Descriptor instead.
 func (*EvaluatedValue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EvaluatedValue) GetId() string {
@@ -4549,7 +4623,7 @@ type MatchedRule struct {
 
 func (x *MatchedRule) Reset() {
 	*x = MatchedRule{}
-	mi := &file_millrace_v1_api_proto_msgTypes[52]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4561,7 +4635,7 @@ func (x *MatchedRule) String() string {
 func (*MatchedRule) ProtoMessage() {}
 
 func (x *MatchedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[52]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4574,7 +4648,7 @@ func (x *MatchedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
 func (*MatchedRule) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MatchedRule) GetId() string {
@@ -4607,7 +4681,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[53]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4619,7 +4693,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[53]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4632,7 +4706,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -4663,7 +4737,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4675,7 +4749,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4688,7 +4762,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -4810,7 +4884,7 @@ type UserTask struct {
 
 func (x *UserTask) Reset() {
 	*x = UserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4822,7 +4896,7 @@ func (x *UserTask) String() string {
 func (*UserTask) ProtoMessage() {}
 
 func (x *UserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4835,7 +4909,7 @@ func (x *UserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserTask.ProtoReflect.Descriptor instead.
 func (*UserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UserTask) GetKey() uint64 {
@@ -4997,7 +5071,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5009,7 +5083,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5022,7 +5096,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *View) GetInstanceKey() uint64 {
@@ -5110,7 +5184,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5122,7 +5196,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5135,7 +5209,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Found) GetItems() []*Item {
@@ -5179,17 +5253,24 @@ type Item struct {
 	// What was found, or what that belongs to. For a definition it has nothing else.
 	Instance *View `protobuf:"bytes,2,opt,name=instance,proto3" json:"instance,omitempty"`
 	// For an element or an incident.
-	Element       *ElementInstance `protobuf:"bytes,3,opt,name=element,proto3" json:"element,omitempty"`
-	Variable      *Variable        `protobuf:"bytes,4,opt,name=variable,proto3" json:"variable,omitempty"`
-	UserTask      *UserTask        `protobuf:"bytes,5,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
-	Xml           []byte           `protobuf:"bytes,6,opt,name=xml,proto3" json:"xml,omitempty"`
+	Element  *ElementInstance `protobuf:"bytes,3,opt,name=element,proto3" json:"element,omitempty"`
+	Variable *Variable        `protobuf:"bytes,4,opt,name=variable,proto3" json:"variable,omitempty"`
+	UserTask *UserTask        `protobuf:"bytes,5,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
+	Xml      []byte           `protobuf:"bytes,6,opt,name=xml,proto3" json:"xml,omitempty"`
+	// For a DMN file, or for a decision and its file. These have no instance.
+	Requirements *Requirements `protobuf:"bytes,20,opt,name=requirements,proto3" json:"requirements,omitempty"`
+	Decision     *Decision     `protobuf:"bytes,21,opt,name=decision,proto3" json:"decision,omitempty"`
+	// For a job or a message subscription.
+	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
+	// For a job, without its variables.
+	Job           *Job `protobuf:"bytes,23,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5201,7 +5282,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5214,7 +5295,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Item) GetPlace() *Place {
@@ -5259,6 +5340,34 @@ func (x *Item) GetXml() []byte {
 	return nil
 }
 
+func (x *Item) GetRequirements() *Requirements {
+	if x != nil {
+		return x.Requirements
+	}
+	return nil
+}
+
+func (x *Item) GetDecision() *Decision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
+func (x *Item) GetWait() *Wait {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+func (x *Item) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
 type Counts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of keys.
@@ -5272,7 +5381,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5284,7 +5393,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5297,7 +5406,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Counts) GetDefinitions() []*DefinitionCount {
@@ -5336,7 +5445,7 @@ type DefinitionCount struct {
 
 func (x *DefinitionCount) Reset() {
 	*x = DefinitionCount{}
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5348,7 +5457,7 @@ func (x *DefinitionCount) String() string {
 func (*DefinitionCount) ProtoMessage() {}
 
 func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5361,7 +5470,7 @@ func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefinitionCount.ProtoReflect.Descriptor instead.
 func (*DefinitionCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DefinitionCount) GetDefinition() *Definition {
@@ -5421,7 +5530,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5433,7 +5542,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5446,7 +5555,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Feed) GetSteps() []*FeedStep {
@@ -5497,7 +5606,7 @@ type FeedStep struct {
 
 func (x *FeedStep) Reset() {
 	*x = FeedStep{}
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5509,7 +5618,7 @@ func (x *FeedStep) String() string {
 func (*FeedStep) ProtoMessage() {}
 
 func (x *FeedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5522,7 +5631,7 @@ func (x *FeedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStep.ProtoReflect.Descriptor instead.
 func (*FeedStep) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *FeedStep) GetInstanceKey() uint64 {
@@ -5566,7 +5675,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5578,7 +5687,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5591,7 +5700,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Instance) GetSummary() *View {
@@ -5644,7 +5753,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5656,7 +5765,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5669,7 +5778,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Wait) GetKind() string {
@@ -5753,7 +5862,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5765,7 +5874,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5778,7 +5887,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Journal) GetEvents() []*Event {
@@ -5821,7 +5930,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5833,7 +5942,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5846,7 +5955,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -5965,7 +6074,7 @@ type MessageStatus struct {
 
 func (x *MessageStatus) Reset() {
 	*x = MessageStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5977,7 +6086,7 @@ func (x *MessageStatus) String() string {
 func (*MessageStatus) ProtoMessage() {}
 
 func (x *MessageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5990,7 +6099,7 @@ func (x *MessageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageStatus.ProtoReflect.Descriptor instead.
 func (*MessageStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *MessageStatus) GetKey() uint64 {
@@ -6059,7 +6168,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6071,7 +6180,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6084,7 +6193,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Delivery) GetProcessId() string {
@@ -6117,7 +6226,7 @@ type SignalStatus struct {
 
 func (x *SignalStatus) Reset() {
 	*x = SignalStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6129,7 +6238,7 @@ func (x *SignalStatus) String() string {
 func (*SignalStatus) ProtoMessage() {}
 
 func (x *SignalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6142,7 +6251,7 @@ func (x *SignalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalStatus.ProtoReflect.Descriptor instead.
 func (*SignalStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SignalStatus) GetKey() uint64 {
@@ -6203,7 +6312,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6215,7 +6324,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6228,7 +6337,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Keys) GetKeys() []uint64 {
@@ -6250,7 +6359,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6262,7 +6371,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6275,7 +6384,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Drain) GetNode() uint64 {
@@ -6316,7 +6425,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6328,7 +6437,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6341,7 +6450,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Cluster) GetId() string {
@@ -6433,7 +6542,7 @@ type JobQueue struct {
 
 func (x *JobQueue) Reset() {
 	*x = JobQueue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6445,7 +6554,7 @@ func (x *JobQueue) String() string {
 func (*JobQueue) ProtoMessage() {}
 
 func (x *JobQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6458,7 +6567,7 @@ func (x *JobQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobQueue.ProtoReflect.Descriptor instead.
 func (*JobQueue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *JobQueue) GetType() string {
@@ -6516,7 +6625,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6528,7 +6637,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6541,7 +6650,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Move) GetFrom() *Shard {
@@ -6593,7 +6702,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6605,7 +6714,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6618,7 +6727,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Node) GetId() uint64 {
@@ -6730,7 +6839,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6742,7 +6851,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6755,7 +6864,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Activity) GetUptime() int64 {
@@ -6823,7 +6932,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6835,7 +6944,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6848,7 +6957,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -6906,7 +7015,7 @@ type MoveTimer struct {
 
 func (x *MoveTimer) Reset() {
 	*x = MoveTimer{}
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6918,7 +7027,7 @@ func (x *MoveTimer) String() string {
 func (*MoveTimer) ProtoMessage() {}
 
 func (x *MoveTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6931,7 +7040,7 @@ func (x *MoveTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTimer.ProtoReflect.Descriptor instead.
 func (*MoveTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *MoveTimer) GetInstanceKey() uint64 {
@@ -6965,7 +7074,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6977,7 +7086,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6990,7 +7099,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Erase) GetInstanceKey() uint64 {
@@ -7017,7 +7126,7 @@ type BatchPlan struct {
 
 func (x *BatchPlan) Reset() {
 	*x = BatchPlan{}
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7029,7 +7138,7 @@ func (x *BatchPlan) String() string {
 func (*BatchPlan) ProtoMessage() {}
 
 func (x *BatchPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7042,7 +7151,7 @@ func (x *BatchPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPlan.ProtoReflect.Descriptor instead.
 func (*BatchPlan) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *BatchPlan) GetType() BatchPlan_Type {
@@ -7085,7 +7194,7 @@ type SteerBatch struct {
 
 func (x *SteerBatch) Reset() {
 	*x = SteerBatch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7097,7 +7206,7 @@ func (x *SteerBatch) String() string {
 func (*SteerBatch) ProtoMessage() {}
 
 func (x *SteerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7110,7 +7219,7 @@ func (x *SteerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerBatch.ProtoReflect.Descriptor instead.
 func (*SteerBatch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *SteerBatch) GetBatchKey() uint64 {
@@ -7138,7 +7247,7 @@ type GetBatches struct {
 
 func (x *GetBatches) Reset() {
 	*x = GetBatches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7150,7 +7259,7 @@ func (x *GetBatches) String() string {
 func (*GetBatches) ProtoMessage() {}
 
 func (x *GetBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7163,7 +7272,7 @@ func (x *GetBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatches.ProtoReflect.Descriptor instead.
 func (*GetBatches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *GetBatches) GetBatchKey() uint64 {
@@ -7184,7 +7293,7 @@ type Batches struct {
 
 func (x *Batches) Reset() {
 	*x = Batches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7196,7 +7305,7 @@ func (x *Batches) String() string {
 func (*Batches) ProtoMessage() {}
 
 func (x *Batches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7209,7 +7318,7 @@ func (x *Batches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batches.ProtoReflect.Descriptor instead.
 func (*Batches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Batches) GetBatches() []*Batch {
@@ -7249,7 +7358,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7261,7 +7370,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7274,7 +7383,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Batch) GetKey() uint64 {
@@ -7368,7 +7477,7 @@ type BatchOrder struct {
 
 func (x *BatchOrder) Reset() {
 	*x = BatchOrder{}
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7380,7 +7489,7 @@ func (x *BatchOrder) String() string {
 func (*BatchOrder) ProtoMessage() {}
 
 func (x *BatchOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7393,7 +7502,7 @@ func (x *BatchOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOrder.ProtoReflect.Descriptor instead.
 func (*BatchOrder) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *BatchOrder) GetId() uint64 {
@@ -7427,7 +7536,7 @@ type BatchFailure struct {
 
 func (x *BatchFailure) Reset() {
 	*x = BatchFailure{}
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7439,7 +7548,7 @@ func (x *BatchFailure) String() string {
 func (*BatchFailure) ProtoMessage() {}
 
 func (x *BatchFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7452,7 +7561,7 @@ func (x *BatchFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
 func (*BatchFailure) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *BatchFailure) GetInstanceKey() uint64 {
@@ -7718,14 +7827,21 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x01(\rR\x06shards\x12\x1f\n" +
 	"\vshards_done\x18\x04 \x01(\rR\n" +
 	"shardsDone\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure\"|\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\"\xb3\x01\n" +
 	"\n" +
 	"Definition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x02 \x01(\tR\tprocessId\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x05R\aversion\x12#\n" +
-	"\rresource_name\x18\x04 \x01(\tR\fresourceName\"\x9f\x02\n" +
+	"\rresource_name\x18\x04 \x01(\tR\fresourceName\x125\n" +
+	"\n" +
+	"start_form\x18\x14 \x01(\v2\x16.millrace.v1.StartFormR\tstartForm\"V\n" +
+	"\tStartForm\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\abinding\x18\x02 \x01(\x05R\abinding\x12\x1f\n" +
+	"\vversion_tag\x18\x03 \x01(\tR\n" +
+	"versionTag\"\x9f\x02\n" +
 	"\n" +
 	"Deployment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x129\n" +
@@ -7756,15 +7872,17 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x05R\aversion\x12#\n" +
 	"\rresource_name\x18\x04 \x01(\tR\fresourceName\x12\x1f\n" +
 	"\vversion_tag\x18\x05 \x01(\tR\n" +
-	"versionTag\"\x93\x01\n" +
+	"versionTag\"\xa3\x01\n" +
 	"\vGetResource\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
-	"\x04kind\x18\x02 \x01(\x0e2\x1d.millrace.v1.GetResource.KindR\x04kind\"?\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1d.millrace.v1.GetResource.KindR\x04kind\"O\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04FORM\x10\x00\x12\f\n" +
 	"\bDECISION\x10\x01\x12\x10\n" +
 	"\fREQUIREMENTS\x10\x02\x12\r\n" +
-	"\tUSER_TASK\x10\x03\"Q\n" +
+	"\tUSER_TASK\x10\x03\x12\x0e\n" +
+	"\n" +
+	"DEFINITION\x10\x04\"Q\n" +
 	"\x0eStoredResource\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12%\n" +
 	"\x04form\x18\x02 \x01(\v2\x11.millrace.v1.FormR\x04form\"t\n" +
@@ -7864,14 +7982,18 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\v2\x12.millrace.v1.PlaceR\x04next\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x14\n" +
 	"\x05exact\x18\x04 \x01(\bR\x05exact\x121\n" +
-	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\x90\x02\n" +
+	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xcd\x03\n" +
 	"\x04Item\x12(\n" +
 	"\x05place\x18\x01 \x01(\v2\x12.millrace.v1.PlaceR\x05place\x12-\n" +
 	"\binstance\x18\x02 \x01(\v2\x11.millrace.v1.ViewR\binstance\x126\n" +
 	"\aelement\x18\x03 \x01(\v2\x1c.millrace.v1.ElementInstanceR\aelement\x121\n" +
 	"\bvariable\x18\x04 \x01(\v2\x15.millrace.v1.VariableR\bvariable\x122\n" +
 	"\tuser_task\x18\x05 \x01(\v2\x15.millrace.v1.UserTaskR\buserTask\x12\x10\n" +
-	"\x03xml\x18\x06 \x01(\fR\x03xml\"\xa9\x01\n" +
+	"\x03xml\x18\x06 \x01(\fR\x03xml\x12=\n" +
+	"\frequirements\x18\x14 \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x121\n" +
+	"\bdecision\x18\x15 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12%\n" +
+	"\x04wait\x18\x16 \x01(\v2\x11.millrace.v1.WaitR\x04wait\x12\"\n" +
+	"\x03job\x18\x17 \x01(\v2\x10.millrace.v1.JobR\x03job\"\xa9\x01\n" +
 	"\x06Counts\x12>\n" +
 	"\vdefinitions\x18\x01 \x03(\v2\x1c.millrace.v1.DefinitionCountR\vdefinitions\x12,\n" +
 	"\x05hours\x18\x02 \x03(\v2\x16.millrace.v1.HourCountR\x05hours\x121\n" +
@@ -8125,7 +8247,7 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(State)(0),                // 1: millrace.v1.State
@@ -8176,63 +8298,64 @@ var file_millrace_v1_api_proto_goTypes = []any{
 	(*GetBackup)(nil),         // 46: millrace.v1.GetBackup
 	(*Backup)(nil),            // 47: millrace.v1.Backup
 	(*Definition)(nil),        // 48: millrace.v1.Definition
-	(*Deployment)(nil),        // 49: millrace.v1.Deployment
-	(*Requirements)(nil),      // 50: millrace.v1.Requirements
-	(*Decision)(nil),          // 51: millrace.v1.Decision
-	(*Form)(nil),              // 52: millrace.v1.Form
-	(*GetResource)(nil),       // 53: millrace.v1.GetResource
-	(*StoredResource)(nil),    // 54: millrace.v1.StoredResource
-	(*EvaluateDecision)(nil),  // 55: millrace.v1.EvaluateDecision
-	(*Evaluation)(nil),        // 56: millrace.v1.Evaluation
-	(*EvaluatedDecision)(nil), // 57: millrace.v1.EvaluatedDecision
-	(*EvaluatedValue)(nil),    // 58: millrace.v1.EvaluatedValue
-	(*MatchedRule)(nil),       // 59: millrace.v1.MatchedRule
-	(*Jobs)(nil),              // 60: millrace.v1.Jobs
-	(*Job)(nil),               // 61: millrace.v1.Job
-	(*UserTask)(nil),          // 62: millrace.v1.UserTask
-	(*View)(nil),              // 63: millrace.v1.View
-	(*Found)(nil),             // 64: millrace.v1.Found
-	(*Item)(nil),              // 65: millrace.v1.Item
-	(*Counts)(nil),            // 66: millrace.v1.Counts
-	(*DefinitionCount)(nil),   // 67: millrace.v1.DefinitionCount
-	(*Feed)(nil),              // 68: millrace.v1.Feed
-	(*FeedStep)(nil),          // 69: millrace.v1.FeedStep
-	(*Instance)(nil),          // 70: millrace.v1.Instance
-	(*Wait)(nil),              // 71: millrace.v1.Wait
-	(*Journal)(nil),           // 72: millrace.v1.Journal
-	(*Event)(nil),             // 73: millrace.v1.Event
-	(*MessageStatus)(nil),     // 74: millrace.v1.MessageStatus
-	(*Delivery)(nil),          // 75: millrace.v1.Delivery
-	(*SignalStatus)(nil),      // 76: millrace.v1.SignalStatus
-	(*Keys)(nil),              // 77: millrace.v1.Keys
-	(*Drain)(nil),             // 78: millrace.v1.Drain
-	(*Cluster)(nil),           // 79: millrace.v1.Cluster
-	(*JobQueue)(nil),          // 80: millrace.v1.JobQueue
-	(*Move)(nil),              // 81: millrace.v1.Move
-	(*Node)(nil),              // 82: millrace.v1.Node
-	(*Activity)(nil),          // 83: millrace.v1.Activity
-	(*Shard)(nil),             // 84: millrace.v1.Shard
-	(*MoveTimer)(nil),         // 85: millrace.v1.MoveTimer
-	(*Erase)(nil),             // 86: millrace.v1.Erase
-	(*BatchPlan)(nil),         // 87: millrace.v1.BatchPlan
-	(*SteerBatch)(nil),        // 88: millrace.v1.SteerBatch
-	(*GetBatches)(nil),        // 89: millrace.v1.GetBatches
-	(*Batches)(nil),           // 90: millrace.v1.Batches
-	(*Batch)(nil),             // 91: millrace.v1.Batch
-	(*BatchOrder)(nil),        // 92: millrace.v1.BatchOrder
-	(*BatchFailure)(nil),      // 93: millrace.v1.BatchFailure
-	(*Search)(nil),            // 94: millrace.v1.Search
-	(*Count)(nil),             // 95: millrace.v1.Count
-	(*GetDefinition)(nil),     // 96: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 97: millrace.v1.ReadFeed
-	(*Place)(nil),             // 98: millrace.v1.Place
-	(*Coverage)(nil),          // 99: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 100: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 101: millrace.v1.Variable
-	(*HourCount)(nil),         // 102: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 103: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 104: millrace.v1.FeedCursor
-	(*Condition)(nil),         // 105: millrace.v1.Condition
+	(*StartForm)(nil),         // 49: millrace.v1.StartForm
+	(*Deployment)(nil),        // 50: millrace.v1.Deployment
+	(*Requirements)(nil),      // 51: millrace.v1.Requirements
+	(*Decision)(nil),          // 52: millrace.v1.Decision
+	(*Form)(nil),              // 53: millrace.v1.Form
+	(*GetResource)(nil),       // 54: millrace.v1.GetResource
+	(*StoredResource)(nil),    // 55: millrace.v1.StoredResource
+	(*EvaluateDecision)(nil),  // 56: millrace.v1.EvaluateDecision
+	(*Evaluation)(nil),        // 57: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil), // 58: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),    // 59: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),       // 60: millrace.v1.MatchedRule
+	(*Jobs)(nil),              // 61: millrace.v1.Jobs
+	(*Job)(nil),               // 62: millrace.v1.Job
+	(*UserTask)(nil),          // 63: millrace.v1.UserTask
+	(*View)(nil),              // 64: millrace.v1.View
+	(*Found)(nil),             // 65: millrace.v1.Found
+	(*Item)(nil),              // 66: millrace.v1.Item
+	(*Counts)(nil),            // 67: millrace.v1.Counts
+	(*DefinitionCount)(nil),   // 68: millrace.v1.DefinitionCount
+	(*Feed)(nil),              // 69: millrace.v1.Feed
+	(*FeedStep)(nil),          // 70: millrace.v1.FeedStep
+	(*Instance)(nil),          // 71: millrace.v1.Instance
+	(*Wait)(nil),              // 72: millrace.v1.Wait
+	(*Journal)(nil),           // 73: millrace.v1.Journal
+	(*Event)(nil),             // 74: millrace.v1.Event
+	(*MessageStatus)(nil),     // 75: millrace.v1.MessageStatus
+	(*Delivery)(nil),          // 76: millrace.v1.Delivery
+	(*SignalStatus)(nil),      // 77: millrace.v1.SignalStatus
+	(*Keys)(nil),              // 78: millrace.v1.Keys
+	(*Drain)(nil),             // 79: millrace.v1.Drain
+	(*Cluster)(nil),           // 80: millrace.v1.Cluster
+	(*JobQueue)(nil),          // 81: millrace.v1.JobQueue
+	(*Move)(nil),              // 82: millrace.v1.Move
+	(*Node)(nil),              // 83: millrace.v1.Node
+	(*Activity)(nil),          // 84: millrace.v1.Activity
+	(*Shard)(nil),             // 85: millrace.v1.Shard
+	(*MoveTimer)(nil),         // 86: millrace.v1.MoveTimer
+	(*Erase)(nil),             // 87: millrace.v1.Erase
+	(*BatchPlan)(nil),         // 88: millrace.v1.BatchPlan
+	(*SteerBatch)(nil),        // 89: millrace.v1.SteerBatch
+	(*GetBatches)(nil),        // 90: millrace.v1.GetBatches
+	(*Batches)(nil),           // 91: millrace.v1.Batches
+	(*Batch)(nil),             // 92: millrace.v1.Batch
+	(*BatchOrder)(nil),        // 93: millrace.v1.BatchOrder
+	(*BatchFailure)(nil),      // 94: millrace.v1.BatchFailure
+	(*Search)(nil),            // 95: millrace.v1.Search
+	(*Count)(nil),             // 96: millrace.v1.Count
+	(*GetDefinition)(nil),     // 97: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 98: millrace.v1.ReadFeed
+	(*Place)(nil),             // 99: millrace.v1.Place
+	(*Coverage)(nil),          // 100: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 101: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 102: millrace.v1.Variable
+	(*HourCount)(nil),         // 103: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 104: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 105: millrace.v1.FeedCursor
+	(*Condition)(nil),         // 106: millrace.v1.Condition
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	9,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -8242,10 +8365,10 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	18,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
 	17,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
 	38,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	94,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	95,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	96,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	97,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	95,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	96,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	97,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	98,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
 	14,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
 	15,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
 	16,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
@@ -8270,33 +8393,33 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	44,  // 32: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
 	45,  // 33: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
 	46,  // 34: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
-	78,  // 35: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
-	55,  // 36: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
-	53,  // 37: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	87,  // 38: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
-	88,  // 39: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
-	89,  // 40: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
-	86,  // 41: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
-	85,  // 42: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
+	79,  // 35: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
+	56,  // 36: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
+	54,  // 37: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
+	88,  // 38: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
+	89,  // 39: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
+	90,  // 40: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
+	87,  // 41: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
+	86,  // 42: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
 	0,   // 43: millrace.v1.Response.code:type_name -> millrace.v1.Code
 	48,  // 44: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	62,  // 45: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	60,  // 46: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	63,  // 47: millrace.v1.Response.view:type_name -> millrace.v1.View
-	64,  // 48: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	66,  // 49: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	68,  // 50: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	49,  // 51: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	70,  // 52: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	72,  // 53: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	74,  // 54: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	76,  // 55: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	77,  // 56: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	79,  // 57: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	63,  // 45: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	61,  // 46: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	64,  // 47: millrace.v1.Response.view:type_name -> millrace.v1.View
+	65,  // 48: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	67,  // 49: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	69,  // 50: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	50,  // 51: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	71,  // 52: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	73,  // 53: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	75,  // 54: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	77,  // 55: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	78,  // 56: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	80,  // 57: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
 	47,  // 58: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
-	56,  // 59: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	54,  // 60: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	90,  // 61: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
+	57,  // 59: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	55,  // 60: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	91,  // 61: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
 	12,  // 62: millrace.v1.Start.await:type_name -> millrace.v1.Await
 	25,  // 63: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
 	27,  // 64: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
@@ -8306,74 +8429,79 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	33,  // 68: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
 	37,  // 69: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
 	12,  // 70: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	48,  // 71: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	50,  // 72: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	51,  // 73: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	52,  // 74: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	2,   // 75: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
-	52,  // 76: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	51,  // 77: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	57,  // 78: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	51,  // 79: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	58,  // 80: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	59,  // 81: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	58,  // 82: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	61,  // 83: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	48,  // 84: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	3,   // 85: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	48,  // 86: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	1,   // 87: millrace.v1.View.state:type_name -> millrace.v1.State
-	48,  // 88: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	65,  // 89: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	98,  // 90: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	99,  // 91: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	98,  // 92: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	63,  // 93: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	100, // 94: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	101, // 95: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	62,  // 96: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	67,  // 97: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	102, // 98: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	99,  // 99: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	48,  // 100: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	103, // 101: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	69,  // 102: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	104, // 103: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	104, // 104: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	48,  // 105: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	73,  // 106: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	63,  // 107: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	71,  // 108: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	103, // 109: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
-	73,  // 110: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	62,  // 111: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	4,   // 112: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	75,  // 113: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	82,  // 114: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	84,  // 115: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	81,  // 116: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	80,  // 117: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
-	84,  // 118: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	84,  // 119: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	83,  // 120: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	5,   // 121: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
-	105, // 122: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
-	29,  // 123: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
-	6,   // 124: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
-	91,  // 125: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
-	99,  // 126: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
-	87,  // 127: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
-	92,  // 128: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
-	6,   // 129: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
-	93,  // 130: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
-	6,   // 131: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
-	7,   // 132: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	8,   // 133: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	133, // [133:134] is the sub-list for method output_type
-	132, // [132:133] is the sub-list for method input_type
-	132, // [132:132] is the sub-list for extension type_name
-	132, // [132:132] is the sub-list for extension extendee
-	0,   // [0:132] is the sub-list for field type_name
+	49,  // 71: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
+	48,  // 72: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	51,  // 73: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	52,  // 74: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	53,  // 75: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	2,   // 76: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
+	53,  // 77: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	52,  // 78: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	58,  // 79: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	52,  // 80: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	59,  // 81: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	60,  // 82: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	59,  // 83: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	62,  // 84: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	48,  // 85: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	3,   // 86: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	48,  // 87: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	1,   // 88: millrace.v1.View.state:type_name -> millrace.v1.State
+	48,  // 89: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	66,  // 90: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	99,  // 91: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	100, // 92: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	99,  // 93: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	64,  // 94: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	101, // 95: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	102, // 96: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	63,  // 97: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	51,  // 98: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
+	52,  // 99: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
+	72,  // 100: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
+	62,  // 101: millrace.v1.Item.job:type_name -> millrace.v1.Job
+	68,  // 102: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	103, // 103: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	100, // 104: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	48,  // 105: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	104, // 106: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	70,  // 107: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	105, // 108: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	105, // 109: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	48,  // 110: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	74,  // 111: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	64,  // 112: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	72,  // 113: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	104, // 114: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	74,  // 115: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	63,  // 116: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	4,   // 117: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	76,  // 118: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	83,  // 119: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	85,  // 120: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	82,  // 121: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	81,  // 122: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
+	85,  // 123: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	85,  // 124: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	84,  // 125: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	5,   // 126: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	106, // 127: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	29,  // 128: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	6,   // 129: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	92,  // 130: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	100, // 131: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	88,  // 132: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	93,  // 133: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	6,   // 134: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	94,  // 135: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	6,   // 136: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	7,   // 137: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	8,   // 138: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	138, // [138:139] is the sub-list for method output_type
+	137, // [137:138] is the sub-list for method input_type
+	137, // [137:137] is the sub-list for extension type_name
+	137, // [137:137] is the sub-list for extension extendee
+	0,   // [0:137] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -8453,7 +8581,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   87,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,41 +4,51 @@ import "maps"
 
 // The fields that a Condition can name.
 const (
-	FieldAssignee           = "assignee"
-	FieldBusinessID         = "businessId"
-	FieldCandidateGroup     = "candidateGroup"
-	FieldCandidateUser      = "candidateUser"
-	FieldCreationDate       = "creationDate"
-	FieldCreationTime       = "creationTime"
-	FieldDefinitionKey      = "processDefinitionKey"
-	FieldDefinitionVersion  = "processDefinitionVersion"
-	FieldDueDate            = "dueDate"
-	FieldElementID          = "elementId"
-	FieldElementInstanceKey = "elementInstanceKey"
-	FieldElementName        = "elementName"
-	FieldEndDate            = "endDate"
-	FieldErrorMessage       = "errorMessage"
-	FieldErrorType          = "errorType"
-	FieldFollowUpDate       = "followUpDate"
-	FieldHasIncident        = "hasIncident"
-	FieldIncidentKey        = "incidentKey"
-	FieldInstanceKey        = "processInstanceKey"
-	FieldIsLatest           = "isLatestVersion"
-	FieldJobKey             = "jobKey"
-	FieldName               = "name"
-	FieldParentKey          = "parentProcessInstanceKey"
-	FieldPriority           = "priority"
-	FieldProcessID          = "processDefinitionId"
-	FieldResourceName       = "resourceName"
-	FieldScopeKey           = "scopeKey"
-	FieldStartDate          = "startDate"
-	FieldState              = "state"
-	FieldTenant             = "tenantId"
-	FieldType               = "type"
-	FieldUserTaskKey        = "userTaskKey"
-	FieldValue              = "value"
-	FieldVariables          = "variables"
-	FieldVersion            = "version"
+	FieldAssignee            = "assignee"
+	FieldBusinessID          = "businessId"
+	FieldCandidateGroup      = "candidateGroup"
+	FieldCandidateUser       = "candidateUser"
+	FieldCreationDate        = "creationDate"
+	FieldCreationTime        = "creationTime"
+	FieldCorrelationKey      = "correlationKey"
+	FieldDecisionID          = "decisionDefinitionId"
+	FieldDecisionKey         = "decisionDefinitionKey"
+	FieldDefinitionKey       = "processDefinitionKey"
+	FieldDefinitionVersion   = "processDefinitionVersion"
+	FieldDueDate             = "dueDate"
+	FieldElementID           = "elementId"
+	FieldElementInstanceKey  = "elementInstanceKey"
+	FieldElementName         = "elementName"
+	FieldEndDate             = "endDate"
+	FieldErrorMessage        = "errorMessage"
+	FieldErrorType           = "errorType"
+	FieldFollowUpDate        = "followUpDate"
+	FieldHasIncident         = "hasIncident"
+	FieldIncidentKey         = "incidentKey"
+	FieldInstanceKey         = "processInstanceKey"
+	FieldIsLatest            = "isLatestVersion"
+	FieldJobKey              = "jobKey"
+	FieldMessageName         = "messageName"
+	FieldName                = "name"
+	FieldParentKey           = "parentProcessInstanceKey"
+	FieldPriority            = "priority"
+	FieldProcessID           = "processDefinitionId"
+	FieldRequirementsID      = "decisionRequirementsId"
+	FieldRequirementsKey     = "decisionRequirementsKey"
+	FieldRequirementsName    = "decisionRequirementsName"
+	FieldRequirementsVersion = "decisionRequirementsVersion"
+	FieldResourceName        = "resourceName"
+	FieldRetries             = "retries"
+	FieldScopeKey            = "scopeKey"
+	FieldStartDate           = "startDate"
+	FieldState               = "state"
+	FieldSubscriptionState   = "messageSubscriptionState"
+	FieldTenant              = "tenantId"
+	FieldType                = "type"
+	FieldUserTaskKey         = "userTaskKey"
+	FieldValue               = "value"
+	FieldVariables           = "variables"
+	FieldVersion             = "version"
 )
 
 // DefaultTenant is the only one.
@@ -77,11 +87,33 @@ var Fields = map[Search_Kind]map[string]Datatype{
 		FieldCandidateUser: Text, FieldCandidateGroup: Text, FieldPriority: Number, FieldCreationDate: Time,
 		FieldDueDate: Time, FieldFollowUpDate: Time, FieldState: Text,
 	}),
+	Search_DECISIONS: {
+		FieldDecisionID: Text, FieldDecisionKey: Key, FieldName: Text, FieldVersion: Number, FieldIsLatest: Truth, FieldTenant: Text,
+		FieldRequirementsID: Text, FieldRequirementsKey: Key, FieldRequirementsName: Text, FieldRequirementsVersion: Number,
+	},
+	Search_REQUIREMENTS: {
+		FieldRequirementsID: Text, FieldRequirementsKey: Key, FieldRequirementsName: Text, FieldVersion: Number, FieldResourceName: Text, FieldTenant: Text,
+	},
+	Search_JOBS: ofInstance(map[string]Datatype{
+		FieldJobKey: Key, FieldType: Text, FieldRetries: Number, FieldElementID: Text, FieldElementInstanceKey: Key, FieldState: Text,
+	}),
+	Search_MESSAGE_SUBSCRIPTIONS: ofInstance(map[string]Datatype{
+		FieldMessageName: Text, FieldCorrelationKey: Text, FieldElementID: Text, FieldSubscriptionState: Text,
+	}),
+	Search_TASK_VARIABLES:           {FieldUserTaskKey: Key, FieldName: Text},
+	Search_EFFECTIVE_TASK_VARIABLES: {FieldUserTaskKey: Key, FieldName: Text},
+}
+
+// InCatalog reports whether a kind of search finds what is deployed, and so asks no shard.
+func (k Search_Kind) InCatalog() bool {
+	return k == Search_DEFINITIONS || k == Search_DECISIONS || k == Search_REQUIREMENTS
 }
 
 // OnlyState gives, for each kind of search that finds only current items, the one state that those
 // have.
-var OnlyState = map[Search_Kind]string{Search_INCIDENTS: "ACTIVE", Search_ELEMENTS: "ACTIVE", Search_USER_TASKS: "CREATED"}
+var OnlyState = map[Search_Kind]string{
+	Search_INCIDENTS: "ACTIVE", Search_ELEMENTS: "ACTIVE", Search_USER_TASKS: "CREATED", Search_JOBS: "CREATED", Search_MESSAGE_SUBSCRIPTIONS: "CREATED",
+}
 
 func ofDefinition(fields map[string]Datatype) map[string]Datatype {
 	maps.Copy(fields, map[string]Datatype{FieldProcessID: Text, FieldDefinitionKey: Key, FieldDefinitionVersion: Number, FieldTenant: Text})

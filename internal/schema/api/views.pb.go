@@ -26,31 +26,51 @@ const (
 type Search_Kind int32
 
 const (
-	Search_INSTANCES   Search_Kind = 0
-	Search_INCIDENTS   Search_Kind = 1
-	Search_ELEMENTS    Search_Kind = 2
-	Search_VARIABLES   Search_Kind = 3
-	Search_USER_TASKS  Search_Kind = 4
-	Search_DEFINITIONS Search_Kind = 5
+	Search_INSTANCES             Search_Kind = 0
+	Search_INCIDENTS             Search_Kind = 1
+	Search_ELEMENTS              Search_Kind = 2
+	Search_VARIABLES             Search_Kind = 3
+	Search_USER_TASKS            Search_Kind = 4
+	Search_DEFINITIONS           Search_Kind = 5
+	Search_DECISIONS             Search_Kind = 6
+	Search_REQUIREMENTS          Search_Kind = 7
+	Search_JOBS                  Search_Kind = 8
+	Search_MESSAGE_SUBSCRIPTIONS Search_Kind = 9
+	// The variables of all the scopes around one user task, which a condition must name.
+	Search_TASK_VARIABLES Search_Kind = 10
+	// The same, without those that an inner scope hides.
+	Search_EFFECTIVE_TASK_VARIABLES Search_Kind = 11
 )
 
 // Enum value maps for Search_Kind.
 var (
 	Search_Kind_name = map[int32]string{
-		0: "INSTANCES",
-		1: "INCIDENTS",
-		2: "ELEMENTS",
-		3: "VARIABLES",
-		4: "USER_TASKS",
-		5: "DEFINITIONS",
+		0:  "INSTANCES",
+		1:  "INCIDENTS",
+		2:  "ELEMENTS",
+		3:  "VARIABLES",
+		4:  "USER_TASKS",
+		5:  "DEFINITIONS",
+		6:  "DECISIONS",
+		7:  "REQUIREMENTS",
+		8:  "JOBS",
+		9:  "MESSAGE_SUBSCRIPTIONS",
+		10: "TASK_VARIABLES",
+		11: "EFFECTIVE_TASK_VARIABLES",
 	}
 	Search_Kind_value = map[string]int32{
-		"INSTANCES":   0,
-		"INCIDENTS":   1,
-		"ELEMENTS":    2,
-		"VARIABLES":   3,
-		"USER_TASKS":  4,
-		"DEFINITIONS": 5,
+		"INSTANCES":                0,
+		"INCIDENTS":                1,
+		"ELEMENTS":                 2,
+		"VARIABLES":                3,
+		"USER_TASKS":               4,
+		"DEFINITIONS":              5,
+		"DECISIONS":                6,
+		"REQUIREMENTS":             7,
+		"JOBS":                     8,
+		"MESSAGE_SUBSCRIPTIONS":    9,
+		"TASK_VARIABLES":           10,
+		"EFFECTIVE_TASK_VARIABLES": 11,
 	}
 )
 
@@ -1148,7 +1168,7 @@ var File_millrace_v1_views_proto protoreflect.FileDescriptor
 
 const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
-	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\xcf\x03\n" +
+	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\xc8\x04\n" +
 	"\x06Search\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.millrace.v1.Search.KindR\x04kind\x126\n" +
 	"\n" +
@@ -1160,7 +1180,7 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\fmin_position\x18\x06 \x03(\v2\x15.millrace.v1.ProgressR\vminPosition\x12\x1a\n" +
 	"\btruncate\x18\a \x01(\bR\btruncate\x12.\n" +
 	"\x13min_catalog_version\x18\b \x01(\x04R\x11minCatalogVersion\x12\x14\n" +
-	"\x05ended\x18\t \x01(\bR\x05ended\"b\n" +
+	"\x05ended\x18\t \x01(\bR\x05ended\"\xda\x01\n" +
 	"\x04Kind\x12\r\n" +
 	"\tINSTANCES\x10\x00\x12\r\n" +
 	"\tINCIDENTS\x10\x01\x12\f\n" +
@@ -1168,7 +1188,14 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\tVARIABLES\x10\x03\x12\x0e\n" +
 	"\n" +
 	"USER_TASKS\x10\x04\x12\x0f\n" +
-	"\vDEFINITIONS\x10\x05\"\xa0\x02\n" +
+	"\vDEFINITIONS\x10\x05\x12\r\n" +
+	"\tDECISIONS\x10\x06\x12\x10\n" +
+	"\fREQUIREMENTS\x10\a\x12\b\n" +
+	"\x04JOBS\x10\b\x12\x19\n" +
+	"\x15MESSAGE_SUBSCRIPTIONS\x10\t\x12\x12\n" +
+	"\x0eTASK_VARIABLES\x10\n" +
+	"\x12\x1c\n" +
+	"\x18EFFECTIVE_TASK_VARIABLES\x10\v\"\xa0\x02\n" +
 	"\tCondition\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x1a\n" +
 	"\bvariable\x18\x02 \x01(\tR\bvariable\x12;\n" +

@@ -20,7 +20,7 @@ func IncludesEnded(s *api.Search) bool {
 		return namesScope
 	}
 	_, onlyCurrent := api.OnlyState[s.Kind]
-	_, namesState := filter.Listed(api.FieldState)
+	_, namesState := filter.Listed(api.FieldState, api.FieldSubscriptionState)
 	return onlyCurrent && !namesState
 }
 

@@ -1,0 +1,159 @@
+package rest
+
+import (
+	"net/http"
+	"reflect"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// The routes in this file need several reads, or must judge an answer before they can reply. Their functions
+// call ask for each read. Once a read has failed, the call has a problem, and what they return is ignored.
+
+// noBody stands for the body of a GET.
+type noBody struct{}
+
+// composed returns a route that only reads.
+func composed[Body, Reply any](method, path, summary string, answer func(*call, *Body) *Reply, query ...string) route {
+	r := route{method: method, path: path, role: api.RoleRead, summary: summary, reply: reply{body: reflect.TypeFor[Reply]()}}
+	r.request.query = query
+	if method != http.MethodGet {
+		r.request.body = reflect.TypeFor[Body]()
+	}
+	r.request.compose = func(c *call) any {
+		body := new(Body)
+		if method != http.MethodGet {
+			c.decode(body)
+		}
+		if reply := answer(c, body); reply != nil {
+			return reply
+		}
+		return nil
+	}
+	return r
+}
+
+// ask returns nil if the call has a problem, whether from this read or from before.
+func (c *call) ask(req *api.Request) *api.Response {
+	if c.problem != nil {
+		return nil
+	}
+	resp := c.submit(req)
+	if resp.Code != api.Code_OK {
+		c.problem = problemOf(resp)
+		return nil
+	}
+	return resp
+}
+
+func (c *call) sendComposed(body any) {
+	switch {
+	case c.problem != nil:
+		refuse(c.w, c.r, c.problem)
+	case body == nil:
+		c.w.WriteHeader(http.StatusNoContent)
+	default:
+		send(c.w, http.StatusOK, jsonType, body)
+	}
+}
+
+// keyIs returns the condition that a field equals the key in the path.
+func (c *call) keyIs(field string) *api.Condition {
+	return &api.Condition{Field: field, Operands: []*api.Operand{{Number: int64(c.path("key"))}}}
+}
+
+// findOne searches for the item whose key is in the path. what names it for a refusal.
+func findOne[Reply any](c *call, kind api.Search_Kind, keyField, what string, convert func(*api.Item) Reply) *Reply {
+	op := &api.Search{Kind: kind, Conditions: []*api.Condition{c.keyIs(keyField)}}
+	if state, ok := api.OnlyState[kind]; ok {
+		op.Conditions = append(op.Conditions, &api.Condition{Field: api.FieldState, Operands: []*api.Operand{{Text: state}}})
+	}
+	found := c.ask(&api.Request{Op: &api.Request_Search{Search: op}}).GetFound()
+	switch {
+	case len(found.GetItems()) > 0:
+		return new(convert(found.Items[0]))
+	case len(found.GetCoverage().GetMissingShards()) > 0 || found.GetNext() != nil:
+		c.fail(api.Code_UNAVAILABLE, "the shard of this key did not answer in time: try again")
+	case kind.InCatalog():
+		c.fail(api.Code_NOT_FOUND, "there is no %s with this key: a search lists them", what)
+	default:
+		c.fail(api.Code_NOT_FOUND, "there is no %s with this key: one that has ended is only in its instance's journal", what)
+	}
+	return nil
+}
+
+func readIncident(c *call, _ *noBody) *Incident {
+	return findOne(c, api.Search_INCIDENTS, api.FieldIncidentKey, "open incident", incidentOf)
+}
+
+func readElement(c *call, _ *noBody) *ElementInstance {
+	return findOne(c, api.Search_ELEMENTS, api.FieldElementInstanceKey, "active element", elementOf)
+}
+
+func readDecision(c *call, _ *noBody) *DecisionDefinition {
+	return findOne(c, api.Search_DECISIONS, api.FieldDecisionKey, "decision", decisionDefinitionOf)
+}
+
+func readRequirements(c *call, _ *noBody) *DeployedRequirements {
+	return findOne(c, api.Search_REQUIREMENTS, api.FieldRequirementsKey, "DMN file", requirementsOf)
+}
+
+const startFormPath = "/v2/process-definitions/{key}/form"
+
+func readStartForm(c *call, _ *noBody) *Form {
+	resp := c.ask(getResource(api.GetResource_DEFINITION)(c))
+	if resp.GetResource() == nil {
+		return nil
+	}
+	return new(formOf(resp))
+}
+
+type taskVariableSearch searchRequest[taskVariableFilter]
+
+func searchTaskVariables(kind api.Search_Kind) func(*call, *taskVariableSearch) *VariablePage {
+	return func(c *call, b *taskVariableSearch) *VariablePage {
+		req := (*searchRequest[taskVariableFilter])(b).parse(c, kind)
+		op := req.GetSearch()
+		op.Conditions = append(op.Conditions, c.keyIs(api.FieldUserTaskKey))
+		op.Truncate = c.flag("truncateValues", true)
+		resp := c.ask(req)
+		// The task is read second. If it is still open now, the search has seen its scopes.
+		if task := c.ask(getUserTask(c)).GetUserTask(); task.GetState() != api.UserTask_CREATED {
+			c.fail(api.Code_INVALID_STATE, "the user task is %s, and its scopes have ended: search the variables of its instance", task.State)
+		}
+		return new(variablePageOf(resp))
+	}
+}
+
+// A Caller is one instance in a chain of call activities.
+type Caller struct {
+	ProcessInstanceKey    Key    `json:"processInstanceKey"`
+	ProcessDefinitionKey  Key    `json:"processDefinitionKey"`
+	ProcessDefinitionName string `json:"processDefinitionName" doc:"The process's id."`
+}
+
+// maxCallers bounds the reads for one call hierarchy.
+const maxCallers = 1000
+
+// readCallHierarchy returns the chain from the outermost instance that is still kept to the one asked for.
+func readCallHierarchy(c *call, _ *noBody) *[]Caller {
+	var chain []Caller
+	for view := c.ask(getView(c)).GetView(); view != nil; {
+		chain = append(chain, Caller{Key(view.InstanceKey), Key(view.Definition.GetKey()), view.Definition.GetProcessId()})
+		if view.ParentInstanceKey == 0 {
+			break
+		}
+		if len(chain) == maxCallers {
+			c.fail(api.Code_TOO_LARGE, "the instance has more than %d callers: follow parentProcessInstanceKey instead", maxCallers)
+			break
+		}
+		resp := c.submit(&api.Request{Op: &api.Request_GetView{GetView: &api.GetView{InstanceKey: view.ParentInstanceKey}}})
+		if resp.Code != api.Code_OK && resp.Code != api.Code_NOT_FOUND {
+			c.problem = problemOf(resp)
+		}
+		view = resp.GetView()
+	}
+	slices.Reverse(chain)
+	return &chain
+}

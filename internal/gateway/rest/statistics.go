@@ -1,0 +1,160 @@
+package rest
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// InstanceStatistics are the counts of one instance's elements.
+type InstanceStatistics struct {
+	Items []ElementStatistics `json:"items"`
+}
+
+// maxCountedEvents bounds the journal that one request reads.
+const maxCountedEvents = 50_000
+
+// countElementsOfInstance takes what is active from the instance, and what has ended from its journal up to
+// the same version.
+func countElementsOfInstance(c *call, _ *noBody) *InstanceStatistics {
+	key := c.path("key")
+	instance := c.ask(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}}).GetInstance()
+	version := instance.GetSummary().GetJournalVersion()
+	if version > maxCountedEvents {
+		c.fail(api.Code_TOO_LARGE, "the instance has %d events, and statistics cover at most %d: read its journal", version, maxCountedEvents)
+	}
+	counts := map[string]ElementStatistics{}
+	for _, e := range instance.GetElements() {
+		counts[e.ElementId] = ElementStatistics{ElementID: e.ElementId, Active: e.Active - e.Incidents, Incidents: e.Incidents}
+	}
+	for from := uint64(1); from <= version; {
+		op := &api.GetJournal{InstanceKey: key, From: from, Limit: uint32(version - from + 1)}
+		events := c.ask(&api.Request{Op: &api.Request_GetJournal{GetJournal: op}}).GetJournal().GetEvents()
+		if len(events) == 0 {
+			break
+		}
+		for _, e := range events {
+			count := counts[e.ElementId]
+			count.ElementID = e.ElementId
+			switch e.Type {
+			case "ELEMENT_COMPLETED":
+				count.Completed++
+			case "ELEMENT_TERMINATED":
+				count.Canceled++
+			default:
+				continue
+			}
+			counts[e.ElementId] = count
+		}
+		from += uint64(len(events))
+	}
+	return &InstanceStatistics{list(slices.Sorted(maps.Keys(counts)), func(id string) ElementStatistics { return counts[id] })}
+}
+
+type offsetPage struct {
+	From  int32 `json:"from,omitempty"`
+	Limit int32 `json:"limit,omitempty" doc:"100 by default."`
+}
+
+type processCountRequest struct {
+	Page offsetPage  `json:"page,omitempty"`
+	Sort unsupported `json:"sort"`
+}
+
+type versionCountRequest struct {
+	Filter versionCountFilter `json:"filter"`
+	Page   offsetPage         `json:"page,omitempty"`
+	Sort   unsupported        `json:"sort"`
+}
+
+type versionCountFilter struct {
+	ProcessDefinitionID string `json:"processDefinitionId"`
+	TenantID            tenant `json:"tenantId,omitempty"`
+}
+
+// ActiveCounts divides some active instances by whether they have an incident.
+type ActiveCounts struct {
+	WithIncident    uint64 `json:"activeInstancesWithIncidentCount"`
+	WithoutIncident uint64 `json:"activeInstancesWithoutIncidentCount"`
+}
+
+func (a *ActiveCounts) add(d *api.DefinitionCount) {
+	a.WithIncident += d.WithIncident
+	a.WithoutIncident += d.Active - d.WithIncident
+}
+
+// A ProcessCount counts the active instances of all versions of a process.
+type ProcessCount struct {
+	ProcessDefinitionID         string `json:"processDefinitionId"`
+	TenantID                    string `json:"tenantId"`
+	LatestProcessDefinitionName string `json:"latestProcessDefinitionName" doc:"The same as processDefinitionId."`
+	HasMultipleVersions         bool   `json:"hasMultipleVersions" doc:"More than one version has active instances."`
+	ActiveCounts
+}
+
+// A VersionCount counts the active instances of one version of a process.
+type VersionCount struct {
+	Definition
+	ProcessDefinitionName string `json:"processDefinitionName" doc:"The same as processDefinitionId."`
+	ActiveCounts
+}
+
+// The pages of counts.
+type (
+	ProcessCountPage Page[ProcessCount]
+	VersionCountPage Page[VersionCount]
+)
+
+// activeDefinitions returns the counts of the definitions that have active instances, by process and version.
+func (c *call) activeDefinitions() ([]*api.DefinitionCount, Coverage) {
+	counts := c.ask(&api.Request{Op: &api.Request_Count{Count: new(api.Count)}}).GetCounts()
+	active := slices.DeleteFunc(counts.GetDefinitions(), func(d *api.DefinitionCount) bool { return d.Active == 0 })
+	slices.SortStableFunc(active, func(a, b *api.DefinitionCount) int {
+		return cmp.Compare(a.Definition.ProcessId, b.Definition.ProcessId)
+	})
+	return active, coverageOf(counts.GetCoverage())
+}
+
+func countByProcess(c *call, b *processCountRequest) *ProcessCountPage {
+	definitions, coverage := c.activeDefinitions()
+	var all []ProcessCount
+	for _, d := range definitions {
+		if id := d.Definition.ProcessId; len(all) > 0 && all[len(all)-1].ProcessDefinitionID == id {
+			all[len(all)-1].HasMultipleVersions = true
+		} else {
+			all = append(all, ProcessCount{ProcessDefinitionID: id, TenantID: defaultTenant, LatestProcessDefinitionName: id})
+		}
+		all[len(all)-1].add(d)
+	}
+	return new(ProcessCountPage(pageAt(c, b.Page, all, coverage)))
+}
+
+func countByVersion(c *call, b *versionCountRequest) *VersionCountPage {
+	if b.Filter.ProcessDefinitionID == "" {
+		c.invalid("filter.processDefinitionId is missing: name a process")
+	}
+	definitions, coverage := c.activeDefinitions()
+	var all []VersionCount
+	for _, d := range definitions {
+		if d.Definition.ProcessId == b.Filter.ProcessDefinitionID {
+			count := VersionCount{Definition: definitionOf(d.Definition), ProcessDefinitionName: d.Definition.ProcessId}
+			count.add(d)
+			all = append(all, count)
+		}
+	}
+	return new(VersionCountPage(pageAt(c, b.Page, all, coverage)))
+}
+
+func pageAt[Item any](c *call, page offsetPage, all []Item, coverage Coverage) Page[Item] {
+	const defaultLimit = 100
+	if page.From < 0 || page.Limit < 0 {
+		c.invalid("page.from and page.limit must not be negative")
+		return Page[Item]{}
+	}
+	from := min(int(page.From), len(all))
+	to := min(from+cmp.Or(int(page.Limit), defaultLimit), len(all))
+	paging := Paging{TotalItems: uint64(len(all)), HasMoreTotalItems: len(coverage.MissingShards) > 0, HasMore: to < len(all)}
+	return Page[Item]{Items: append([]Item{}, all[from:to]...), Page: paging, Coverage: coverage}
+}
