@@ -1,5 +1,5 @@
-// Package dmn reads and evaluates DMN files: decision tables and literal
-// expressions, and the decisions that they require.
+// Package dmn reads and evaluates DMN files: decision tables, literal and boxed
+// expressions, and the decisions and business knowledge models that they require.
 //
 // Like feel, on which it is built, it gives every replica the same result or the
 // same failure. All the decisions of one evaluation share the budget of a single
@@ -19,15 +19,16 @@ type Graph struct {
 	Decisions []*Decision
 }
 
-// A Decision has either a table or a literal expression.
+// A Decision has either a table or an expression, which is literal or boxed.
 type Decision struct {
 	ID, Name, VersionTag string
 
 	// variable, if set, is a second name for the result, besides the id.
-	variable string
-	requires []*Decision
-	table    *table
-	literal  *feel.Expression
+	variable  string
+	requires  []*Decision
+	knowledge []*knowledge
+	table     *table
+	literal   *feel.Expression
 }
 
 // Decision returns the decision with an id, or nil.
@@ -62,13 +63,14 @@ type finding struct {
 
 type evaluation struct {
 	*feel.Series
-	trail []*finding
-	found map[*Decision]*finding
+	trail   []*finding
+	found   map[*Decision]*finding
+	defined map[*knowledge]feel.Value
 }
 
 // Evaluate computes the decisions that d requires, each once, and then d.
 func (d *Decision) Evaluate(scope feel.Scope, now time.Time) Outcome {
-	e := evaluation{Series: feel.NewSeries(scope, now), found: map[*Decision]*finding{}}
+	e := evaluation{Series: feel.NewSeries(scope, now), found: map[*Decision]*finding{}, defined: map[*knowledge]feel.Value{}}
 	var output []byte
 	value, err := e.decide(d)
 	if err == nil {
@@ -102,7 +104,11 @@ func (e *evaluation) decide(d *Decision) (feel.Value, error) {
 	f := &finding{decision: d}
 	e.found[d] = f
 	e.trail = append(e.trail, f)
-	visible, err := e.Context(names, results)
+	functionNames, functions, err := e.define(d.knowledge)
+	if err != nil {
+		return nil, err
+	}
+	visible, err := e.Context(append(names, functionNames...), append(results, functions...))
 	if err != nil {
 		return nil, err
 	}

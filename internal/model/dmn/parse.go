@@ -20,19 +20,13 @@ const (
 
 // unsupported has the remedy for each kind of element that would change a result if it were skipped.
 var unsupported = map[string]string{
-	"import":                 "copy what it imports into this file",
-	"businessKnowledgeModel": "define the function in a FEEL context where it is used",
-	"decisionService":        "call its decisions themselves",
-	"context":                "write it as a literal expression, like {a: 1, b: a + 1}",
-	"list":                   "write it as a literal expression, like [1, 2]",
-	"relation":               "write it as a literal expression with a list of contexts",
-	"invocation":             "write it as a literal expression",
-	"functionDefinition":     "define the function in a FEEL context where it is used",
-	"conditional":            "write it as a literal expression with if",
-	"filter":                 "write it as a literal expression, like items[price > 5]",
-	"for":                    "write it as a literal expression with for",
-	"some":                   "write it as a literal expression with some",
-	"every":                  "write it as a literal expression with every",
+	"import":          "copy what it imports into this file",
+	"decisionService": "call its decisions themselves",
+	"conditional":     "write it as a literal expression with if",
+	"filter":          "write it as a literal expression, like items[price > 5]",
+	"for":             "write it as a literal expression with for",
+	"some":            "write it as a literal expression with some",
+	"every":           "write it as a literal expression with every",
 }
 
 // Parse reads a DMN file. Its error lists every problem, one a line, as
@@ -46,7 +40,7 @@ func Parse(resourceName string, xml []byte) (*Graph, error) {
 		return nil, fmt.Errorf(`%s:%d: not a DMN file: its root must be <definitions xmlns="https://www.omg.org/spec/DMN/20191111/MODEL/">`,
 			resourceName, root.Line)
 	}
-	p := parser{owner: root.element, byID: map[string]*Decision{}}
+	p := parser{owner: root.element, byID: map[string]*Decision{}, knowledge: map[string]*knowledge{}}
 	graph := p.graph(root)
 	if len(p.problems) == 0 {
 		return graph, nil
@@ -65,10 +59,13 @@ func Parse(resourceName string, xml []byte) (*Graph, error) {
 // A parser goes on after a problem, so that one deployment shows them all.
 type parser struct {
 	// owner is what someone would click on in a modeler to mend a problem found now.
-	owner    element
-	byID     map[string]*Decision
-	problems []problem
-	unshown  int
+	owner     element
+	byID      map[string]*Decision
+	knowledge map[string]*knowledge
+	// functions are those that the owner requires.
+	functions feel.Functions
+	problems  []problem
+	unshown   int
 }
 
 type problem struct {
@@ -94,6 +91,7 @@ func (p *parser) graph(root *definitionsElement) *Graph {
 		p.refuse(root.element, "the file has %d decisions: give it from 1 to %d", n, maxDecisions)
 		return nil
 	}
+	p.knowledgeModels(root.Knowledge)
 	for _, e := range root.Decisions {
 		g.Decisions = append(g.Decisions, p.decision(e))
 	}
@@ -102,7 +100,7 @@ func (p *parser) graph(root *definitionsElement) *Graph {
 	}
 	acyclic := map[*Decision]bool{}
 	for i, d := range g.Decisions {
-		if cyclic := findCycle(d, acyclic); cyclic != nil {
+		if cyclic := findCycle(d, func(d *Decision) []*Decision { return d.requires }, acyclic); cyclic != nil {
 			p.owner = root.Decisions[i].element
 			p.refuse(p.owner, "its requirements go round in a circle through %q: remove one of the arrows", cyclic.ID)
 			break
@@ -123,14 +121,17 @@ func (p *parser) decision(e decisionElement) *Decision {
 		p.refuse(e.element, "another decision has this id: change one of them")
 	}
 	p.byID[d.ID] = d
+	d.knowledge = p.require(e.Knowledge)
 	switch {
 	case p.refuseUnsupported(e.Others):
-	case len(e.Tables)+len(e.Literals) != 1:
+	case e.count() != 1:
 		p.refuse(e.element, "it needs one decision table or one literal expression: choose which in the modeler")
 	case len(e.Tables) == 1:
 		d.table = p.table(e.Tables[0])
-	default:
+	case len(e.Literals) == 1:
 		d.literal = p.required(e.Literals[0], "the literal expression")
+	default:
+		d.literal = p.expression(e.element, func() string { return p.source(e.element, e.boxElement, p.functions) })
 	}
 	return d
 }
@@ -146,17 +147,17 @@ func (p *parser) link(d *Decision, e decisionElement) {
 	}
 }
 
-// findCycle returns a decision that d requires and that requires itself, or nil.
-// In acyclic, false marks the decisions on the way here.
-func findCycle(d *Decision, acyclic map[*Decision]bool) *Decision {
+// findCycle returns a decision or a model that d requires and that requires itself, or nil.
+// In acyclic, false marks those on the way here.
+func findCycle[T any](d *T, requires func(*T) []*T, acyclic map[*T]bool) *T {
 	if done, seen := acyclic[d]; done {
 		return nil
 	} else if seen {
 		return d
 	}
 	acyclic[d] = false
-	for _, required := range d.requires {
-		if cyclic := findCycle(required, acyclic); cyclic != nil {
+	for _, required := range requires(d) {
+		if cyclic := findCycle(required, requires, acyclic); cyclic != nil {
 			return cyclic
 		}
 	}
@@ -200,7 +201,7 @@ func (p *parser) required(c cellElement, what string) *feel.Expression {
 	if strings.TrimSpace(c.Text) == "" {
 		p.refuse(c.element, "%s is empty: enter one", what)
 	}
-	return p.compile(c, what, feel.Compile)
+	return p.compile(c, what, p.functions.Compile)
 }
 
 // compile returns nil for an empty cell.

@@ -58,7 +58,7 @@ func (p *parser) outputs(e tableElement, ranked bool) (outputs []output) {
 		}
 		names[o.Name] = true
 		out := output{id: o.ID, label: o.Label, name: p.short(o.element, "output's name", o.Name)}
-		out.fallback = p.compile(o.Default, fmt.Sprint("the default of output ", i+1), feel.Compile)
+		out.fallback = p.compile(o.Default, fmt.Sprint("the default of output ", i+1), p.functions.Compile)
 		// Under other policies the values only fill the modeler's menus.
 		if ranked {
 			out.priorities = p.compile(o.Values, fmt.Sprint("the list of values of output ", i+1), compileList)
@@ -85,10 +85,10 @@ func (p *parser) rule(t *table, e ruleElement, number int) *rule {
 	for i, c := range e.Tests {
 		// An empty cell is charged like a dash, so that the budget bounds a table's width.
 		c.Text = cmp.Or(strings.TrimSpace(c.Text), "-")
-		r.tests = append(r.tests, p.compile(c, fmt.Sprintf("input %d of rule %d", i+1, number), feel.CompileTests))
+		r.tests = append(r.tests, p.compile(c, fmt.Sprintf("input %d of rule %d", i+1, number), p.functions.CompileTests))
 	}
 	for i, c := range e.Entries {
-		r.entries = append(r.entries, p.compile(c, fmt.Sprintf("output %d of rule %d", i+1, number), feel.Compile))
+		r.entries = append(r.entries, p.compile(c, fmt.Sprintf("output %d of rule %d", i+1, number), p.functions.Compile))
 	}
 	return r
 }

@@ -23,9 +23,10 @@ type (
 	definitionsElement struct {
 		XMLName xml.Name
 		element
-		Language  string            `xml:"expressionLanguage,attr"`
-		Decisions []decisionElement `xml:"decision"`
-		Others    []element         `xml:",any"`
+		Language  string             `xml:"expressionLanguage,attr"`
+		Decisions []decisionElement  `xml:"decision"`
+		Knowledge []knowledgeElement `xml:"businessKnowledgeModel"`
+		Others    []element          `xml:",any"`
 	}
 	decisionElement struct {
 		element
@@ -33,13 +34,62 @@ type (
 		VersionTag struct {
 			Value string `xml:"value,attr"`
 		} `xml:"extensionElements>versionTag"`
-		Requires []struct {
+		Requires  []referenceElement `xml:"informationRequirement>requiredDecision"`
+		Knowledge []referenceElement `xml:"knowledgeRequirement>requiredKnowledge"`
+		boxElement
+	}
+	knowledgeElement struct {
+		element
+		Variable  element            `xml:"variable"`
+		Knowledge []referenceElement `xml:"knowledgeRequirement>requiredKnowledge"`
+		Logic     functionElement    `xml:"encapsulatedLogic"`
+	}
+	referenceElement struct {
+		element
+		Href string `xml:"href,attr"`
+	}
+	// A boxElement is the part of an element that holds an expression of any kind.
+	boxElement struct {
+		Tables      []tableElement      `xml:"decisionTable"`
+		Literals    []cellElement       `xml:"literalExpression"`
+		Contexts    []contextElement    `xml:"context"`
+		Lists       []listElement       `xml:"list"`
+		Relations   []relationElement   `xml:"relation"`
+		Invocations []invocationElement `xml:"invocation"`
+		Functions   []functionElement   `xml:"functionDefinition"`
+		Others      []element           `xml:",any"`
+	}
+	contextElement struct {
+		element
+		Entries []struct {
 			element
-			Href string `xml:"href,attr"`
-		} `xml:"informationRequirement>requiredDecision"`
-		Tables   []tableElement `xml:"decisionTable"`
-		Literals []cellElement  `xml:"literalExpression"`
-		Others   []element      `xml:",any"`
+			Variable element `xml:"variable"`
+			boxElement
+		} `xml:"contextEntry"`
+	}
+	listElement struct {
+		element
+		boxElement
+	}
+	relationElement struct {
+		element
+		Columns []element     `xml:"column"`
+		Rows    []listElement `xml:"row"`
+	}
+	invocationElement struct {
+		element
+		Callee   cellElement `xml:"literalExpression"`
+		Bindings []struct {
+			element
+			Parameter element `xml:"parameter"`
+			boxElement
+		} `xml:"binding"`
+	}
+	functionElement struct {
+		element
+		Kind       string    `xml:"kind,attr"`
+		Parameters []element `xml:"formalParameter"`
+		boxElement
 	}
 	tableElement struct {
 		element
@@ -69,6 +119,10 @@ type (
 		Text     string `xml:"text"`
 	}
 )
+
+func (b boxElement) count() int {
+	return len(b.Tables) + len(b.Literals) + len(b.Contexts) + len(b.Lists) + len(b.Relations) + len(b.Invocations) + len(b.Functions)
+}
 
 // readXML returns the root element, or an error and its line.
 func readXML(document []byte) (root *definitionsElement, line int, err error) {

@@ -11,6 +11,8 @@ type compiler struct {
 	// locals are the names bound around the node being compiled, innermost last. They tell the
 	// call of a function literal from a mistyped built-in.
 	locals []local
+	// outside has the functions that are bound around the whole expression.
+	outside Functions
 	// nodes counts what has been compiled, to price a body that runs repeatedly.
 	nodes int
 	// readingNodes counts those of them that build nothing.

@@ -35,7 +35,8 @@ func (c *compiler) local(name string) (local, bool) {
 			return l, true
 		}
 	}
-	return local{}, false
+	found := slices.Contains(c.outside, name)
+	return local{name: name, isFunction: found}, found
 }
 
 func (c *compiler) builtinCall(n callNode, overloads []builtin) code {

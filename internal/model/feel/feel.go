@@ -33,13 +33,27 @@ type Expression struct {
 }
 
 // Compile checks source, which has no leading "=". Its error names the column and a remedy.
-func Compile(source string) (*Expression, error) { return compile(source, (*parser).expression) }
+func Compile(source string) (*Expression, error) { return Functions(nil).Compile(source) }
 
 // CompileTests checks unary tests, such as `< 5, [10..20]`: what a cell of a decision table
 // demands of an input. They are evaluated by Series.Test.
-func CompileTests(source string) (*Expression, error) { return compile(source, (*parser).cell) }
+func CompileTests(source string) (*Expression, error) { return Functions(nil).CompileTests(source) }
 
-func compile(source string, grammar func(*parser) node) (e *Expression, err error) {
+// Functions names the functions that an expression may call although it does not define them. They are
+// supplied through Series.Bind, and hide built-in functions of the same name.
+type Functions []string
+
+// Compile is like the function Compile.
+func (f Functions) Compile(source string) (*Expression, error) {
+	return f.compile(source, (*parser).expression)
+}
+
+// CompileTests is like the function CompileTests.
+func (f Functions) CompileTests(source string) (*Expression, error) {
+	return f.compile(source, (*parser).cell)
+}
+
+func (f Functions) compile(source string, grammar func(*parser) node) (e *Expression, err error) {
 	if len(source) > maxSourceBytes {
 		return nil, fmt.Errorf("the expression has %d bytes and the limit is %d: move data into variables", len(source), maxSourceBytes)
 	}
@@ -52,7 +66,7 @@ func compile(source string, grammar func(*parser) node) (e *Expression, err erro
 			panic(r)
 		}
 	}()
-	c := compiler{slots: map[string]int{}}
+	c := compiler{slots: map[string]int{}, outside: f}
 	run := c.compile(parse(source, grammar))
 	return &Expression{source: source, run: run, variables: len(c.slots), nodes: c.nodes}, nil
 }

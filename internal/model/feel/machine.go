@@ -226,8 +226,16 @@ func (m *machine) lookup(f *frame, name string, slot int) Value {
 			return f.value
 		}
 	}
+	if m.scope == nil {
+		return nil
+	}
+	if m.decoded != nil {
+		// In a Series a function can outlive its expression, whose slots another has taken by then.
+		m.read(readsPerRepeat)
+		return m.load(name)
+	}
 	v := &m.variables[slot]
-	if !v.loaded && m.scope != nil {
+	if !v.loaded {
 		v.value = m.load(name)
 		v.loaded = true
 	}

@@ -50,8 +50,6 @@ func (s *Series) run(e *Expression, f *frame) (_ Value, err error) {
 	defer catchAbort(&err)
 	// One expression is bounded by the size of its source, but a series has any number of them.
 	s.m.spend(e.nodes)
-	clear(s.m.variables)
-	s.m.prepare(e.variables)
 	v := e.run(&s.m, f)
 	s.m.measure(v)
 	return v, nil
