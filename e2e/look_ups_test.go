@@ -59,6 +59,9 @@ func useLookUpRoutes(d endpoint) {
 	versions := answer[rest.VersionCountPage](d, byVersion).Items
 	require.Len(t, versions, 1)
 	require.Equal(t, failing, versions[0].ActiveCounts)
+
+	d.must(post(nil, "/v2/process-instances/%d/incident-resolution", key))
+	await(t, "the incident is resolved", func() bool { return !d.instance(key).HasIncident })
 }
 
 func lookUpTaskVariables(d endpoint, task rest.Key) {

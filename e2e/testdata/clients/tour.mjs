@@ -65,4 +65,7 @@ assert.deepEqual(await search("searchProcessInstances", { processDefinitionId: "
 
 assert.ok((await client.publishMessage({ name: "unheard", correlationKey: "k" })).messageKey);
 assert.ok((await client.broadcastSignal({ signalName: "unheard" })).signalKey);
+const { batchOperationKey } = await client.resolveProcessInstanceIncidents({ processInstanceKey });
+assert.deepEqual((await client.getBatchOperation({ batchOperationKey }, atOnce)).errors, []);
+assert.equal((await search("searchBatchOperations", {})).length, 1);
 assert.equal((await client.deleteResource({ resourceKey: processDefinitionKey })).resourceKey, processDefinitionKey);

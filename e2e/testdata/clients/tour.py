@@ -74,6 +74,9 @@ assert search(client.search_process_instances, sdk.ProcessInstanceSearchQuery, p
 
 assert client.publish_message(data=sdk.MessagePublicationRequest(name="unheard", correlation_key="k")).message_key
 assert client.broadcast_signal(data=sdk.SignalBroadcastRequest(signal_name="unheard")).signal_key
+batch = client.resolve_process_instance_incidents(key)
+assert client.get_batch_operation(batch.batch_operation_key).errors == []
+assert len(client.search_batch_operations().items) == 1
 deletion = client.delete_resource(definition.process_definition_key, data=None)
 assert deletion.resource_key == definition.process_definition_key
 

@@ -56,6 +56,10 @@ func filterBatch(kind api.BatchPlan_Type) func(*call, *batchRequest) *api.Reques
 	return func(c *call, b *batchRequest) *api.Request { return createBatch(b.plan(c, kind)) }
 }
 
+func resolveIncidentsOfInstance(c *call, _ *emptyRequest) *api.Request {
+	return createBatch(&api.BatchPlan{Type: api.BatchPlan_RESOLVE_INCIDENT, Conditions: []*api.Condition{c.keyIs(api.FieldInstanceKey)}})
+}
+
 func migrateBatch(c *call, b *batchMigrationRequest) *api.Request {
 	plan := b.plan(c, api.BatchPlan_MIGRATE_PROCESS_INSTANCE)
 	plan.DefinitionKey = uint64(b.MigrationPlan.TargetProcessDefinitionKey)

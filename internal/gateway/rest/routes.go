@@ -55,6 +55,8 @@ var routes = []route{
 		withBody(filterBatch(api.BatchPlan_CANCEL_PROCESS_INSTANCE)), replyOf(batchCreatedOf)},
 	{"POST", "/v2/process-instances/incident-resolution", api.RoleWrite, "Resolve incidents by filter",
 		withBody(filterBatch(api.BatchPlan_RESOLVE_INCIDENT)), replyOf(batchCreatedOf)},
+	{"POST", "/v2/process-instances/{key}/incident-resolution", api.RoleWrite, "Resolve the incidents of an instance",
+		withBody(resolveIncidentsOfInstance), replyOf(batchCreatedOf)},
 	{"POST", "/v2/process-instances/deletion", api.RoleAdmin, "Erase ended instances by filter",
 		withBody(filterBatch(api.BatchPlan_DELETE_PROCESS_INSTANCE)), replyOf(batchCreatedOf)},
 	{"POST", "/v2/process-instances/migration", api.RoleWrite, "Migrate instances by filter", withBody(migrateBatch), replyOf(batchCreatedOf)},
