@@ -1,0 +1,29 @@
+# Replies that generated clients accept
+
+Date: 2027-01-01
+Status: current
+
+## The problem
+
+Camunda's Python SDK could not take a job. It is generated from Camunda's OpenAPI document, which requires most
+members even when they are null, and we left empty members out.
+
+## Checking against the document
+
+We do not keep a copy of the document. The tests install two clients that are generated from it, and have
+each get every kind of reply. One follows 8.9 and the other 8.10, so replies have the members of both. Replies that
+are errors, and a task or an element of every type, are not covered in this way.
+
+A member that we have no value for is of the type `rest.Null`, so that our own OpenAPI document says so.
+
+## More operations
+
+All the new reads use the index and the journals as they are, so writes cost the same. The price is that a job's type and a
+message's name are tested on each candidate instance. An index on them was only weighed on paper.
+
+**Message correlation is not served,** although it looks like a publication followed by a read of its status. Its 404 must mean that the message
+has reached nobody and never will. But a message can still reach a wait that opened in time on another shard, after its
+mailbox has reported it as expired. That needs a new kind of message in the shard.
+
+**A request's variables are still limited to 1 MiB,** where Camunda takes more. The contract states that limit, and the bounds
+on a log entry are derived from it.
