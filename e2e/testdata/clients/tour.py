@@ -84,4 +84,4 @@ erasure = client.delete_process_instances_batch_operation(
     data=sdk.ProcessInstanceDeletionBatchOperationRequest.from_dict({"filter": {"processDefinitionId": "tour-child"}})
 )
 assert client.get_batch_operation(erasure.batch_operation_key).batch_operation_type == "DELETE_PROCESS_INSTANCE"
-assert len(client.search_batch_operations().items) == 1
+assert len(client.search_batch_operations().items) == 2
