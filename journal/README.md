@@ -25,6 +25,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [decisions](decisions.md) | Choosing the same version of a decision on every replica |
 | [entry-budget](2027-01-01-entry-budget.md) | Bounding the time, memory and bytes of one log entry |
 | [batch-operations](2027-01-01-batch-operations.md) | Changing millions of instances, each once, without a coordinator |
+| [queue-census](2027-01-01-queue-census.md) | Counting waiting jobs without a stored counter |
 | [shard-time](shard-time.md) | A shard's time, which one wrong clock cannot move |
 | [cycle-catch-up](2027-01-01-cycle-catch-up.md) | Firing every occurrence of a timer cycle after an outage |
 
@@ -70,6 +71,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 |---|---|
 | [flows](2027-01-01-flows.md) | Sharing a leader fairly between processes, and refusing the starts of the heaviest. It supersedes the throttle of [admission](admission.md). |
 | [repeats-under-overload](2027-01-01-repeats-under-overload.md) | Answering the repeat of a stored start while starts are refused |
+| [slower-leaders](2027-01-01-slower-leaders.md) | Handing the lead over for a slow disk, and not for load |
 | [slow-requests](slow-requests.md) | The causes of slow requests |
 | [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |
 | [signal-floods](2027-01-01-signal-floods.md) | Refusing signals that could not be delivered in time, and keeping a backlog cheap |
@@ -82,7 +84,10 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [client-stream](client-stream.md) | Batching between clients and nodes |
 | [stock-clients](stock-clients.md) | Serving Camunda's clients, which we cannot change |
 | [views](views.md) | The search index and the change feed |
+| [bounded-reads](2027-01-01-bounded-reads.md) | Keeping searches and large reads from delaying writes |
 | [searches-that-would-mislead](2027-01-01-searches-that-would-mislead.md) | Refusing searches whose answer would be stale or misleadingly empty |
+| [price-of-a-join](2027-01-01-price-of-a-join.md) | Why FEEL charges less for reading than for building, and did not get a larger budget |
+| [camunda-replies](2027-01-01-camunda-replies.md) | Replies that generated clients accept, and the REST operations that were added or left out |
 | [testing-models](2027-01-01-testing-models.md) | Testing a model with a clock that moves, in Go and through `millrace dev` |
 | [security](security.md) | Secure defaults, and what TLS costs |
 | [metrics](metrics.md) | Keeping metrics and traces cheap |
@@ -93,6 +98,8 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | Entry | Subject |
 |---|---|
 | [simulation](simulation.md) | Deterministic simulation of a cluster |
+| [memory-budget](2027-01-01-memory-budget.md) | One memory budget for a node: clients' requests and replies, caches and deployed files |
+| [browsers-and-revocation](2027-01-01-browsers-and-revocation.md) | Foreign hosts, scripts in models, revoked tokens, the peer port, and the version of Go |
 | [verify](verify.md), [aimed-verify](2027-01-01-aimed-verify.md) | Checking the promises from outside, under random and under aimed faults |
 | [review-of-changed-tests](2027-01-01-review-of-changed-tests.md) | Whether the tests that changed with the contract are still as strict |
 | [load-generator](load-generator.md) | Checking millions of shipments without remembering them |

@@ -51,6 +51,14 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 	return sources, errors.Join(p.problems...)
 }
 
+// Warnings lists what a deployment of the files accepts and ignores, though it may be a mistake.
+func Warnings(resources []*api.Resource) (warnings []string) {
+	for _, r := range resources {
+		warnings = append(warnings, bpmn.Warnings(r.Name, r.Content)...) // Other kinds of file have none.
+	}
+	return warnings
+}
+
 type parser struct {
 	definedIn map[name]string
 	problems  []error
@@ -102,6 +110,10 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			ListensAtStart:        process.ListensAtStart(),
 			ListensAtMessageStart: process.ListensAtMessageStart(),
 			ListensAfterCall:      process.ListensAfterCall(),
+		}
+		if start := process.NoneStart; start != nil && start.StartForm != nil && start.StartForm.ID.Static != "" {
+			form := start.StartForm
+			deployed.Definition.StartForm = &api.StartForm{Id: form.ID.Static, Binding: int32(form.Type), VersionTag: form.Tag}
 		}
 		source.Processes = append(source.Processes, deployed)
 		if len(process.MessageStarts) > 0 || len(process.SignalStarts) > 0 {
