@@ -31,7 +31,26 @@ Only the last option was built. The others were weighed on paper.
 | **Date each wait back by the lag of the instance's last message** | |
 
 `shard/message_lag.go` has the steps. The journal shows the earlier date as the `dueAt` of `MESSAGE_WAIT_OPENED`, so a reader can check it.
-The lag is taken from the whole delay, even if the instance's own work would have ended at a fixed time anyway. That errs in favour of delivery.
+That date is never before the last input that did not depend on the late message. In doubt the engine uses less lag, and so errs in favour of expiry.
+
+## What the review found
+
+The first version subtracted the whole lag from every later wait, and this entry called that an error in favour of delivery. An independent review showed that it broke P2.
+A first message lagged by 10 minutes, and the next wait opened at minute 60, after another message or after a join with a timer of one hour. It would have opened then without lag too.
+It was dated to minute 50 and took a message that had expired at minute 51, whose status went from `EXPIRED` to `DELIVERED`. On the key's shard the message stayed expired.
+
+Now the lag survives only a step that continues a job, a decision, a timer of a fixed duration or a pause that was set up after the late message. Any other step ends it.
+Merely keeping the date after that input would not do: a timer that follows the input would still be subtracted from. An input that arrives while the message is on its way limits the lag as well.
+
+The rule applies to the whole instance, so an input on an unrelated branch also ends the lag. Such an instance can miss a message that it would have taken on its key's shard.
+Tracking the lag of each token would be more exact. It was weighed on paper only, and would have changed the stored form of every token and join.
+A model that repeats message waits now writes one small row in each step that leaves it lagging or waiting for a message. That cost was not measured.
+
+The review also found two weaknesses in the tests:
+
+- Both checkers proved only that an earlier message had lagged, and not that it had delayed this wait. They now bound the date by the last independent input in the journal.
+  The journal does not say whether a timer had a date or a duration, so they accept any timer that was set up after the message. A test of its own covers the date timer.
+- No test failed any more if a run of messages went on past an expired one. The script `message_run_cut_short` has a new case for that.
 
 ## What cannot be done
 

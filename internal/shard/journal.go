@@ -71,7 +71,7 @@ const (
 	annexAlias        = 'x' // block of keys
 	annexReceipt      = 'y' // target, request id → fingerprint
 	annexTook         = 't' // wait → its answer to the last offer that it accepted, while it stays open
-	annexLag          = 'l' // message name, correlation key → the instance's lag at that mailbox
+	annexLag          = 'l' // → its record.InstanceLag
 	annexThrow        = 'e' // thrower, wait
 	annexBarrierCount = 'h' // → how many envelopes in the outbox block its barrier
 	annexEchoCount    = 'o' // → how many echoes of throws block it

@@ -118,7 +118,6 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	mw.answering = a
 	lastStep := a.takeRun(m)
 	mw.answering = nil
-	a.saveLag()
 
 	for n, w := range a.opened {
 		opening := mw.opening(i.Instance, w)
@@ -157,8 +156,6 @@ type offerTaking struct {
 	opened []*process.Wait
 	// took has the fields of the answer that say what was taken.
 	took record.SubscriptionUpdate
-	// lag is how late the latest message of the run was taken; see message_lag.go.
-	lag int64
 }
 
 // takeRun takes as many of the offer's messages as it can. It records all its steps but the last,

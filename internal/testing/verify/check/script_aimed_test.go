@@ -96,6 +96,21 @@ func takeLateOnBusyKey(firstTaken, datedBackTo int) func(script) {
 	}
 }
 
+// signalOnBusyKey has a signal reach instance 640 just before or just after its first message.
+func signalOnBusyKey(when int, afterMessage bool) func(script) {
+	return func(s script) {
+		in := find(s.Instances, func(in *record.Instance) bool { return in.Key == 640 })
+		place := slices.IndexFunc(in.Events, func(e record.Event) bool { return e.Type == record.MessageReceived })
+		if afterMessage {
+			place++
+		}
+		in.Events = slices.Insert(in.Events, place, record.Event{Type: record.SignalReceived, Element: record.Aside, Time: at(when)})
+		for i := place; i < len(in.Events); i++ {
+			in.Events[i].Version = in.Events[i-1].Version + 1
+		}
+	}
+}
+
 func refuseOnBusyKey(s script) {
 	s.send(37_150, "refused", record.Request{Op: record.Publish, Name: "mail", Box: "busy"}, 503, 0).Title = exhausted
 }
@@ -222,6 +237,9 @@ func TestTheEdgesOfTheAimedRules(t *testing.T) {
 		{"a late wait, dated back by its lag", "expired-reaches-nobody", takeLateOnBusyKey(39_000, 37_100), asItIs, true},
 		{"a late wait, not dated back", "expired-reaches-nobody", takeLateOnBusyKey(39_000, 39_000), asItIs, false},
 		{"a late wait, dated back although the last message came at once", "expired-reaches-nobody", takeLateOnBusyKey(37_200, 37_100), asItIs, false},
+		{"a late wait, dated back to before a signal that followed the last message", "expired-reaches-nobody", takeLateOnBusyKey(39_000, 37_100), signalOnBusyKey(39_000, true), false},
+		{"a late wait, dated back to before a signal that came during the lag", "expired-reaches-nobody", takeLateOnBusyKey(39_000, 37_100), signalOnBusyKey(38_950, false), false},
+		{"a late wait, dated back to after a signal", "expired-reaches-nobody", takeLateOnBusyKey(39_000, 37_100), signalOnBusyKey(37_050, false), true},
 
 		{"an expiry on a busy key, in a partition", "busy-key-loses-nothing", expireOnBusyKey, partition(37_000, 38_000), true},
 		{"a message shed, with no backlog on its key", "only-starts-shed", refuseOnBusyKey, asItIs, false},
