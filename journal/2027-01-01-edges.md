@@ -54,8 +54,7 @@ A test that is named beside "time only" shows the usual course of that edge. The
 | One name and key deliver one message at a time | P2 | **Mended** | Acknowledged messages expired behind that queue. `TestABusyKeyDeliversManyMessagesInEachRoundTrip`, `TestAnInstanceThatLoopsTakesEveryAcknowledgedMessageAcrossShards`; [the decision](2027-01-01-message-deadlines.md) |
 | Instances that share a name and key are served one after another | P2 | Time only | A wait that opened before a message expired keeps its claim. Script `message_time_to_live` |
 | A publication waits for a taker that has a deadline or loops | P2, P7 | Time only | It is unknown, or refused before it is stored. `TestAKeyWhoseTakerIsCutOffRefusesPublicationsAndLosesNone` |
-| A loop loses messages to lag between shards, if it does other work between its waits, or if they were acknowledged before its first wait was known | P2: where a key is stored does not decide | **Mended; open** if the instance gets an input that does not depend on the late message | `TestWhichMessagesALoopTakesDoesNotDependOnShardsOrLag`; [the decision](2027-01-01-message-lag.md) |
-| A loop whose own work is slower than its senders lets messages expire | P2: an instance that keeps coming back takes them, or the sender is refused | Impossible ([proof](2027-01-01-message-lag.md#what-cannot-be-done)) | The status shows them as expired, as in Camunda. `TestLagGivesNoClaimToAMessageThatExpiredDuringTheInstancesOwnWork` |
+| A loop can still lose messages to their time to live, if it does other work between its waits, or if they were acknowledged before its first wait was known | P2: an instance that keeps coming back takes them, or the sender is refused | **Open** | The status shows them as expired. [Dating waits back](2027-01-01-message-lag.md) was tried and removed, and that entry has measurements. |
 | A message expires on its way to a wait that something else closes and opens again | P2: where a key is stored does not decide | **Open** | Found by reading the code, and not reproduced. |
 | A timer that leads to a terminate end event beats an acknowledged message | P2 | **Mended** | `TestATimerThatLeadsToATerminateEndEventIsADeadline` |
 | A child takes its message in time, and the parent's timer beats its result | P2 | **Mended; open** for a message that was acknowledged before the child waited, or if a further call follows | `TestAMessageThatEndsAChildIsAcknowledgedOnlyOnceItHasBeatenTheParentsTimer` |

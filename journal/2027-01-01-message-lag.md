@@ -1,14 +1,15 @@
-# Lag between shards does not count against a time to live
+# Dating message waits back by the lag between shards
 
 Date: 2027-01-01
-Status: current
+Status: rejected. The design was built and removed, and the problem is still open. [Four smaller fixes](#four-fixes-that-stay) that came with it are current.
 
 ## The problem
 
 P2 says that a message is kept for its time to live if nobody waits, and also that where a key is stored does not decide whether its messages expire.
-[The last change](2027-01-01-message-deadlines.md) kept the second sentence only for a loop that comes straight back, and only once the mailbox knew of it.
+[The last change](2027-01-01-message-deadlines.md) kept the second sentence only for a loop that comes straight back, and only once the mailbox knows of it.
 
-A test publishes ten messages that live for 4.5 s, and then starts a loop. These are the numbers that it took before this change. Now each row has its first number throughout.
+A test published ten messages that live for 4.5 s, and then started a loop. The table shows how many messages the loop took without the design, which is how the engine behaves now.
+With the design, each row had its first number in both columns.
 
 | loop | on the key's shard | on another shard |
 |---|---|---|
@@ -16,10 +17,7 @@ A test publishes ten messages that live for 4.5 s, and then starts a loop. These
 | a timer of 1 s between the waits | 5 | 3, with envelopes moving every 2 s |
 | two waits in a row | 2 | 1, with envelopes moving every 10 s |
 
-## The reading
-
-**A wait opens, for the purpose of a time to live, when it would have opened if the instance's earlier messages of that name and key had reached it at once.**
-The time that an instance spends on its own work is time in which nobody waits. The time that a message spends between shards is not.
+## The options
 
 Only the last option was built. The others were weighed on paper.
 
@@ -28,51 +26,44 @@ Only the last option was built. The others were weighed on paper.
 | Hold acknowledgements while a loop is at work | A worker that publishes the next message before it completes its job would wait for itself. Camunda acknowledges such a message. |
 | Refuse senders by an estimate of the loop's pace | It says nothing about the next job, nor about the first burst, and the outcome would still depend on lag. |
 | A loop keeps a claim to all messages from its first wait on | A message would be delivered that Camunda lets expire during a long job. |
-| **Date each wait back by the lag of the instance's last message** | |
+| Date each wait back by the lag of the instance's last message | It delivered messages that had expired, as described below. |
 
-`shard/message_lag.go` has the steps. The journal shows the earlier date as the `dueAt` of `MESSAGE_WAIT_OPENED`, so a reader can check it.
-That date is never before the last input that did not depend on the late message. In doubt the engine uses less lag, and so errs in favour of expiry.
+In that design, a wait counted as opened when it would have opened if the instance's earlier messages of that name and key had reached it at once.
+Each instance recorded how long its last message had been on its way, and subtracted that lag from the opening time of its next wait.
 
-## What the review found
+## What two reviews found
 
-The first version subtracted the whole lag from every later wait, and this entry called that an error in favour of delivery. An independent review showed that it broke P2.
-A first message lagged by 10 minutes, and the next wait opened at minute 60, after another message or after a join with a timer of one hour. It would have opened then without lag too.
-It was dated to minute 50 and took a message that had expired at minute 51, whose status went from `EXPIRED` to `DELIVERED`. On the key's shard the message stayed expired.
+Two independent reviews each found a case in which a message was delivered after its status had read `EXPIRED`. The engine never does that without the design.
+In both cases the first message was published at minute 0 and reached the instance at minute 10.
 
-Now the lag survives only a step that continues a job, a decision, a timer of a fixed duration or a pause that was set up after the late message. Any other step ends it.
-Merely keeping the date after that input would not do: a timer that follows the input would still be subtracted from. An input that arrives while the message is on its way limits the lag as well.
+1. **Another input decided when the wait opened.** The next wait opened at minute 60, after another message or after a join with a timer of one hour, and would have opened then without lag too.
+   It was dated to minute 50 and took a message that had expired at minute 51. The design was then changed so that any input which did not depend on the late message ended the lag.
+2. **The opening was dated back, but the deadline was not.** The model waits for a message, then for a timer of 5 minutes, and then for a second message with a boundary timer of 1 minute.
+   An event-based gateway has the same effect. Without lag, the second wait is open from minute 5 to minute 6. With lag, it is open from minute 15 to minute 16. Dated back, it claimed messages
+   from minute 5 to minute 16. So it took a message that was published at minute 12 and lived for 1 s, although nobody waited at that time on either timeline.
 
-The rule applies to the whole instance, so an input on an unrelated branch also ends the lag. Such an instance can miss a message that it would have taken on its key's shard.
-Tracking the lag of each token would be more exact. It was weighed on paper only, and would have changed the stored form of every token and join.
-A model that repeats message waits now writes one small row in each step that leaves it lagging or waiting for a message. That cost was not measured.
+The rules on expiry in `FuzzStorm` and in `expired-reaches-nobody` had been loosened to allow for the earlier date, and they accepted both cases.
 
-The review also found two weaknesses in the tests:
+## Why it was removed
 
-- Both checkers proved only that an earlier message had lagged, and not that it had delayed this wait. They now bound the date by the last independent input in the journal.
-  The journal does not say whether a timer had a date or a duration, so they accept any timer that was set up after the message. A test of its own covers the date timer.
-- No test failed any more if a run of messages went on past an expired one. The script `message_run_cut_short` has a new case for that.
+The complete design, with its tests and the repair of the first case, is in commit `45c3840`. It starts at `internal/shard/message_lag.go`.
 
-## What cannot be done
+Without the design, a loop can miss a message, and the message's status says truthfully that it expired. With the design, a sender could read `EXPIRED`, act on that, and have the message delivered afterwards, which is worse.
+Repairing the first case did not prevent the second, and the loosened checks could not show that there was no third. The design also needed a new reading of P2, and still lost messages
+when an instance had an unrelated input. The contract and both rules on expiry are again exactly as they were, and [the guarantees](../docs/guarantees.md) list the loop cases as open.
 
-1. **Judging by the real opening and being independent of shards.** Two messages are acknowledged, and then a loop starts just as its shard is cut off from the key's, until both have
-   expired. On the key's shard it would take both. Here its second wait really opens after the expiry. Nothing could have been refused but the start, and a start must not depend on other shards (P9).
-   So one of the two sentences has to be read as above.
-2. **Slowing the senders of a loop that works.** When a message arrives during a job, no node knows whether the job will end within its time to live, or whether the instance will come back at all.
-   If the message is acknowledged, it can expire. If it is refused or held, a message for which nobody waits is not kept, and the worker above never finishes. So "keeps coming back to wait"
-   can only bind for an instance that comes back without further input. That one does slow its senders.
+## What a next attempt must handle
 
-## The tests that had to change
+- **A status of `EXPIRED` must be final,** unless the sender renews the message. A check should test that directly, from what clients have read, and without trusting a date that the engine supplies.
+- **Both ends of a wait must be on the same timeline.** If the opening moves, so must every deadline that can close the wait, including those of enclosing scopes and of callers.
+- **Inputs that do not depend on the late message must not move.** Examples are other messages, signals, date timers, and joins with other branches. Tracking the lag of each token would be more exact than
+  tracking that of the instance, but would change the stored form of every token and join.
+- **A wait cannot be judged by its real opening and also be independent of shards.** Suppose that two messages are acknowledged, and that a loop starts just as its shard is cut off from the key's until both have expired.
+  On the key's shard it would take both, but here its second wait really opens after the expiry. Only the start could have been refused, and a start must not depend on other shards (P9).
+- **No node knows whether a job will end within a message's time to live.** If the message is acknowledged, it can expire. If it is refused or held, a message for which nobody waits is not kept.
+- **A wait that something else closes and opens again,** such as a signal on its boundary, is judged by its new opening. The design did not cover this case, which was found by reading the code.
 
-By the first proof, two rules contradicted P2, because they judged every wait by its real opening. Neither now simply believes the journal's date.
-
-- `FuzzStorm` judges expiry by the earlier date, and fails any wait that is dated back by more than its instance's last message can have been on its way. It also demands delivery by the earlier date, which is stricter than before.
-- `expired-reaches-nobody` allows the earlier date only as far as the record proves that lag. For a wait that is not dated back it is unchanged.
-- The script `message_run_cut_short` showed a message that expired behind a slow offer, which was the defect. It now shows the delivery.
-
-`TestAReplicaWithAnUnverifiedDiskCountsBeforeItsSnapshotHasCome` then failed on seed 1, saying that its starts had waited for a snapshot. A trace showed that they had not. The client had drawn the
-dead node twelve times in a row and backed off for 8 s, and every request to a live node was acknowledged. Those starts now go to the two live nodes. Their number, the seeds and the assertion are unchanged.
-
-## Four smaller gaps
+## Four fixes that stay
 
 - **A timer that leads to a terminate end event** can be set long after the wait has opened, when the mailbox has already been told that there is no deadline. So the model decides: if any timer can lead to a
   terminate end event or a throw, the waits in the scopes that such elements end have a deadline. Too wide a guess delays acknowledgements, and can write a needless `MESSAGE_MAY_HAVE_BEEN_MISSED` in an outage.
@@ -83,8 +74,8 @@ dead node twelve times in a row and backed off for 8 s, and every request to a l
   would tax all models with calls. Instead the deployment that adds a barrier path waits until no outbox has such a subscription. Paths are added at most twice in a cluster's life.
   Only the processes of that deployment wait, so if it is never acknowledged, another that relies on the same path does not make up for it.
 
-## What it costs the main job
+## A test that was corrected
 
-Nothing follows from any of this for a model in which no message wait can follow a message, no timer leads to an abort, and no call has a deadline. The main job's model is one.
-`BenchmarkShipment` shows 5.089 commands, 1.990 envelopes and 1,232 bytes of log for each shipment, and the same number of allocations, before and after.
-The machine was too busy for its times to mean anything, and `bench shipments` was not run.
+While the design was in place, `TestAReplicaWithAnUnverifiedDiskCountsBeforeItsSnapshotHasCome` failed on seed 1, saying that its starts had waited for a snapshot. A trace showed that they had not. The client had drawn the
+dead node twelve times in a row and backed off for 8 s, and every request to a live node was acknowledged. Those starts now go to the two live nodes. Their number, the seeds and the assertion are unchanged.
+An independent review accepted this change, and it stays.

@@ -35,7 +35,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 |---|---|
 | [mail](mail.md), [late-mail](late-mail.md) | Idempotent envelopes between shards, and what happens when they arrive late |
 | [message-deadlines](2027-01-01-message-deadlines.md) | When a published message may be acknowledged |
-| [message-lag](2027-01-01-message-lag.md) | Why lag between shards does not count against a time to live, and three more kinds of deadline and wait |
+| [message-lag](2027-01-01-message-lag.md) | Why dating message waits back by the lag between shards was removed, and four smaller fixes to deadlines and waits |
 | [signal-detour](signal-detour.md) | The fallback broadcast, and the acknowledgement barrier |
 | [calls](calls.md) | Child instances and timer start events |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |

@@ -31,7 +31,6 @@ func (r *Runner) Decide(inst *Instance, c Cause, waitID, key uint64, decision *d
 	t := w.token
 	id := w.Name
 	r.begin(inst, &c)
-	r.origin = Origin(w.ID)
 	if result, f := r.decide(t, id, decision); f != nil {
 		r.emitAbout(t, &event{kind: decisionFailed, key: key, name: id})
 		r.raise(t, f)

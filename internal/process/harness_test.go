@@ -35,13 +35,9 @@ func (quietHost) WaitOpened(*Instance, *Wait)         {}
 func (quietHost) WaitClosed(*Instance, *Wait)         {}
 func (quietHost) Throw(*Instance, uint64, Thrown)     {}
 func (quietHost) Broadcast(*Instance, string, []byte) {}
-func (quietHost) StepEnded(*Instance, Origin)         {}
-
-func (quietHost) MessageLag(*Instance, Origin, string, string) int64 { return 0 }
-
-func (quietHost) Answered(*Instance, *Wait) bool { return true }
-func (quietHost) MustStop(*Instance) bool        { return false }
-func (quietHost) TaskEnded(*api.UserTask)        {}
+func (quietHost) Answered(*Instance, *Wait) bool      { return true }
+func (quietHost) MustStop(*Instance) bool             { return false }
+func (quietHost) TaskEnded(*api.UserTask)             {}
 
 // An input runs one step, on an instance or to make one.
 type input func(*Runner, *Instance, Cause) (*Instance, []byte, *Refusal)

@@ -80,7 +80,6 @@ func (r *Runner) CompleteJob(inst *Instance, c Cause, req *api.CompleteJob) ([]b
 		return nil, refusal
 	}
 	r.begin(inst, &c)
-	r.origin = Origin(t.id)
 	to, fits := r.route(t.element, t, req.Variables, t.localBytes())
 	if !fits {
 		return nil, tooLarge()
@@ -101,7 +100,6 @@ func (r *Runner) FailJob(inst *Instance, c Cause, req *api.FailJob) ([]byte, *Re
 		return nil, tooLarge()
 	}
 	r.begin(inst, &c)
-	r.origin = Origin(t.id)
 	message := clip(req.ErrorMessage, maxErrorMessage)
 	r.emitAbout(t, &event{kind: jobFailed, key: req.JobKey, retries: max(req.Retries, 0), text: message, variables: req.Variables, destination: toLocals})
 	switch {
@@ -129,7 +127,6 @@ func (r *Runner) ThrowError(inst *Instance, c Cause, req *api.ThrowError) ([]byt
 		return nil, refusal
 	}
 	r.begin(inst, &c)
-	r.origin = Origin(t.id)
 	code := clip(req.ErrorCode, api.MaxName)
 	message := clip(req.ErrorMessage, maxErrorMessage)
 	th := thrown{bpmn.Error, code, req.Variables}
@@ -168,7 +165,6 @@ func (r *Runner) UpdateJob(inst *Instance, c Cause, req *api.UpdateJob) ([]byte,
 		e.dueAt = c.Time + *req.Timeout
 	}
 	r.begin(inst, &c)
-	r.origin = Origin(t.id)
 	r.emitAbout(t, &e)
 	return r.finish(), nil
 }

@@ -1,7 +1,6 @@
 package process
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -25,71 +24,13 @@ func (r *Runner) awaitMessage(e *event, trigger *bpmn.Trigger) (f *failure) {
 	if f == nil {
 		e.correlationKey, f = r.evaluateKey(trigger.CorrelationKey)
 	}
-	if f == nil && r.inst.Model.RepeatsMessageWaits {
-		e.dueAt = r.dueToOpen(e.name, e.correlationKey)
-	}
 	return f
 }
-
-// An Origin is the version at which an instance set up the work that a step continues, such as a job
-// or a duration timer. Had that work been set up earlier, the step would have run earlier by as much.
-type Origin uint64
-
-// independent is the origin of a step whose time the instance did not decide, such as that of a
-// signal, a date timer or a modification. It is the default, so that doubt means less lag.
-const independent Origin = 0
-
-// After reports whether the step continues work that was set up after a version.
-func (o Origin) After(version uint64) bool { return uint64(o) > version }
-
-// timerOrigin returns the origin of the step in which a TimerWait ends.
-func timerOrigin(w *Wait) Origin {
-	if w.Resumes() || w.element.Job != nil {
-		return Origin(w.ID)
-	}
-	// A cycle can follow the calendar, and an expression can compute the time left until a date.
-	if trigger := w.element.Trigger; trigger.Kind == bpmn.Duration && trigger.Time.Expression == nil {
-		return Origin(w.ID)
-	}
-	return independent
-}
-
-// dueToOpen returns when a message wait that opens now would have opened without lag between shards, or
-// zero if that is now.
-func (r *Runner) dueToOpen(name, correlationKey string) int64 {
-	lag := r.host.MessageLag(r.inst, r.origin, name, correlationKey)
-	if lag == 0 {
-		return 0
-	}
-	// A wait must not be dated before an open one for the same messages. It could then take a message that
-	// is older than one which the other has taken.
-	due := r.now - lag
-	if r.inst.Awaits(MessageWait) {
-		r.inst.loadAll()
-	}
-	r.work += len(r.inst.waits)
-	for _, w := range r.inst.waits {
-		if w.Kind == MessageWait && w.Name == name && w.CorrelationKey == correlationKey {
-			due = max(due, w.ClaimsFrom())
-		}
-	}
-	if due >= r.now {
-		return 0
-	}
-	return due
-}
-
-// ClaimsFrom returns the time against which a MessageWait's messages are judged to have expired or not.
-func (w *Wait) ClaimsFrom() int64 { return cmp.Or(w.DueAt, w.OpenedAt) }
 
 // Correlate delivers a message to a MessageWait, which must exist.
 func (r *Runner) Correlate(inst *Instance, c Cause, waitID uint64, m Message) []byte {
 	w := inst.mustWait(waitID)
 	r.begin(inst, &c)
-	// A paused instance also runs the work that it had left over, which does not depend on this message.
-	if !inst.paused() {
-		r.origin = Origin(inst.Version + 1)
-	}
 	e := m.received()
 	e.name = w.Name
 	r.trigger(w, &e, m.Variables, 0)

@@ -61,11 +61,6 @@ type Host interface {
 	// Answered reports whether the mailbox of a MessageWait with a deadline has confirmed that no
 	// acknowledged message is still on its way to that wait.
 	Answered(inst *Instance, w *Wait) bool
-	// MessageLag returns by how many milliseconds the current step was delayed by lag in taking the
-	// messages of a name and correlation key.
-	MessageLag(inst *Instance, origin Origin, name, correlationKey string) int64
-	// StepEnded is called at the end of each step, if the model repeats message waits.
-	StepEnded(inst *Instance, origin Origin)
 	// TaskEnded receives the final state of a user task, which the instance does not keep.
 	TaskEnded(task *api.UserTask)
 	// MustStop reports whether the instance is filling a nearly full disk; see stop.go.
@@ -93,7 +88,6 @@ type Runner struct {
 
 	inst     *Instance
 	now      int64
-	origin   Origin
 	work     int
 	step     []byte
 	closings closings
@@ -125,7 +119,6 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.earlierWork += r.work
 	r.inst = inst
 	r.now = c.Time
-	r.origin = independent
 	r.work = 0
 	r.inboxDue = inst.paused()
 	r.inboxNeedsRoom = inst.overfull()
@@ -162,9 +155,6 @@ func (r *Runner) finish() []byte {
 		r.run()
 	}
 	r.checkStep()
-	if r.inst.Model.RepeatsMessageWaits {
-		r.host.StepEnded(r.inst, r.origin)
-	}
 	r.reportWaits()
 	return endStep(r.step)
 }

@@ -101,7 +101,6 @@ func after(now time.Time, value feel.Value) (time.Time, bool) {
 func (r *Runner) FireTimer(inst *Instance, c Cause, waitID uint64) []byte {
 	w := inst.mustWait(waitID)
 	r.begin(inst, &c)
-	r.origin = timerOrigin(w)
 	switch {
 	case w.element.Kind == bpmn.Root:
 		r.emitAbout(w.token, &event{kind: executionResumed})

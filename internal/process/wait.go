@@ -40,9 +40,7 @@ type Wait struct {
 	ID   uint64
 	Kind WaitKind
 	// Pending marks a signal wait that the journal does not yet show as open.
-	Pending bool
-	// DueAt is a timer's due time. A message wait has one if lag between shards delayed its opening: it is
-	// when the wait would have opened.
+	Pending         bool
 	OpenedAt, DueAt int64
 	// Name is a job's type, a message's or a signal's name, a timer's cycle, a called
 	// process's or decision's id, or a thrown code.

@@ -71,7 +71,6 @@ const (
 	annexAlias        = 'x' // block of keys
 	annexReceipt      = 'y' // target, request id → fingerprint
 	annexTook         = 't' // wait → its answer to the last offer that it accepted, while it stays open
-	annexLag          = 'l' // → its record.InstanceLag
 	annexThrow        = 'e' // thrower, wait
 	annexBarrierCount = 'h' // → how many envelopes in the outbox block its barrier
 	annexEchoCount    = 'o' // → how many echoes of throws block it

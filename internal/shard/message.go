@@ -197,7 +197,6 @@ func (mb *mailboxTable) renewIfExpired(cmd *record.Command, b *mailbox, known *r
 	}
 	msg.Position = b.Last + 1
 	msg.ExpiresAt = mb.meta.Now + cmd.Request.GetPublish().TimeToLive
-	msg.RenewedAt = mb.meta.Now
 	msg.Starts = cmd.Definitions
 	mb.rows.Put(rows.In(tableMessage).Key(known.Message), mb.encode(msg))
 	mb.enqueue(b, &record.BufferedMessage{
@@ -391,7 +390,7 @@ func (mb *mailboxTable) findSubscription(b *mailbox, consumer *record.Consumer, 
 func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, received *record.Subscription) {
 	t := &record.Subscription{
 		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, HasBarrier: received.HasBarrier, BarrierPaths: received.BarrierPaths,
-		HasDeadline: received.HasDeadline, Returns: received.Returns, StaysOpen: received.StaysOpen, MeasuresLag: received.MeasuresLag,
+		HasDeadline: received.HasDeadline, Returns: received.Returns, StaysOpen: received.StaysOpen,
 	}
 	// However the two shards' clocks differ, the wait is open by now.
 	t.Leeway = max(received.Leeway, t.OpenedAt-mb.meta.Now)

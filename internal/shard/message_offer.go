@@ -42,7 +42,7 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, buffered *r
 	consumer.OfferedPosition = buffered.Position
 	m := &record.Envelope{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId,
-		Subscription: t, Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position, AvailableAt: availableAt(t, buffered, msg),
+		Subscription: t, Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position,
 	}}
 	m.Offer.NothingOwed = t.HasDeadline && !mayOweAcknowledged(consumer)
 	t.HasBarrier = t.HasBarrier || mb.barriers.pathDeployed(t.BarrierPaths)
@@ -77,7 +77,6 @@ func (mb *mailboxTable) addFollowing(b *mailbox, consumer *record.Consumer, m *r
 		}
 		o.Following = append(o.Following, &record.FollowingMessage{
 			Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position, ExpiresAt: c.expiry(buffered),
-			AvailableAt: availableAt(o.Subscription, buffered, msg),
 		})
 		m.FollowingVariables = append(m.FollowingVariables, msg.Variables)
 		return len(o.Following) < limit
@@ -163,7 +162,6 @@ type offerTaking struct {
 func (a *offerTaking) takeRun(m *record.Envelope) (lastStep []byte) {
 	o := a.offer
 	since := a.waits.runner.Work()
-	a.measureLag(a.instance.Wait(o.Subscription.Wait), o.AvailableAt)
 	step := a.take(o.Subscription.Wait, o.Message, o.MessageId, m.Variables)
 	a.took.Took = o.Message
 	a.took.TookThrough = o.Position
@@ -173,7 +171,6 @@ func (a *offerTaking) takeRun(m *record.Envelope) (lastStep []byte) {
 			break
 		}
 		a.waits.instances.record(a.instance, step)
-		a.measureLag(w, next.AvailableAt)
 		step = a.take(w.ID, next.Message, next.MessageId, m.FollowingVariables[n])
 		a.took.TookFollowing = append(a.took.TookFollowing, next.Message)
 		a.took.TookThrough = next.Position
@@ -192,7 +189,9 @@ func (a *offerTaking) waitFor(next *record.FollowingMessage) *process.Wait {
 	if w := a.instance.Wait(a.offer.Subscription.Wait); w != nil {
 		return w // The mailbox has judged its claim.
 	}
-	if len(a.opened) == 0 || next.ExpiresAt < a.claimSince(a.opened[0]) || a.waits.barriers.messageHasBarrier(a.instance.Instance, a.opened[0]) {
+	// A wait that has just opened did so no earlier than Meta.passed, so it has a claim to whatever
+	// expires after that.
+	if len(a.opened) == 0 || next.ExpiresAt < a.waits.meta.Passed || a.waits.barriers.messageHasBarrier(a.instance.Instance, a.opened[0]) {
 		return nil
 	}
 	return a.opened[0]

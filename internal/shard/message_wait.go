@@ -9,7 +9,7 @@ import (
 )
 
 // messageWaits is the instance's side of message correlation; see mailboxTable for the protocol. It
-// owns the annex rows of kinds annexTook and annexLag.
+// owns the annex rows of kind annexTook.
 //
 // An instance sends the mailbox a SubscriptionUpdate whenever one of its message waits opens, takes a
 // message or closes. The same update serves as the answer to an offer. All updates of one wait share
@@ -36,7 +36,7 @@ func (mw *messageWaits) updateFor(inst *process.Instance, w *process.Wait) *reco
 			Name:           w.Name,
 			CorrelationKey: w.CorrelationKey,
 			ProcessId:      w.ProcessID(),
-			Subscription:   &record.Subscription{Instance: inst.Key, Wait: w.ID, OpenedAt: w.ClaimsFrom(), HasBarrier: mw.barriers.messageHasBarrier(inst, w), BarrierPaths: barrierPaths(inst, w)},
+			Subscription:   &record.Subscription{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, HasBarrier: mw.barriers.messageHasBarrier(inst, w), BarrierPaths: barrierPaths(inst, w)},
 		},
 	}
 }
@@ -49,7 +49,6 @@ func (mw *messageWaits) updateForOpen(inst *process.Instance, w *process.Wait) *
 	subscription.HasDeadline = inst.HasDeadline(w)
 	subscription.Returns = w.Returns()
 	subscription.StaysOpen = w.StaysOpen()
-	subscription.MeasuresLag = inst.Model.RepeatsMessageWaits
 	return update
 }
 
@@ -93,16 +92,15 @@ func (mw *messageWaits) migrate(inst *process.Instance, cause process.Cause, op 
 	return step, nil
 }
 
-// hasOtherMessageWait reports whether an instance may have a message wait that is dated before w. For a
-// wide instance it does not look, because that would read all its pages.
+// hasOtherMessageWait reports whether an instance has a message wait that opened before w. For a wide
+// instance it reports whether there may be one, because looking would read all its pages.
 func hasOtherMessageWait(inst *process.Instance, w *process.Wait) bool {
 	if inst.Breadth() > wideBreadth {
 		return inst.Count(process.MessageWait) > 1
 	}
 	for other := range inst.Waits() {
 		if other.Kind == process.MessageWait {
-			// None opened before the first, but with lag a later one can be dated earlier.
-			return other.OpenedAt < w.OpenedAt || other != w && inst.Model.RepeatsMessageWaits
+			return other.OpenedAt < w.OpenedAt // None is older than the first.
 		}
 	}
 	return false

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -95,11 +94,9 @@ func (o *observer) checkReceipts(key uint64) {
 	opened := map[string][]seenEvent{}
 	tokens := map[string]int{}
 	lastMessage := map[string]uint64{}
-	lag := lagBound{setUp: map[string]uint64{}}
 	catchesLeft := map[string]int{}
 	latestSent := -1
 	for _, e := range o.journals[key] {
-		lag.observe(e)
 		catches := max(1, tokens[e.ElementId])
 		wait := func() seenEvent { return opened[e.ElementId][max(0, len(opened[e.ElementId])-catches)] }
 		switch {
@@ -109,7 +106,6 @@ func (o *observer) checkReceipts(key uint64) {
 			tokens[e.ElementId] = catches - 1
 		case e.Type == "MESSAGE_WAIT_OPENED" || e.Type == "SIGNAL_WAIT_OPENED":
 			opened[e.ElementId] = append(opened[e.ElementId], e)
-			require.LessOrEqual(o.t, e.Time-claimsFrom(e), lag.allowed(e), "%d dated a wait back by more than its lag at %d", key, e.Version)
 		case e.Type == "MESSAGE_RECEIVED" && e.Key != 0 && e.Version > 2:
 			m := o.messages[e.Key]
 			if last := lastMessage[e.CorrelationKey]; last != 0 {
@@ -117,8 +113,7 @@ func (o *observer) checkReceipts(key uint64) {
 			}
 			lastMessage[e.CorrelationKey] = e.Key
 			// A message does not expire before it has been acknowledged.
-			require.Less(o.t, claimsFrom(wait())-maxDoubt, max(o.messageStatus(e.Key).ExpiresAt, m.pendingUntil), "%d took an expired message", key)
-			lag.took(e, max(claimsFrom(wait())-maxDoubt, o.messageStatus(e.Key).PublishedAt))
+			require.Less(o.t, wait().Time-maxDoubt, max(o.messageStatus(e.Key).ExpiresAt, m.pendingUntil), "%d took an expired message", key)
 		case e.Type == "SIGNAL_RECEIVED":
 			ackedAt := o.signals[e.RequestId].ackedAt
 			catch := e.RequestId + " at " + e.ElementId
@@ -136,56 +131,6 @@ func (o *observer) checkReceipts(key uint64) {
 	}
 }
 
-// A lagBound follows a journal, and says how far back a message wait may be dated. That is no more
-// than the last published message was on its way, and not to before an input that was independent of it.
-type lagBound struct {
-	// message is the event that took the last published message.
-	message *api.Event
-	lag     int64
-	// independentAt is the time of the last input that did not depend on a message of that name and key.
-	independentAt int64
-	// setUp has the version at which each job was created and each timer was last scheduled.
-	setUp map[string]uint64
-}
-
-func (b *lagBound) sameMailbox(e seenEvent) bool {
-	return b.message != nil && b.message.Name == e.Name && b.message.CorrelationKey == e.CorrelationKey
-}
-
-func (b *lagBound) observe(e seenEvent) {
-	subject := fmt.Sprint(e.ElementId, "/", e.Key)
-	switch {
-	case e.Type == "JOB_CREATED" || e.Type == "TIMER_SCHEDULED":
-		b.setUp[subject] = e.Version
-	case e.Type == "MESSAGE_RECEIVED" && e.Key != 0:
-		// The caller passes it to took.
-	case e.RequestId != "" || e.Type == "TIMER_FIRED":
-		if b.message == nil || b.setUp[subject] < b.message.Version {
-			b.independentAt = e.Time
-			b.lag = 0
-		}
-	}
-}
-
-// took notes a published message that could have been taken at earliest, had there been no lag.
-func (b *lagBound) took(e seenEvent, earliest int64) {
-	if b.message != nil && !b.sameMailbox(e) {
-		b.independentAt = max(b.independentAt, b.message.Time)
-	}
-	b.message = e.Event
-	b.lag = max(0, e.Time-max(earliest, b.independentAt))
-}
-
-func (b *lagBound) allowed(opening seenEvent) int64 {
-	if !b.sameMailbox(opening) {
-		return 0
-	}
-	return b.lag
-}
-
-// claimsFrom returns when a wait opened, or would have opened without lag between shards.
-func claimsFrom(opening seenEvent) int64 { return cmp.Or(opening.DueAt, opening.Time) }
-
 // P2: a message reaches one instance of a process at most, and misses none that has a claim.
 func (o *observer) checkMessage(m *api.MessageStatus) {
 	var reported []uint64
@@ -198,7 +143,7 @@ func (o *observer) checkMessage(m *api.MessageStatus) {
 	require.ElementsMatch(o.t, o.receivers(m.MessageId), reported, "%v", m)
 	for _, key := range o.instances {
 		for _, w := range o.waits(key) {
-			claims := w.Kind == process.MessageWait && w.CorrelationKey == m.CorrelationKey && w.ClaimsFrom() <= m.ExpiresAt
+			claims := w.Kind == process.MessageWait && w.CorrelationKey == m.CorrelationKey && w.OpenedAt <= m.ExpiresAt
 			require.False(o.t, claims && !reached[o.processOf[key]], "%d still waits for %v", key, m)
 		}
 	}

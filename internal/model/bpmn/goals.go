@@ -66,12 +66,6 @@ func markGoals(p *Process) {
 		}
 	}
 	markAborts(p, causes)
-	if len(goals[ToMessage]) > 0 {
-		for _, e := range p.Elements {
-			e.inputs(leads)
-		}
-		p.RepeatsMessageWaits = followsAMessage(p, slices.Concat(goals[ToMessage], jumps), causes)
-	}
 }
 
 // markAborts sets MayAbort and AbortedByTimer. Like markGoals, it may mark too much.
@@ -112,27 +106,6 @@ func (e *Element) abortedScope() *Element {
 		return root
 	}
 	return nil
-}
-
-// followsAMessage reports whether one of some moments can follow the end of a message wait.
-func followsAMessage(p *Process, moments []moment, causes map[moment][]moment) bool {
-	before := leadingTo(moments, causes)
-	for _, e := range p.Elements {
-		for _, catch := range e.Catches {
-			if catch.Trigger.Kind == Message && before[ending(catch)] {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// inputs calls leads for each moment that can follow e's activation once something outside has happened.
-func (e *Element) inputs(leads func(cause, effect moment)) {
-	leads(entering(e), ending(e))
-	for _, event := range slices.Concat(e.Catches, e.Handlers) {
-		leads(entering(e), ending(event))
-	}
 }
 
 // leadingTo returns some moments, and all that can cause one of them.

@@ -28,9 +28,6 @@ type Process struct {
 	VersionTag                  string
 	// Leads has the goals that any of its elements leads to.
 	Leads Goals
-	// RepeatsMessageWaits says that an instance may open a message wait at some time after it has taken
-	// a message.
-	RepeatsMessageWaits bool
 
 	namedStarts map[namedStart]*Element
 	elements    map[string]*Element

@@ -5912,8 +5912,7 @@ type Event struct {
 	ElementId string                 `protobuf:"bytes,4,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
 	RequestId string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Variables []byte                 `protobuf:"bytes,6,opt,name=variables,proto3" json:"variables,omitempty"`
-	// A timer's due time. For a message wait that lag between shards has delayed, when it would have opened.
-	DueAt int64 `protobuf:"varint,7,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
+	DueAt     int64                  `protobuf:"varint,7,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
 	// The key of the job, incident, message or signal that the event is about.
 	Key uint64 `protobuf:"varint,8,opt,name=key,proto3" json:"key,omitempty"`
 	// As in Wait.

@@ -2206,8 +2206,7 @@ type Subscription struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Instance uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
 	Wait     uint64                 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
-	// When the wait opened, less its instance's lag at this mailbox.
-	OpenedAt int64 `protobuf:"varint,3,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
+	OpenedAt int64                  `protobuf:"varint,3,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	// How long before opened_at the wait may really have opened, given that
 	// clocks are only known within bounds. Doubt goes in the wait's favour.
 	Leeway int64 `protobuf:"varint,4,opt,name=leeway,proto3" json:"leeway,omitempty"`
@@ -2221,9 +2220,7 @@ type Subscription struct {
 	// After taking a message, the instance may at once open another wait for one.
 	Returns bool `protobuf:"varint,8,opt,name=returns,proto3" json:"returns,omitempty"`
 	// It is a non-interrupting event, which takes any number of messages.
-	StaysOpen bool `protobuf:"varint,9,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
-	// Its instance may wait for a message again later, and so wants to know how late each offer is.
-	MeasuresLag   bool `protobuf:"varint,10,opt,name=measures_lag,json=measuresLag,proto3" json:"measures_lag,omitempty"`
+	StaysOpen     bool `protobuf:"varint,9,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2317,13 +2314,6 @@ func (x *Subscription) GetReturns() bool {
 func (x *Subscription) GetStaysOpen() bool {
 	if x != nil {
 		return x.StaysOpen
-	}
-	return false
-}
-
-func (x *Subscription) GetMeasuresLag() bool {
-	if x != nil {
-		return x.MeasuresLag
 	}
 	return false
 }
@@ -2464,9 +2454,7 @@ type Offer struct {
 	// The next messages in order, which the instance takes for as long as it comes straight back to wait.
 	Following []*FollowingMessage `protobuf:"bytes,8,rep,name=following,proto3" json:"following,omitempty"`
 	// The wait has a deadline, and no acknowledged message is owed to it. Those on offer are not acknowledged yet.
-	NothingOwed bool `protobuf:"varint,9,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
-	// When the message was published or renewed. Only for a subscription that measures lag.
-	AvailableAt   int64 `protobuf:"varint,10,opt,name=available_at,json=availableAt,proto3" json:"available_at,omitempty"`
+	NothingOwed   bool `protobuf:"varint,9,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2564,22 +2552,13 @@ func (x *Offer) GetNothingOwed() bool {
 	return false
 }
 
-func (x *Offer) GetAvailableAt() int64 {
-	if x != nil {
-		return x.AvailableAt
-	}
-	return 0
-}
-
 type FollowingMessage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Message   uint64                 `protobuf:"fixed64,1,opt,name=message,proto3" json:"message,omitempty"`
 	MessageId string                 `protobuf:"bytes,2,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
 	Position  uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// A wait that opens later than this has no claim to the message.
-	ExpiresAt int64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	// As in Offer.
-	AvailableAt   int64 `protobuf:"varint,5,opt,name=available_at,json=availableAt,proto3" json:"available_at,omitempty"`
+	ExpiresAt     int64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2638,13 +2617,6 @@ func (x *FollowingMessage) GetPosition() uint64 {
 func (x *FollowingMessage) GetExpiresAt() int64 {
 	if x != nil {
 		return x.ExpiresAt
-	}
-	return 0
-}
-
-func (x *FollowingMessage) GetAvailableAt() int64 {
-	if x != nil {
-		return x.AvailableAt
 	}
 	return 0
 }
@@ -3901,8 +3873,6 @@ type Message struct {
 	Referred bool `protobuf:"varint,11,opt,name=referred,proto3" json:"referred,omitempty"`
 	// Set once the message has been renewed: its first position.
 	FirstPosition uint64 `protobuf:"varint,12,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
-	// When it was last renewed, or zero.
-	RenewedAt     int64 `protobuf:"varint,13,opt,name=renewed_at,json=renewedAt,proto3" json:"renewed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4021,94 +3991,6 @@ func (x *Message) GetFirstPosition() uint64 {
 	return 0
 }
 
-func (x *Message) GetRenewedAt() int64 {
-	if x != nil {
-		return x.RenewedAt
-	}
-	return 0
-}
-
-// InstanceLag says how far lag between shards has put an instance behind; see shard/message_lag.go.
-type InstanceLag struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The mailbox of the last published message that the instance took.
-	Name           string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	CorrelationKey string `protobuf:"bytes,2,opt,name=correlation_key,json=correlationKey,proto3" json:"correlation_key,omitempty"`
-	// The instance's version just before it took that message.
-	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// How many milliseconds earlier its last step would have run, had that mailbox's messages come at once.
-	Lag int64 `protobuf:"varint,4,opt,name=lag,proto3" json:"lag,omitempty"`
-	// When its last step really ran.
-	LastStepAt    int64 `protobuf:"varint,5,opt,name=last_step_at,json=lastStepAt,proto3" json:"last_step_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *InstanceLag) Reset() {
-	*x = InstanceLag{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *InstanceLag) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*InstanceLag) ProtoMessage() {}
-
-func (x *InstanceLag) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use InstanceLag.ProtoReflect.Descriptor instead.
-func (*InstanceLag) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
-}
-
-func (x *InstanceLag) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *InstanceLag) GetCorrelationKey() string {
-	if x != nil {
-		return x.CorrelationKey
-	}
-	return ""
-}
-
-func (x *InstanceLag) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *InstanceLag) GetLag() int64 {
-	if x != nil {
-		return x.Lag
-	}
-	return 0
-}
-
-func (x *InstanceLag) GetLastStepAt() int64 {
-	if x != nil {
-		return x.LastStepAt
-	}
-	return 0
-}
-
 // Interest is a shard's own record of having asked for a signal name.
 type Interest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4129,7 +4011,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4023,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4036,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -4230,7 +4112,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4242,7 +4124,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4255,7 +4137,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Broadcast) GetName() string {
@@ -4374,7 +4256,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4268,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4281,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -4451,7 +4333,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4463,7 +4345,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4476,7 +4358,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -4613,7 +4495,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4625,7 +4507,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4638,7 +4520,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -4702,7 +4584,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4714,7 +4596,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4727,7 +4609,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -4770,7 +4652,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4782,7 +4664,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4795,7 +4677,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -4852,7 +4734,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4864,7 +4746,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4877,7 +4759,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -5100,7 +4982,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04pace\x18\x03 \x01(\x03R\x04pace\"F\n" +
 	"\vPastSignals\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
-	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xb8\x02\n" +
+	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\x95\x02\n" +
 	"\fSubscription\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
@@ -5112,9 +4994,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fhas_deadline\x18\a \x01(\bR\vhasDeadline\x12\x18\n" +
 	"\areturns\x18\b \x01(\bR\areturns\x12\x1d\n" +
 	"\n" +
-	"stays_open\x18\t \x01(\bR\tstaysOpen\x12!\n" +
-	"\fmeasures_lag\x18\n" +
-	" \x01(\bR\vmeasuresLag\"\x8f\x03\n" +
+	"stays_open\x18\t \x01(\bR\tstaysOpen\"\x8f\x03\n" +
 	"\x12SubscriptionUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5127,7 +5007,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\ftook_through\x18\b \x01(\x04R\vtookThrough\x12>\n" +
 	"\tsuccessor\x18\t \x01(\v2 .millrace.record.v1.SubscriptionR\tsuccessor\x12!\n" +
 	"\fnothing_owed\x18\n" +
-	" \x01(\bR\vnothingOwed\"\x88\x03\n" +
+	" \x01(\bR\vnothingOwed\"\xe5\x02\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5139,17 +5019,14 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"message_id\x18\x06 \x01(\tR\tmessageId\x12\x1a\n" +
 	"\bposition\x18\a \x01(\x04R\bposition\x12B\n" +
 	"\tfollowing\x18\b \x03(\v2$.millrace.record.v1.FollowingMessageR\tfollowing\x12!\n" +
-	"\fnothing_owed\x18\t \x01(\bR\vnothingOwed\x12!\n" +
-	"\favailable_at\x18\n" +
-	" \x01(\x03R\vavailableAt\"\xa9\x01\n" +
+	"\fnothing_owed\x18\t \x01(\bR\vnothingOwed\"\x86\x01\n" +
 	"\x10FollowingMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\x06R\amessage\x12\x1d\n" +
 	"\n" +
 	"message_id\x18\x02 \x01(\tR\tmessageId\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\x03R\texpiresAt\x12!\n" +
-	"\favailable_at\x18\x05 \x01(\x03R\vavailableAt\"\xa4\x01\n" +
+	"expires_at\x18\x04 \x01(\x03R\texpiresAt\"\xa4\x01\n" +
 	"\x14StartedInstanceEnded\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5278,7 +5155,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xd6\x03\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb7\x03\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5296,16 +5173,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vunconfirmed\x18\n" +
 	" \x03(\v2 .millrace.record.v1.SubscriptionR\vunconfirmed\x12\x1a\n" +
 	"\breferred\x18\v \x01(\bR\breferred\x12%\n" +
-	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\x12\x1d\n" +
-	"\n" +
-	"renewed_at\x18\r \x01(\x03R\trenewedAt\"\x98\x01\n" +
-	"\vInstanceLag\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
-	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x10\n" +
-	"\x03lag\x18\x04 \x01(\x03R\x03lag\x12 \n" +
-	"\flast_step_at\x18\x05 \x01(\x03R\n" +
-	"lastStepAt\"\xd1\x01\n" +
+	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\xd1\x01\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
@@ -5401,7 +5269,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),            // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),            // 1: millrace.record.v1.Binding.Kind
@@ -5446,25 +5314,24 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Consumer)(nil),             // 40: millrace.record.v1.Consumer
 	(*Skip)(nil),                 // 41: millrace.record.v1.Skip
 	(*Message)(nil),              // 42: millrace.record.v1.Message
-	(*InstanceLag)(nil),          // 43: millrace.record.v1.InstanceLag
-	(*Interest)(nil),             // 44: millrace.record.v1.Interest
-	(*Broadcast)(nil),            // 45: millrace.record.v1.Broadcast
-	(*Span)(nil),                 // 46: millrace.record.v1.Span
-	(*Fanout)(nil),               // 47: millrace.record.v1.Fanout
-	(*BatchPart)(nil),            // 48: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),       // 49: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),           // 50: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),          // 51: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),          // 52: millrace.v1.Request
-	(*api.Batch)(nil),            // 53: millrace.v1.Batch
-	(*api.Definition)(nil),       // 54: millrace.v1.Definition
-	(*api.Requirements)(nil),     // 55: millrace.v1.Requirements
-	(*api.Decision)(nil),         // 56: millrace.v1.Decision
-	(*api.Delivery)(nil),         // 57: millrace.v1.Delivery
-	(*api.Place)(nil),            // 58: millrace.v1.Place
+	(*Interest)(nil),             // 43: millrace.record.v1.Interest
+	(*Broadcast)(nil),            // 44: millrace.record.v1.Broadcast
+	(*Span)(nil),                 // 45: millrace.record.v1.Span
+	(*Fanout)(nil),               // 46: millrace.record.v1.Fanout
+	(*BatchPart)(nil),            // 47: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),       // 48: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),           // 49: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),          // 50: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),          // 51: millrace.v1.Request
+	(*api.Batch)(nil),            // 52: millrace.v1.Batch
+	(*api.Definition)(nil),       // 53: millrace.v1.Definition
+	(*api.Requirements)(nil),     // 54: millrace.v1.Requirements
+	(*api.Decision)(nil),         // 55: millrace.v1.Decision
+	(*api.Delivery)(nil),         // 56: millrace.v1.Delivery
+	(*api.Place)(nil),            // 57: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	52, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	51, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	13, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	22, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	10, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -5474,12 +5341,12 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	4,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
 	8,  // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	3,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
-	53, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	50, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	52, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	49, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
 	5,  // 12: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
-	54, // 13: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	55, // 14: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	56, // 15: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	53, // 13: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	54, // 14: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	55, // 15: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
 	27, // 16: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
 	28, // 17: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
 	31, // 18: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
@@ -5515,15 +5382,15 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	26, // 48: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
 	41, // 49: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
 	26, // 50: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	57, // 51: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	56, // 51: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
 	26, // 52: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
-	46, // 53: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	45, // 53: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
 	32, // 54: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	53, // 55: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	58, // 56: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	49, // 57: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	51, // 58: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	58, // 59: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	52, // 55: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	57, // 56: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	48, // 57: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	50, // 58: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	57, // 59: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
 	60, // [60:60] is the sub-list for method output_type
 	60, // [60:60] is the sub-list for method input_type
 	60, // [60:60] is the sub-list for extension type_name
@@ -5542,7 +5409,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   50,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -102,73 +102,15 @@ func messagesStartInstances(h *history, t *tally) {
 func expiredMessagesReachNoLaterWait(h *history, t *tally) {
 	for _, box := range h.mailboxes() {
 		for _, in := range slices.Concat(box.receivers...) {
-			lags := h.provenLags(in)
 			for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
 				for _, m := range box.messages {
-					if w.opened.after > m.acked.Add(m.TTL+drift+h.slack+lags[w]) {
+					if w.opened.after > m.acked.Add(m.TTL+drift+h.slack) {
 						t.expect(w.took() != m || h.mayHaveRenewedFor(m, w), m.acked, "%s had expired before %s and was not renewed, yet reached it", m, w.opened)
 					}
 				}
 			}
 		}
 	}
-}
-
-// provenLags returns by how much lag between shards delayed the opening of an instance's message waits.
-// The journal dates such a wait back. That is believed only as far as the record shows that the
-// instance's previous message was on its way, from when it had been both sent and waited for. It is
-// never believed to before an input that did not depend on that message.
-func (h *history) provenLags(in *instance) map[*wait]time.Duration {
-	lags := map[*wait]time.Duration{}
-	waitOf := map[*step]*wait{}
-	for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
-		waitOf[w.opened] = w
-		for _, trigger := range w.triggers {
-			waitOf[trigger] = w
-		}
-	}
-	var onItsWay time.Duration
-	var lastTaken *step
-	var independentAt record.Time
-	for _, s := range in.steps {
-		switch w := waitOf[s]; {
-		case w != nil && s == w.opened:
-			if s.DueAt != 0 {
-				lags[w] = max(0, min(s.Time.Sub(s.DueAt), onItsWay))
-			}
-		case w != nil && s.cause != nil && s.cause.Op == record.Publish:
-			if lastTaken != nil && (lastTaken.cause.Name != s.cause.Name || lastTaken.cause.Box != s.cause.Box) {
-				independentAt = max(independentAt, lastTaken.Time)
-			}
-			onItsWay = min(s.Time.Sub(w.opened.Time)+lags[w], s.Time.Sub(s.cause.sent)+h.slack, s.Time.Sub(independentAt))
-			lastTaken = s
-		case s.isInput() && !s.continuesWorkSetUpAfter(lastTaken):
-			independentAt = s.Time
-			onItsWay = 0
-		}
-	}
-	return lags
-}
-
-// isInput reports whether s records something that happened to its instance. Taking a message from the
-// inbox is not an input, but the message's arrival was.
-func (s *step) isInput() bool {
-	return s.RequestID != "" || s.trigger() != "" && s.Type != record.MessageConsumed
-}
-
-// continuesWorkSetUpAfter reports whether s is about a job or a timer that was set up after an earlier
-// step, which may be nil.
-func (s *step) continuesWorkSetUpAfter(earlier *step) bool {
-	if earlier == nil {
-		return false
-	}
-	since := s.in.steps[slices.Index(s.in.steps, earlier):slices.Index(s.in.steps, s)]
-	return slices.ContainsFunc(since, func(setUp *step) bool {
-		if s.Type == record.TimerFired {
-			return setUp.Type == record.TimerScheduled && setUp.Element == s.Element
-		}
-		return setUp.Type == record.JobCreated && setUp.Key == s.Key && strings.HasPrefix(s.Type, "JOB_")
-	})
 }
 
 func messagesKeepTheirOrder(h *history, t *tally) {

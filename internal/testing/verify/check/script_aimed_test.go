@@ -82,35 +82,6 @@ func (s script) busyKey() {
 
 func expireOnBusyKey(s script) { s.truncate(640, 5) }
 
-// takeLateOnBusyKey has instance 640 take its second message with a wait that opens after the expiry.
-func takeLateOnBusyKey(firstTaken, datedBackTo int) func(script) {
-	return func(s script) {
-		events := find(s.Instances, func(in *record.Instance) bool { return in.Key == 640 }).Events
-		first := slices.IndexFunc(events, func(e record.Event) bool { return e.Type == record.MessageReceived })
-		events[first].Time = at(firstTaken)
-		for i := first + 1; i < len(events); i++ {
-			events[i].Time = at(39_000)
-		}
-		events[first+1].DueAt = at(datedBackTo)
-		s.read(38_900, 640, record.FromJournal, events[first-1].Version)
-	}
-}
-
-// signalOnBusyKey has a signal reach instance 640 just before or just after its first message.
-func signalOnBusyKey(when int, afterMessage bool) func(script) {
-	return func(s script) {
-		in := find(s.Instances, func(in *record.Instance) bool { return in.Key == 640 })
-		place := slices.IndexFunc(in.Events, func(e record.Event) bool { return e.Type == record.MessageReceived })
-		if afterMessage {
-			place++
-		}
-		in.Events = slices.Insert(in.Events, place, record.Event{Type: record.SignalReceived, Element: record.Aside, Time: at(when)})
-		for i := place; i < len(in.Events); i++ {
-			in.Events[i].Version = in.Events[i-1].Version + 1
-		}
-	}
-}
-
 func refuseOnBusyKey(s script) {
 	s.send(37_150, "refused", record.Request{Op: record.Publish, Name: "mail", Box: "busy"}, 503, 0).Title = exhausted
 }
@@ -233,13 +204,6 @@ func TestTheEdgesOfTheAimedRules(t *testing.T) {
 		{"a late delivery, before the repeat", "expired-reaches-nobody", asItIs, func(s script) { s.read(35_500, 630, record.FromJournal, 3) }, false},
 		{"no delivery to a wait within the renewed life", "repeat-renews-message", ignoreRenewal, moveRenewal(34_500, 200), false},
 		{"no delivery, after a repeat of unknown outcome", "repeat-renews-message", ignoreRenewal, moveRenewal(36_000, 504), true},
-
-		{"a late wait, dated back by its lag", "expired-reaches-nobody", takeLateOnBusyKey(39_000, 37_100), asItIs, true},
-		{"a late wait, not dated back", "expired-reaches-nobody", takeLateOnBusyKey(39_000, 39_000), asItIs, false},
-		{"a late wait, dated back although the last message came at once", "expired-reaches-nobody", takeLateOnBusyKey(37_200, 37_100), asItIs, false},
-		{"a late wait, dated back to before a signal that followed the last message", "expired-reaches-nobody", takeLateOnBusyKey(39_000, 37_100), signalOnBusyKey(39_000, true), false},
-		{"a late wait, dated back to before a signal that came during the lag", "expired-reaches-nobody", takeLateOnBusyKey(39_000, 37_100), signalOnBusyKey(38_950, false), false},
-		{"a late wait, dated back to after a signal", "expired-reaches-nobody", takeLateOnBusyKey(39_000, 37_100), signalOnBusyKey(37_050, false), true},
 
 		{"an expiry on a busy key, in a partition", "busy-key-loses-nothing", expireOnBusyKey, partition(37_000, 38_000), true},
 		{"a message shed, with no backlog on its key", "only-starts-shed", refuseOnBusyKey, asItIs, false},
