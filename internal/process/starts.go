@@ -31,8 +31,7 @@ func (r *Runner) startAt(inst *Instance, definitionKey uint64, c Cause, start *b
 
 // FirstStart returns the first due time of a timer start event that is scheduled now, and the
 // remainder of its cycle if it has one. ok is false if it is never due. A cycle with fixed times
-// includes the occurrences from since on. As in Camunda, one whose start time is before since is due
-// at since, and its period counts from then.
+// includes the occurrences from since on.
 func (r *Runner) FirstStart(start *bpmn.Element, since, now int64) (due int64, rest string, ok bool) {
 	r.earlierWork = r.Work()
 	r.work = 0
@@ -42,11 +41,6 @@ func (r *Runner) FirstStart(start *bpmn.Element, since, now int64) (due int64, r
 	var f *failure
 	if start.Trigger.Kind == bpmn.Cycle {
 		f = r.awaitCycle(&e, start.Trigger, since)
-		if c, err := cycle.Parse(e.name); err == nil {
-			if unanchored, past := c.BeganBefore(since); past {
-				return since, unanchored.String(), true
-			}
-		}
 	} else {
 		f = r.awaitTime(&e, start.Trigger)
 	}

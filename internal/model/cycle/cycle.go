@@ -107,17 +107,6 @@ func (c Cycle) First(since, now int64) (due int64, ok bool) {
 	return c.after(now, now)
 }
 
-// BeganBefore reports whether the cycle has a start time that is earlier than at. If so, it also returns the
-// same repetitions and period without a start, which count from whatever time Next is given.
-func (c Cycle) BeganBefore(at int64) (unanchored Cycle, ok bool) {
-	if c.start == nil || !c.start.Before(time.UnixMilli(at)) || c.repetitions == 0 {
-		return Cycle{}, false
-	}
-	c.start = nil
-	c.text = c.text[strings.LastIndexByte(c.text, '/'):]
-	return c, true
-}
-
 // Next takes a cycle that has fired for a due time. It returns what remains of the cycle, and when
 // that is due, if ever. No occurrence is skipped, so after an outage that time may have passed.
 func (c Cycle) Next(due int64) (rest Cycle, next int64, ok bool) {
