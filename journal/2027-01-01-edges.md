@@ -98,7 +98,7 @@ These lose nothing, but some miss a bound or refuse in the wrong order. They bel
 |---|---|---|---|
 | The 5 s bounds assume that the nodes can do the work | P5 | **Open** | Timers have been 8.5 s late. Each still fired once. |
 | The jobs of a storm are rationed | Jobs | Time only | They stay in their queue on disk. |
-| Every node keeps every deployed file in memory | P10 | **Open** | Memory grows with deployments, without a bound. |
+| Every node keeps every deployed file in memory | P10 | **Mended** | The files are on disk, behind a bounded cache. |
 | Starts that no client asked for wait | P7, P10 | Time only for each start; **open** for P10 | A process that calls itself twice grows until the disks are nearly full. `TestStartsThatNobodyAskedForWaitForRoomOnTheDisk` |
 | A signal or a keyed message is taken under overload with what it starts | P7 | **Open** | P7 counts these as starts, to be refused first. |
 | A signal with large variables is delivered only as fast as the disks take it | P3: 5 s | **Open** for the bound | Every delivery is made. |
