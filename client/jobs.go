@@ -25,6 +25,12 @@ type Job struct {
 	// Deadline is when the lease ends and the job may go to another worker.
 	Deadline  time.Time
 	Variables json.RawMessage
+	// Kind is BPMN_ELEMENT, EXECUTION_LISTENER, TASK_LISTENER or AD_HOC_SUB_PROCESS.
+	Kind string
+	// ListenerEvent is set for a listener: START, END, CREATING, ASSIGNING, UPDATING or COMPLETING.
+	ListenerEvent string
+	// TaskChange is nil unless the job is a task listener's.
+	TaskChange *TaskChange
 }
 
 // ActivateJobsRequest asks for leases on jobs of one type.
@@ -63,6 +69,7 @@ func jobOf(j *api.Job) Job {
 		Definition: definitionOf(j.Definition), ElementID: j.ElementId, ElementInstanceKey: int64(j.ElementInstanceKey),
 		CustomHeaders: object(j.CustomHeaders), Worker: j.Worker, Retries: j.Retries,
 		Deadline: timeOf(j.Deadline), Variables: object(j.Variables),
+		Kind: j.Kind.String(), ListenerEvent: j.ListenerEvent.Name(), TaskChange: taskChangeOf(j.TaskChange),
 	}
 }
 
@@ -70,13 +77,30 @@ func jobOf(j *api.Job) Job {
 type CompleteJobRequest struct {
 	JobKey    int64
 	Variables any
+	// Verdict is only for a task listener, and AdHoc only for an ad-hoc subprocess. Either may be nil.
+	Verdict   *TaskVerdict
+	AdHoc     *AdHocInstruction
 	RequestID string
+}
+
+// Completion returns the request that completes the job with what a [Handler] has returned.
+func (j Job) Completion(result any) CompleteJobRequest {
+	request, ok := result.(CompleteJobRequest)
+	if !ok {
+		request.Variables = result
+	}
+	request.JobKey = j.Key
+	return request
 }
 
 // CompleteJob moves the job's instance on.
 func (c *Client) CompleteJob(ctx context.Context, r CompleteJobRequest) error {
-	op := &api.CompleteJob{JobKey: uint64(r.JobKey)}
-	_, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: op}}, &op.Variables, r.Variables)
+	instruction, err := r.AdHoc.encode()
+	if err != nil {
+		return invalid(err)
+	}
+	op := &api.CompleteJob{JobKey: uint64(r.JobKey), Verdict: r.Verdict.encode(), AdHoc: instruction}
+	_, err = c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: op}}, &op.Variables, r.Variables)
 	return err
 }
 

@@ -132,6 +132,8 @@ type Event struct {
 	CorrelationKey string
 	Retries        int32
 	ErrorMessage   string
+	// ListenerEvent is set where a job is created for a listener.
+	ListenerEvent string
 }
 
 // Journal reads up to limit events (zero means 1,000), starting at version from.
@@ -147,7 +149,7 @@ func eventOf(e *api.Event) Event {
 	return Event{
 		Version: int64(e.Version), Type: e.Type, Time: timeOf(e.Time), ElementID: e.ElementId, RequestID: e.RequestId,
 		Variables: e.Variables, Local: e.Local, DueAt: timeOf(e.DueAt), Key: int64(e.Key), Name: e.Name,
-		CorrelationKey: e.CorrelationKey, Retries: e.Retries, ErrorMessage: e.ErrorMessage,
+		CorrelationKey: e.CorrelationKey, Retries: e.Retries, ErrorMessage: e.ErrorMessage, ListenerEvent: e.ListenerEvent.Name(),
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 // A UserTask is work that an instance waits for a person to do.
 type UserTask struct {
 	Key int64
-	// State is CREATED, COMPLETED or CANCELED.
+	// State is CREATED, COMPLETED or CANCELED. While the task waits for its listeners, it is CREATING,
+	// ASSIGNING, UPDATING or COMPLETING.
 	State              string
 	InstanceKey        int64
 	Definition         Definition
@@ -56,12 +57,14 @@ func userTaskOf(t *api.UserTask) UserTask {
 type CompleteUserTaskRequest struct {
 	UserTaskKey int64
 	Variables   any
-	RequestID   string
+	// Action is a word of the caller's choice, which the task's listeners are shown.
+	Action    string
+	RequestID string
 }
 
 // CompleteUserTask moves the task's instance on.
 func (c *Client) CompleteUserTask(ctx context.Context, r CompleteUserTaskRequest) error {
-	op := &api.CompleteUserTask{UserTaskKey: uint64(r.UserTaskKey)}
+	op := &api.CompleteUserTask{UserTaskKey: uint64(r.UserTaskKey), Action: r.Action}
 	_, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: op}}, &op.Variables, r.Variables)
 	return err
 }
@@ -94,6 +97,11 @@ type UpdateUserTaskRequest struct {
 
 // UpdateUserTask changes a task's candidates, dates or priority.
 func (c *Client) UpdateUserTask(ctx context.Context, r UpdateUserTaskRequest) error {
+	_, err := c.write(ctx, r.RequestID, &api.Request{Op: &api.Request_UpdateUserTask{UpdateUserTask: r.encode()}})
+	return err
+}
+
+func (r UpdateUserTaskRequest) encode() *api.UpdateUserTask {
 	op := &api.UpdateUserTask{UserTaskKey: uint64(r.UserTaskKey), DueDate: r.DueDate, FollowUpDate: r.FollowUpDate, Priority: r.Priority}
 	if r.CandidateUsers != nil {
 		op.CandidateUsers = &api.Names{Names: r.CandidateUsers}
@@ -101,6 +109,40 @@ func (c *Client) UpdateUserTask(ctx context.Context, r UpdateUserTaskRequest) er
 	if r.CandidateGroups != nil {
 		op.CandidateGroups = &api.Names{Names: r.CandidateGroups}
 	}
-	_, err := c.write(ctx, r.RequestID, &api.Request{Op: &api.Request_UpdateUserTask{UpdateUserTask: op}})
-	return err
+	return op
+}
+
+// A TaskChange is what a task listener is asked about.
+type TaskChange struct {
+	// Task has the key and the attributes that the task will have if the change is made.
+	Task UserTask
+	// Action is the word that the request gave, or else create, assign, unassign, update or complete.
+	Action            string
+	ChangedAttributes []string
+}
+
+func taskChangeOf(change *api.TaskChange) *TaskChange {
+	if change == nil {
+		return nil
+	}
+	return &TaskChange{userTaskOf(change.Task), change.Action, change.ChangedAttributes}
+}
+
+// A TaskVerdict is a task listener's answer. It either denies the change or corrects it.
+type TaskVerdict struct {
+	Denied       bool
+	DeniedReason string
+	// Assignee corrects the assignee unless it is nil. An empty one means nobody.
+	Assignee *string
+	// Corrections corrects the other attributes. Its key and its request id are not used.
+	Corrections UpdateUserTaskRequest
+}
+
+func (v *TaskVerdict) encode() *api.TaskVerdict {
+	if v == nil {
+		return nil
+	}
+	corrections := v.Corrections.encode()
+	corrections.UserTaskKey = 0
+	return &api.TaskVerdict{Denied: v.Denied, DeniedReason: v.DeniedReason, Assignee: v.Assignee, Corrections: corrections}
 }

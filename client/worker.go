@@ -14,7 +14,8 @@ import (
 
 // A Handler does a job and returns the variables to complete it with. A
 // [*BPMNError] is thrown to the model; any other error, or a panic, fails the job
-// and uses up a retry. Its context ends with the lease.
+// and uses up a retry. Its context ends with the lease. To give a task listener's verdict or to steer an
+// ad-hoc subprocess, return a [CompleteJobRequest] in place of the variables.
 //
 // A job may be handed out more than once, so what a handler does to the outside
 // world should be safe to repeat. [Job.Key] is the same each time.
@@ -214,7 +215,7 @@ func (w *worker) report(ctx context.Context, job Job, variables any, failure err
 	} else if failure != nil {
 		return w.fail(ctx, job, failure)
 	} else {
-		err = w.client.CompleteJob(ctx, CompleteJobRequest{JobKey: job.Key, Variables: variables})
+		err = w.client.CompleteJob(ctx, job.Completion(variables))
 	}
 	if code := CodeOf(err); code == CodeInvalidArgument || code == CodeTooLarge {
 		return w.fail(ctx, job, fmt.Errorf("the handler's result was refused: %w", err))

@@ -32,6 +32,7 @@ func TestStockClientsMakeEveryCall(t *testing.T) {
 		r.failAndRecover()
 		r.throwToAPerson()
 		r.repairAndDelete(first)
+		r.steerAndJudge()
 		r.refused("conditional", nil, "not implemented")
 	})
 }
@@ -110,6 +111,30 @@ func (r tour) repairAndDelete(first rest.Key) {
 	r.refused("start", object{"process": "parcel"}, "has been deleted")
 	r.must("complete", object{"key": job.Key})
 	r.requireCompleted(key, `{"again": true}`)
+}
+
+func (r tour) steerAndJudge() {
+	r.deploy(map[string]string{"case.bpmn": caseModel})
+	key := r.must("start", object{"process": "case"}).Key
+	jobOf := func(jobType string, kind ...string) rest.Key {
+		job := r.insist("activate", object{"type": jobType})
+		require.Equal(r.t, kind, job.Facts[4:])
+		return job.Key
+	}
+	r.must("steer", object{"key": jobOf("think", "AD_HOC_SUB_PROCESS UNSPECIFIED"), "activate": "ask", "variables": object{"topic": "fees"}})
+	task := r.witness.waitOf(key, "USER_TASK").Key
+
+	r.must("assign", object{"key": task, "assignee": "eve"})
+	require.Equal(r.t, "ASSIGNING", r.must("task", object{"key": task}).Facts[0])
+	r.must("deny", object{"key": jobOf("vet", "TASK_LISTENER ASSIGNING", fmt.Sprintf("%d assign eve [assignee] 50", task))})
+	r.must("assign", object{"key": task, "assignee": "ada"})
+	r.must("correct", object{"key": jobOf("vet", "TASK_LISTENER ASSIGNING", fmt.Sprintf("%d assign ada [assignee] 50", task)), "assignee": "bob", "group": "customs"})
+	require.Equal(r.t, []string{"CREATED", "bob", "[customs]", "priority 90"}, r.must("task", object{"key": task}).Facts)
+	r.must("finish", object{"key": task})
+
+	r.must("conclude", object{"key": jobOf("think", "AD_HOC_SUB_PROCESS UNSPECIFIED")})
+	r.must("complete", object{"key": jobOf("archive", "EXECUTION_LISTENER END")})
+	r.requireCompleted(key, `{"topics": ["fees"]}`)
 }
 
 func (r tour) nextJob() reply { return r.insist("activate", object{"type": "weigh"}) }

@@ -66,6 +66,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	useDecisionRoutes(d)
 	useFormRoutes(d)
 	useLookUpRoutes(d)
+	useAdHocRoutes(d)
 	backup := answer[rest.Backup](d, post(nil, "/api/v1/backups")).ID
 	await(t, "the backup is complete", func() bool { return read[rest.Backup](d, "/api/v1/backups/%d", backup).State == "COMPLETE" })
 }

@@ -247,7 +247,7 @@ func (e *Engine) report(ctx context.Context, job client.Job, variables any, fail
 	if failure != nil {
 		return e.client.FailJob(ctx, client.FailJobRequest{JobKey: job.Key, Retries: job.Retries - 1, ErrorMessage: failure.Error()})
 	}
-	return e.client.CompleteJob(ctx, client.CompleteJobRequest{JobKey: job.Key, Variables: variables})
+	return e.client.CompleteJob(ctx, job.Completion(variables))
 }
 
 // act makes a change and lets the engine settle.

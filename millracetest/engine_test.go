@@ -176,3 +176,27 @@ func TestAStartCycleFromThePastKeepsToItsTimeOfDay(t *testing.T) {
 	const untilNine = 18*time.Hour + 30*time.Minute
 	require.Equal(t, []time.Duration{untilNine, untilNine + day, untilNine + 2*day}, starts)
 }
+
+func TestHandlersJudgeTasksAndSteerAdHocSubProcesses(t *testing.T) {
+	engine := millracetest.New(t)
+	engine.Deploy(sketch("claim", `
+agent: adHocSubProcess; job think; with adHoc outputCollection answers outputElement =answer
+  ask: userTask; with userTask; listen completing vet
+start -> agent -> end`))
+	instructions := []*client.AdHocInstruction{{Activate: []client.AdHocActivation{{ElementID: "ask"}}}, {Complete: true}}
+	engine.Handle("think", func(context.Context, client.Job) (any, error) {
+		next := instructions[0]
+		instructions = instructions[1:]
+		return client.CompleteJobRequest{AdHoc: next}, nil
+	})
+	engine.Handle("vet", func(_ context.Context, job client.Job) (any, error) {
+		isBlank := len(job.TaskChange.ChangedAttributes) == 0
+		return client.CompleteJobRequest{Verdict: &client.TaskVerdict{Denied: isBlank}}, nil
+	})
+	claim := engine.Start("claim", nil)
+	claim.CompleteUserTask("ask", nil)
+	claim.AssertWaitsAt("ask")
+	claim.CompleteUserTask("ask", object{"answer": 42})
+	claim.AssertCompleted()
+	claim.AssertVariable("answers", []int{42})
+}

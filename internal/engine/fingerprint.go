@@ -28,6 +28,14 @@ func fingerprint(req *api.Request) uint64 {
 		f = f.number(5)
 	case *api.Request_CompleteJob:
 		f = f.number(6).variables(op.CompleteJob.Variables)
+		if op.CompleteJob.Verdict != nil {
+			f = f.encoding(op.CompleteJob.Verdict)
+		}
+		if op.CompleteJob.AdHoc != nil {
+			f = f.instruction(op.CompleteJob.AdHoc)
+		}
+	case *api.Request_ActivateAdHoc:
+		f = f.number(19).instruction(op.ActivateAdHoc.Instruction)
 	case *api.Request_FailJob:
 		j := op.FailJob
 		f = f.number(7).number(uint64(j.Retries)).number(uint64(j.RetryBackOff)).text(j.ErrorMessage).variables(j.Variables)
@@ -50,7 +58,7 @@ func fingerprint(req *api.Request) uint64 {
 	case *api.Request_Migrate:
 		f = f.number(14).encoding(op.Migrate)
 	case *api.Request_CompleteUserTask:
-		f = f.number(15).variables(op.CompleteUserTask.Variables)
+		f = f.number(15).variables(op.CompleteUserTask.Variables).text(op.CompleteUserTask.Action)
 	case *api.Request_AssignUserTask:
 		f = f.number(16).encoding(op.AssignUserTask)
 	case *api.Request_UpdateUserTask:
@@ -90,6 +98,14 @@ func (f fields) texts(list []string) fields {
 // encoding hashes a whole message. That must have no variables, since their order must not count.
 func (f fields) encoding(m interface{ MarshalVT() ([]byte, error) }) fields {
 	return f.number(xxhash.Sum64(marshal(m)))
+}
+
+func (f fields) instruction(i *api.AdHocInstruction) fields {
+	f = f.encoding(&api.AdHocInstruction{Complete: i.GetComplete(), CancelRemaining: i.GetCancelRemaining()})
+	for _, a := range i.GetActivate() {
+		f = f.text(a.ElementId).variables(a.Variables)
+	}
+	return f
 }
 
 func (f fields) modification(m *api.Modify) fields {

@@ -107,8 +107,9 @@ func (c *check) op() {
 	case *api.Request_ActivateJobs:
 		c.activate(op.ActivateJobs)
 	case *api.Request_CompleteJob:
-		c.key("job key", op.CompleteJob.JobKey)
-		c.variables(&op.CompleteJob.Variables)
+		c.completeJob(op.CompleteJob)
+	case *api.Request_ActivateAdHoc:
+		c.activateAdHoc(op.ActivateAdHoc)
 	case *api.Request_FailJob:
 		c.failJob(op.FailJob)
 	case *api.Request_ThrowError:
@@ -141,9 +142,11 @@ func (c *check) op() {
 	case *api.Request_CompleteUserTask:
 		c.key("user task key", op.CompleteUserTask.UserTaskKey)
 		c.variables(&op.CompleteUserTask.Variables)
+		c.optional("action", op.CompleteUserTask.Action)
 	case *api.Request_AssignUserTask:
 		c.key("user task key", op.AssignUserTask.UserTaskKey)
 		c.optional("assignee", op.AssignUserTask.Assignee)
+		c.optional("action", op.AssignUserTask.Action)
 	case *api.Request_UpdateUserTask:
 		c.updateUserTask(op.UpdateUserTask)
 	case *api.Request_GetUserTask:

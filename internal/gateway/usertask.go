@@ -8,6 +8,11 @@ import (
 
 func (c *check) updateUserTask(u *api.UpdateUserTask) {
 	c.key("user task key", u.UserTaskKey)
+	c.taskAttributes(u)
+}
+
+func (c *check) taskAttributes(u *api.UpdateUserTask) {
+	c.optional("action", u.Action)
 	c.names("name of a candidate user", u.CandidateUsers.GetNames())
 	c.names("name of a candidate group", u.CandidateGroups.GetNames())
 	c.date("due date", u.GetDueDate())

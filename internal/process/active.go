@@ -44,8 +44,8 @@ func (w *Wait) Element() *bpmn.Element { return w.element }
 // Retries returns how many attempts the element's job has left.
 func (a ActiveElement) Retries() int32 { return a.token.job.retries }
 
-// JobHeaders returns the custom headers of the element's job, as a JSON object.
-func (a ActiveElement) JobHeaders() []byte { return a.token.jobHeaders() }
+// Job returns the element's job, which must exist, without its instance and its variables.
+func (a ActiveElement) Job() *api.Job { return a.token.describeJob() }
 
 // ScopesAround returns the scopes that an active element sees variables in, from the process to the element
 // itself. It returns none for any other key.

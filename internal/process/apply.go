@@ -48,6 +48,10 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	case callReceived:
 		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries), HasDeadline: e.dueAt != 0, Top: parseCallID(e.text)}
 		return inst.startedBy(e)
+	case conditionMet:
+		return inst.applyTrigger(e, nil)
+	case conditionFailed, conditionDeferred, conditionResumed:
+		return applyToCondition(inst.Wait(e.subject), e)
 	case signalWaitConfirmed, timerSkipped, waitClosed, childStarted, throwReturned:
 		return inst.applyToWait(inst.Wait(e.subject), e)
 	case messageMayHaveBeenMissed:
@@ -92,6 +96,9 @@ func (inst *Instance) applyToScope(t *token, e *event, now int64) bool {
 		inst.openWait(t, MessageWait, e, now)
 	case signalWaitOpened, signalWaitRequested:
 		inst.openWait(t, SignalWait, e, now)
+	case conditionWaitOpened:
+		inst.openWait(t, ConditionWait, e, now)
+		return e.element.Trigger != nil && e.element.Trigger.Condition != nil
 	case elementPlaced:
 		inst.applyActivation(t, e)
 		return e.element.Scope == t.element && !t.spawns()
@@ -113,7 +120,15 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		return inst.applyCompletion(t, e)
 	case elementTerminated:
 		return inst.removeToken(t)
-	case scriptEvaluated, jobCompleted, childCompleted, decisionEvaluated:
+	case jobCompleted:
+		inst.applyJobResult(t, e)
+	case listenerJobCreated:
+		return inst.applyListenerJob(t, e, now)
+	case adHocInstructed:
+		return t.element.AdHoc != nil
+	case adHocPathBegun:
+		return inst.applyPath(t, e.element)
+	case scriptEvaluated, childCompleted, decisionEvaluated:
 		inst.applyResult(t, e.destination, e.variables)
 	case incidentRaised:
 		inst.applyIncident(t, e, now)
@@ -139,12 +154,13 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		t.finished = false // Resolving its incident enters it again.
 	case thrownToParent:
 		inst.openWait(t, ParentWait, e, now)
-	case userTaskCreated, userTaskAssigned, userTaskUpdated, userTaskCompleted, userTaskCanceled:
+	case userTaskCreated, userTaskAssigned, userTaskUpdated, userTaskCompleted, userTaskCanceled,
+		userTaskCreating, userTaskAssigning, userTaskUpdating, userTaskCompleting, userTaskCorrected, userTaskDenied:
 		inst.applyToTask(t, e, now)
 		return t.element.UserTask != nil
 	case errorThrown, escalationThrown, signalThrown:
 	default:
-		return t.element.Job != nil && inst.applyToJob(t, e, now)
+		return (t.element.Job != nil || t.hasListenerJob()) && inst.applyToJob(t, e, now)
 	}
 	return true
 }
@@ -275,6 +291,7 @@ func (inst *Instance) applyToJob(t *token, e *event, now int64) bool {
 	switch e.kind {
 	case jobCreated:
 		t.job = job{key: e.key, kind: e.name, retries: e.retries}
+		t.listeners = listenerProgress{}
 		inst.setTask(t, e.text)
 		inst.takeKeys(t, e)
 		inst.offerJob(t, e, now)
@@ -287,6 +304,8 @@ func (inst *Instance) applyToJob(t *token, e *event, now int64) bool {
 		inst.put(t, e.destination, e.variables)
 	case jobErrorThrown:
 		inst.withdrawJob(t)
+	case jobCanceled:
+		inst.dropJob(t)
 	case jobUpdated:
 		t.job.retries = e.retries
 	case jobBackOffStarted:
@@ -295,6 +314,24 @@ func (inst *Instance) applyToJob(t *token, e *event, now int64) bool {
 		return false
 	}
 	return true
+}
+
+// applyJobResult folds a job's completion. Only the job of a task gives its element a result.
+func (inst *Instance) applyJobResult(t *token, e *event) {
+	switch {
+	case t.hasListenerJob():
+		t.listeners.done++
+	case t.element.AdHoc == nil:
+		inst.finish(t)
+	}
+	inst.dropJob(t)
+	inst.put(t, e.destination, e.variables)
+}
+
+// dropJob ends t's job, and leaves its other waits.
+func (inst *Instance) dropJob(t *token) {
+	inst.withdrawJob(t)
+	t.job = job{}
 }
 
 func (inst *Instance) offerJob(t *token, e *event, now int64) {
@@ -307,7 +344,7 @@ func (inst *Instance) offerJob(t *token, e *event, now int64) {
 // events' waits.
 func (inst *Instance) withdrawJob(t *token) {
 	for w := t.waits; w != nil; w = w.next {
-		if w.element == t.element {
+		if w.Kind == JobWait || w.isBackOff() {
 			inst.closeWait(w)
 			return
 		}

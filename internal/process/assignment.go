@@ -104,31 +104,55 @@ func (p *taskParts) priority(text bpmn.Text) int32 {
 	return int32(priority)
 }
 
-// jobHeaders adds to a job's headers, if it is a user task's, what Camunda's workers look for there.
+// jobHeaders returns the headers of t's job. For a user task or its listener, they include what Camunda's
+// workers look for there.
 func (t *token) jobHeaders() []byte {
-	if t.task == "" {
-		return t.element.Job.Headers
-	}
 	var headers store
-	if own := t.element.Job.Headers; string(own) != "{}" {
-		headers.set(own)
-	}
-	add := func(name, value string) {
-		if value != "" {
-			headers.set(variables.Append(nil, []byte("io.camunda.zeebe:"+name), variables.AppendString(nil, []byte(value))))
-		}
-	}
-	task := decodeTask(t.task)
-	add("assignee", task.Assignee)
-	add("candidateUsers", jsonList(task.CandidateUsers))
-	add("candidateGroups", jsonList(task.CandidateGroups))
-	add("dueDate", task.DueDate)
-	add("followUpDate", task.FollowUpDate)
-	add("formKey", task.ExternalFormReference)
-	if headers.empty() {
+	switch {
+	case t.listeners.stage.changesTask():
+		headers = t.listenerHeaders()
+		change := t.taskChange()
+		headers.setTaskHeaders(change.Task)
+		headers.setReservedHeader("action", change.Action)
+		headers.setReservedHeader("changedAttributes", jsonList(change.ChangedAttributes))
+		headers.setReservedHeader("priority", strconv.Itoa(int(change.Task.Priority)))
+		headers.setReservedHeader("userTaskKey", strconv.FormatUint(t.key, 10))
+	case t.hasListenerJob():
+		headers = t.listenerHeaders()
+	case t.task != "":
+		headers.setHeaders(t.element.Job.Headers)
+		headers.setTaskHeaders(decodeTask(t.task))
+	default:
 		return t.element.Job.Headers
+	}
+	if headers.empty() {
+		return []byte(noHeaders)
 	}
 	return headers.document()
+}
+
+const noHeaders = "{}"
+
+func (s *store) setHeaders(headers []byte) {
+	if string(headers) != noHeaders {
+		s.set(headers)
+	}
+}
+
+func (s *store) setTaskHeaders(task *api.UserTask) {
+	s.setReservedHeader("assignee", task.Assignee)
+	s.setReservedHeader("candidateUsers", jsonList(task.CandidateUsers))
+	s.setReservedHeader("candidateGroups", jsonList(task.CandidateGroups))
+	s.setReservedHeader("dueDate", task.DueDate)
+	s.setReservedHeader("followUpDate", task.FollowUpDate)
+	s.setReservedHeader("formKey", task.ExternalFormReference)
+}
+
+// setReservedHeader leaves out an empty value.
+func (s *store) setReservedHeader(name, value string) {
+	if value != "" {
+		s.set(variables.Append(nil, []byte("io.camunda.zeebe:"+name), variables.AppendString(nil, []byte(value))))
+	}
 }
 
 // jsonList returns "" for no names.

@@ -26,6 +26,8 @@ func (r *Runner) stageWaits(t *token, catches []*bpmn.Element) (f *failure) {
 			f = r.awaitMessage(e, trigger)
 		case bpmn.Signal:
 			f = r.awaitSignal(e, trigger)
+		case bpmn.Conditional:
+			e.kind = conditionWaitOpened
 		case bpmn.Cycle:
 			f = r.awaitCycle(e, trigger, r.now)
 			if e.dueAt == 0 {
@@ -72,6 +74,11 @@ func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, free
 		r.empty(t, caught.parent)
 	default:
 		r.terminate(t)
+	}
+	if e.kind == conditionMet && r.host.MustStop(r.inst) {
+		// Conditional events can trigger each other without end, and without passing a flow.
+		r.raise(caught, stoppedForDisk())
+		return
 	}
 	r.completeWith(caught, e.destination)
 }

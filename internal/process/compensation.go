@@ -71,7 +71,7 @@ func (r *Runner) enterCompensate(t *token) {
 
 func (inst *Instance) applyCompensation(t *token) {
 	t.undo.take(&t.parent.undo, t.element.Undoes)
-	if t.parent.element.Kind == bpmn.EventSubProcess {
+	if kind := t.parent.element.Kind; kind == bpmn.EventSubProcess || kind == bpmn.AdHocPath {
 		t.undo.take(&t.parent.parent.undo, t.element.Undoes)
 	}
 	inst.queueChild(t)

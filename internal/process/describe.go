@@ -14,11 +14,30 @@ func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 	if refusal != nil {
 		return nil
 	}
-	return &api.Job{
-		Key: jobKey, Type: t.job.kind, Retries: t.job.retries, CustomHeaders: t.jobHeaders(),
-		InstanceKey: inst.Key, BusinessId: inst.BusinessID, ElementId: t.element.ID, ElementInstanceKey: t.key,
-		Variables: t.fetch(fetch),
+	described := t.describeJob()
+	described.InstanceKey = inst.Key
+	described.BusinessId = inst.BusinessID
+	if t.held != nil {
+		// A listener also sees the result that is not written yet.
+		t = &token{parent: t}
+		t.variables.set(t.parent.held)
 	}
+	described.Variables = t.fetch(fetch)
+	return described
+}
+
+// describeJob returns t's job without its instance and its variables.
+func (t *token) describeJob() *api.Job {
+	at := t.listeners.stage
+	owner := t.listenedTo(at)
+	described := &api.Job{
+		Key: t.job.key, Type: t.job.kind, Retries: t.job.retries, CustomHeaders: t.jobHeaders(),
+		ElementId: owner.element.ID, ElementInstanceKey: owner.key, Kind: t.jobKind(), ListenerEvent: at.event(),
+	}
+	if at.changesTask() {
+		described.TaskChange = t.taskChange()
+	}
+	return described
 }
 
 // Variables returns those of the instance's variables that are named, or all if none is.
@@ -98,7 +117,7 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 	inst.loadAll()
 	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.Variables(fetch), Elements: inst.countElements()}
 	for _, w := range inst.waits {
-		if w.Pending {
+		if w.Pending && w.Kind == SignalWait {
 			continue // A reader would take it for open, and send a signal that it misses.
 		}
 		shown := &api.Wait{

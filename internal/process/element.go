@@ -29,6 +29,9 @@ func (r *Runner) arrive(a arrival) {
 func (r *Runner) prepare(t *token) *failure {
 	r.scope.reset(t)
 	r.staged = r.staged[:0]
+	if t.listeners.stage == starting {
+		return nil // The inputs were written before the first listener ran.
+	}
 	return r.stageInputs(t)
 }
 
@@ -36,7 +39,9 @@ func (r *Runner) prepare(t *token) *failure {
 // first event, so resolving an incident simply enters again.
 func (r *Runner) enter(t *token) {
 	f := r.prepare(t)
-	if f == nil {
+	if listener := t.nextStartListener(); f == nil && listener != nil {
+		f = r.runListener(t, starting, listener)
+	} else if f == nil {
 		switch t.element.Kind {
 		case bpmn.JobTask:
 			f = r.enterJobTask(t)
@@ -48,6 +53,8 @@ func (r *Runner) enter(t *token) {
 			f = r.enterSubProcess(t)
 		case bpmn.EventSubProcess: // Only by a modification. Its start event maps its inputs.
 			r.enter(r.activate(t, t.element.Start))
+		case bpmn.AdHocSubProcess:
+			f = r.enterAdHoc(t)
 		case bpmn.MultiInstance:
 			f = r.enterLoop(t)
 		case bpmn.Throw:
@@ -77,6 +84,9 @@ func (r *Runner) enter(t *token) {
 func (r *Runner) emitStaged() {
 	for i := range r.staged {
 		r.emit(&r.staged[i])
+		if r.staged[i].kind == conditionWaitOpened {
+			r.conditions.due = append(r.conditions.due, r.inst.Version)
+		}
 	}
 	clear(r.staged)
 }
@@ -104,6 +114,9 @@ func (r *Runner) complete(t *token) {
 			r.raise(t, f)
 			return
 		}
+		if t.hasListenerJob() {
+			return
+		}
 	}
 	r.depart(t)
 }
@@ -119,8 +132,11 @@ func (r *Runner) depart(t *token) {
 }
 
 // leave maps the outputs, chooses the outgoing flows and completes the element. Like enter, it
-// emits nothing if any of that fails.
+// emits nothing if any of that fails. While an end listener is left, it runs that instead of completing.
 func (r *Runner) leave(t *token) (f *failure) {
+	if at, listener := t.nextEndListener(); listener != nil {
+		return r.runEndListener(t, at, listener)
+	}
 	e := event{kind: elementCompleted}
 	switch element := t.element; {
 	case element.Kind == bpmn.ExclusiveGateway:
@@ -139,6 +155,9 @@ func (r *Runner) leave(t *token) (f *failure) {
 	}
 	if t.item > 0 {
 		return r.leaveItem(t, writes)
+	}
+	if t.parent.element.AdHoc != nil {
+		return r.leaveAdHocChild(t, writes)
 	}
 	r.write(writes)
 	r.emitAbout(t, &e)

@@ -77,6 +77,21 @@ const (
 	decisionFailed
 	pathSkipped
 	messageMayHaveBeenMissed
+	listenerJobCreated
+	userTaskCreating
+	userTaskAssigning
+	userTaskUpdating
+	userTaskCompleting
+	userTaskCorrected
+	userTaskDenied
+	adHocInstructed
+	adHocPathBegun
+	jobCanceled
+	conditionWaitOpened
+	conditionMet
+	conditionFailed
+	conditionDeferred
+	conditionResumed
 )
 
 var eventKinds = [...]struct {
@@ -153,6 +168,22 @@ var eventKinds = [...]struct {
 	pathSkipped:            {name: "PATH_SKIPPED"},
 
 	messageMayHaveBeenMissed: {name: "MESSAGE_MAY_HAVE_BEEN_MISSED", named: true},
+
+	listenerJobCreated:  {name: "JOB_CREATED"},
+	userTaskCreating:    {name: "USER_TASK_CREATING"},
+	userTaskAssigning:   {name: "USER_TASK_ASSIGNING", request: true},
+	userTaskUpdating:    {name: "USER_TASK_UPDATING", request: true},
+	userTaskCompleting:  {name: "USER_TASK_COMPLETING", request: true},
+	userTaskCorrected:   {name: "USER_TASK_CORRECTED"},
+	userTaskDenied:      {name: "USER_TASK_CHANGE_DENIED"},
+	adHocInstructed:     {name: "AD_HOC_ACTIVATION_REQUESTED", request: true},
+	adHocPathBegun:      {name: "AD_HOC_PATH_BEGUN"},
+	jobCanceled:         {name: "JOB_CANCELED"},
+	conditionWaitOpened: {name: "CONDITION_WAIT_OPENED"},
+	conditionMet:        {name: "CONDITION_MET"},
+	conditionFailed:     {name: "CONDITION_FAILED"},
+	conditionDeferred:   {name: "CONDITION_CHECK_DEFERRED"},
+	conditionResumed:    {name: "CONDITION_CHECK_RESUMED"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be
@@ -171,7 +202,7 @@ type event struct {
 	tokenKey uint64
 	// number depends on the kind. It is a start's definition key, the 1-based position of the flow
 	// that an exclusive gateway took, 1 for an incident raised while leaving an element, a caller's
-	// wait ID, or withoutPath.
+	// wait ID, a listener's stage, withoutPath or unrequested.
 	number               uint64
 	dueAt                int64
 	retries              int32
@@ -317,8 +348,18 @@ func (e *event) shown(at position, requestID []byte) *api.Event {
 	case callReceived:
 		shown.Retries = 0 // The field holds the call's depth here.
 		shown.DueAt = 0   // It only says whether the call has a deadline.
-	case userTaskCreated, userTaskAssigned, userTaskUpdated, userTaskCompleted, userTaskCanceled:
+	case listenerJobCreated:
+		shown.ListenerEvent = stage(e.number).event()
+	case userTaskDenied:
 		shown.UserTask = describeTask(e.text, at.instanceKey, e.element, e.key)
+		shown.ErrorMessage = e.name // The text holds the task, so the name holds the reason.
+		shown.Name = ""
+	case userTaskCreated, userTaskAssigned, userTaskUpdated, userTaskCompleted, userTaskCanceled,
+		userTaskCreating, userTaskAssigning, userTaskUpdating, userTaskCompleting, userTaskCorrected:
+		shown.UserTask = describeTask(e.text, at.instanceKey, e.element, e.key)
+		if e.number == unrequested {
+			return shown
+		}
 	default:
 		shown.ErrorMessage = e.text
 	}

@@ -66,6 +66,8 @@ func end(w *Wait, doc []byte) input {
 			return inst, r.Correlate(inst, c, w.ID, Message{Key: 5, Name: w.Name, CorrelationKey: w.CorrelationKey, Variables: doc}), nil
 		case w.Kind == UserTaskWait:
 			return request((*Runner).CompleteUserTask, &api.CompleteUserTask{UserTaskKey: inst.Wait(w.ID).token.key, Variables: doc})(r, inst, c)
+		case w.Kind == ConditionWait:
+			return request((*Runner).SetVariables, &api.SetVariables{ScopeKey: testKey, Variables: doc})(r, inst, c)
 		case w.Kind == ChildWait && inst.Wait(w.ID).Child == 0:
 			return inst, r.ChildStarted(inst, c, w.ID, testChild), nil
 		case w.Kind == ChildWait:
@@ -183,6 +185,7 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 	}
 	h.checkState()
 	h.checkTree(&h.live.root)
+	h.checkConditions()
 	return events, nil
 }
 
@@ -268,6 +271,9 @@ func counts(inst *Instance) []any {
 func (h *harness) checkState() {
 	snapshot := h.live.Snapshot()
 	described := h.live.Describe()
+	for w := range h.live.Waits() {
+		require.True(h.t, w.Kind != JobWait || json.Valid(h.live.Job(w.JobKey, nil).CustomHeaders))
+	}
 	if h.mayResume() {
 		require.Equal(h.t, snapshot, h.bookmarked().Snapshot(), "resumed from a bookmark")
 	}
@@ -309,8 +315,15 @@ func (h *harness) checkTree(t *token) {
 	check(inside == t.children, "has miscounted its children")
 	check(t.arrivals == 0 || inst.paused(), "has arrivals that nothing will run")
 	check(t.id == 0 || t.key == 0 || inst.tokenWith(t.key) == t, "is not found by its key")
+	check(t.job.key == 0 || t.incident != nil || t.waitFor(JobWait) != nil || t.waitFor(TimerWait) != nil || t.waitFor(ParentWait) != nil, "has a job that nothing will offer")
+	check(!t.listeners.stage.changesTask() || t.job.key != 0 || t.incident != nil, "has a change of its task that nothing will make")
+	for w := t.waits; w != nil; w = w.next {
+		check(w.Kind != ConditionWait || !w.Pending || inst.paused(), "has a deferred condition that nothing will check")
+	}
 	if t.element.IsScope() || t.spawns() {
-		check(inside > 0 || t.incident != nil || t.id == 0 && (inst.paused() || inst.State != api.State_ACTIVE), "is empty and has not ended")
+		// An ad-hoc subprocess may wait for a client to activate something.
+		isIdle := t.element.AdHoc != nil && !t.interrupted
+		check(inside > 0 || t.job.key != 0 || isIdle || t.incident != nil || t.id == 0 && (inst.paused() || inst.State != api.State_ACTIVE), "is empty and has not ended")
 	} else {
 		check(t.waits != nil || t.incident != nil, "waits for nothing")
 	}
@@ -318,6 +331,21 @@ func (h *harness) checkTree(t *token) {
 		// Its completion will let the next token through.
 		busy := t.arrivals > 0 || slices.ContainsFunc(inst.tokens, func(u *token) bool { return u.parent == t && u.element == gateway })
 		check(busy || !(&Runner{inst: inst}).mayJoin(t, gateway), "has a join that could go on")
+	}
+}
+
+// checkConditions looks for an interrupting conditional event that should have happened. An event with a
+// filter may rightly miss a change, and so may one whose condition a migration has replaced.
+func (h *harness) checkConditions() {
+	if h.live.paused() || len(h.live.migrations) > 0 {
+		return
+	}
+	for _, w := range h.live.waits {
+		if w.Kind != ConditionWait || w.element.NonInterrupting || !w.element.Trigger.Condition.OnCreate {
+			continue
+		}
+		value, _, _ := w.element.Trigger.Condition.Expression.Eval(&expressionScope{token: w.token}, time.UnixMilli(h.now))
+		require.NotEqual(h.t, true, value, "%s still waits although its condition holds", w.element.ID)
 	}
 }
 

@@ -95,6 +95,8 @@ func (r *Runner) ResolveIncident(inst *Instance, c Cause, req *api.ResolveIncide
 	switch {
 	case t.job.key != 0:
 		r.retryJob(t)
+	case t.listeners.stage.changesTask():
+		r.continueTaskChange(t)
 	case leaving:
 		r.depart(t)
 	case t.finished:

@@ -58,8 +58,9 @@ type Instance struct {
 	arena arena
 	// paging is nil unless the instance has been saved.
 	paging *paging
-	// closings is set while a step runs.
-	closings *closings
+	// closings and conditions are set while a step runs.
+	closings   *closings
+	conditions *conditionChecks
 }
 
 // An arena is memory that Reset keeps for reuse. Without it, an instance that is folded anew for

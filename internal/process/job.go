@@ -16,17 +16,9 @@ type job struct {
 }
 
 func (r *Runner) enterJobTask(t *token) *failure {
-	kind, f := r.evaluateName("job type", t.element.Job.Type)
-	if f != nil {
-		return f
-	}
-	retries, f := r.evaluateRetries(t.element.Job.Retries)
-	if f != nil {
-		return f
-	}
-	var task string
-	if t.element.UserTask != nil {
-		task, f = r.evaluateTask(t.element.UserTask)
+	created, f := r.evaluateJob(t.element.Job)
+	if f == nil && t.element.UserTask != nil {
+		created.text, f = r.evaluateTask(t.element.UserTask)
 	}
 	if f == nil {
 		f = r.stageCatches(t)
@@ -35,9 +27,19 @@ func (r *Runner) enterJobTask(t *token) *failure {
 		return f
 	}
 	r.emitStaged()
-	r.emitAbout(t, r.withKeys(t, &event{kind: jobCreated, name: kind, retries: retries, text: task}))
+	r.emitAbout(t, r.withKeys(t, &created))
 	r.drainInbox()
 	return nil
+}
+
+// evaluateJob returns the event that creates a job, without its keys.
+func (r *Runner) evaluateJob(model *bpmn.Job) (created event, f *failure) {
+	created.kind = jobCreated
+	created.name, f = r.evaluateName("job type", model.Type)
+	if f == nil {
+		created.retries, f = r.evaluateRetries(model.Retries)
+	}
+	return created, f
 }
 
 func (r *Runner) evaluateRetries(text bpmn.Text) (int32, *failure) {
@@ -73,11 +75,36 @@ func (inst *Instance) workedOn(jobKey uint64) (*token, *Refusal) {
 	return t, refusal
 }
 
-// CompleteJob completes a job's task.
+// jobKind says what t's job is for.
+func (t *token) jobKind() api.Job_Kind {
+	switch {
+	case t.listeners.stage.changesTask():
+		return api.Job_TASK_LISTENER
+	case t.hasListenerJob():
+		return api.Job_EXECUTION_LISTENER
+	case t.element.AdHoc != nil:
+		return api.Job_AD_HOC_SUB_PROCESS
+	}
+	return api.Job_BPMN_ELEMENT
+}
+
+// CompleteJob completes a job's task, or goes on from its listener or its ad-hoc subprocess.
 func (r *Runner) CompleteJob(inst *Instance, c Cause, req *api.CompleteJob) ([]byte, *Refusal) {
 	t, refusal := inst.workedOn(req.JobKey)
 	if refusal != nil {
 		return nil, refusal
+	}
+	switch kind := t.jobKind(); {
+	case req.Verdict != nil && kind != api.Job_TASK_LISTENER:
+		return nil, refuse(api.Code_INVALID_ARGUMENT, "job %d is not a task listener's, so it can neither deny nor correct: complete it without a result", req.JobKey)
+	case req.AdHoc != nil && kind != api.Job_AD_HOC_SUB_PROCESS:
+		return nil, refuse(api.Code_INVALID_ARGUMENT, "job %d is not an ad-hoc subprocess's, so it cannot steer one: complete it without a result", req.JobKey)
+	case kind == api.Job_EXECUTION_LISTENER:
+		return r.completeExecutionListener(inst, c, t, req)
+	case kind == api.Job_TASK_LISTENER:
+		return r.completeTaskListener(inst, c, t, req)
+	case kind == api.Job_AD_HOC_SUB_PROCESS:
+		return r.completeAdHocJob(inst, c, t, req)
 	}
 	r.begin(inst, &c)
 	to, fits := r.route(t.element, t, req.Variables, t.localBytes())
@@ -125,6 +152,9 @@ func (r *Runner) ThrowError(inst *Instance, c Cause, req *api.ThrowError) ([]byt
 	t, refusal := inst.workedOn(req.JobKey)
 	if refusal != nil {
 		return nil, refusal
+	}
+	if t.hasListenerJob() {
+		return nil, refuse(api.Code_INVALID_STATE, "job %d is a listener's, which cannot throw an error: complete it or fail it", req.JobKey)
 	}
 	r.begin(inst, &c)
 	code := clip(req.ErrorCode, api.MaxName)

@@ -78,12 +78,6 @@ func (r *Runner) SetVariables(inst *Instance, c Cause, req *api.SetVariables) ([
 	if !inst.fits(writes, 0) {
 		return nil, tooLarge()
 	}
-	e := event{kind: variablesUpdated, variables: req.Variables, destination: nowhere}
-	if len(writes) == 1 && (writes[0].scope == t || writes[0].scope == &inst.root) {
-		e.destination = writes[0].destination()
-		writes = nil
-	}
-	r.emitAbout(t, &e)
-	r.write(writes)
+	r.emitWithWrites(t, &event{kind: variablesUpdated, variables: req.Variables}, writes)
 	return r.finish(), nil
 }

@@ -247,3 +247,50 @@ func TestTheMessagesOfManyIncidentsCannotSwellAnInstance(t *testing.T) {
 	require.Equal(t, items, h.live.incidents)
 	require.Less(t, len(h.live.Snapshot()), maxIncidentBytes+items*2*shortErrorMessage)
 }
+
+func TestOneChangeForManyConditionsIsSpreadOverSteps(t *testing.T) {
+	const items = 3000
+	h, _ := started(t, `
+each: subProcess; each n =items
+  ready: intermediateCatchEvent; when =level > n
+  inner-start -> ready
+start -> each`, `{"level":0,"items":[1`+strings.Repeat(",2,1", items/2-1)+`,2]}`)
+	h.hurry(func() {})
+	require.Equal(t, items, h.live.Count(ConditionWait))
+
+	events := h.must(h.set([]byte(`{"level":2}`)))
+	require.Less(t, count(events, "CONDITION_MET"), items/4)
+	require.Greater(t, count(events, "CONDITION_CHECK_DEFERRED"), items/2)
+	h.resume()
+	h.hurry(func() { require.Less(t, h.runner.work, 2*stepWork) })
+	require.Equal(t, items/2, h.live.Count(ConditionWait), "each check is made, whichever step it falls in")
+
+	events = h.must(h.set([]byte(`{"unwatched":1}`)))
+	require.Len(t, events, 1)
+	require.Less(t, h.runner.work, elementWork, "a variable that no condition reads costs nothing")
+}
+
+const selfTriggering = `
+work: serviceTask; job work
+again: boundaryEvent; on work; non-interrupting; when =n >= 0; output n =n + 1
+start -> work`
+
+func TestAConditionThatTriggersItselfRunsInBoundedSteps(t *testing.T) {
+	h, events := started(t, selfTriggering, `{"n":0}`)
+	for range 3 {
+		require.InDelta(t, 300, count(events, "CONDITION_MET"), 200)
+		require.Equal(t, "EXECUTION_PAUSED", events[len(events)-1].Type)
+		events = h.resume()
+	}
+}
+
+type fullDiskHost struct{ quietHost }
+
+func (fullDiskHost) MustStop(*Instance) bool { return true }
+
+func TestAFullDiskStopsAConditionThatTriggersItself(t *testing.T) {
+	h, _ := started(t, selfTriggering, `{"n":0}`)
+	NewRunner(fullDiskHost{}).FireTimer(h.live, Cause{Time: h.now}, h.live.pause.ID)
+	require.False(t, h.live.paused())
+	require.Equal(t, diskNearlyFull, h.lastIncident().Name)
+}

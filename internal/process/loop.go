@@ -316,6 +316,10 @@ func (inst *Instance) collect(l *loop, item int, result []byte) {
 }
 
 func (inst *Instance) applyCompletionCondition(t *token) bool {
+	if t.element.AdHoc != nil {
+		inst.interrupt(t)
+		return true
+	}
 	if t.loop == nil {
 		return false
 	}

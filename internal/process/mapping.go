@@ -27,7 +27,11 @@ func (r *Runner) stageInputs(t *token) *failure {
 // resultWrites returns the writes that leaving an element makes, apart from a result that went
 // straight to the instance. For an item of a multi-instance, r.scope sees them afterwards.
 func (r *Runner) resultWrites(t *token) ([]write, *failure) {
-	if len(t.element.Outputs) == 0 && t.held == nil && t.item == 0 && t.loop == nil {
+	if t.listeners.stage.isLeaving() {
+		r.scope.reset(t)
+		return nil, nil // They were made before the first listener ran.
+	}
+	if len(t.element.Outputs) == 0 && t.held == nil && t.item == 0 && t.loop == nil && t.element.AdHoc == nil {
 		return nil, nil
 	}
 	if len(r.step) > maxStepBytes {
@@ -39,6 +43,10 @@ func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 	}
 	from := t.parent
 	doc := t.held
+	if t.element.AdHoc != nil {
+		doc = t.adHocResults()
+		r.scope.mapped.set(doc)
+	}
 	var f *failure
 	switch {
 	case len(t.element.Outputs) > 0:
@@ -48,6 +56,7 @@ func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 		doc, f = r.mapVariables(t.element.Outputs, from)
 	case t.loop != nil && t.element.Loop.Results != "":
 		doc = variables.Append(nil, []byte(t.element.Loop.Results), t.loop.collection(0, nil))
+	case t.element.AdHoc != nil:
 	default:
 		from = t
 		r.scope.mapped.set(doc)

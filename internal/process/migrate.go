@@ -102,12 +102,21 @@ func (r *Runner) subscribeAnew(p *migrationPlan) *Refusal {
 func (t *token) listens() bool {
 	if t.element.Kind == bpmn.Root || t.element.Kind == bpmn.EventSubProcess {
 		for child := t.newestChild; child != nil; child = child.older {
-			if child.element.Kind == bpmn.StartEvent && child.incident != nil && !child.incident.leaving {
+			if child.isOpeningScope() {
 				return false
 			}
 		}
 	}
+	if t.listeners.stage == starting && t.hasListenerJob() {
+		return false
+	}
 	return !t.finished && (t.incident == nil || t.waits != nil || t.job.key != 0)
+}
+
+// isOpeningScope reports whether t is a start event that has yet to open its scope's waits.
+func (t *token) isOpeningScope() bool {
+	isHeldUp := t.hasListenerJob() || t.incident != nil && !t.incident.leaving
+	return t.element.Kind == bpmn.StartEvent && isHeldUp && !t.listeners.stage.isLeaving()
 }
 
 func idOf(quoted []byte) (id string) {

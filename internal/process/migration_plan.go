@@ -45,6 +45,12 @@ func (p *migrationPlan) element(e *bpmn.Element) *bpmn.Element {
 	if e.Kind == bpmn.Root {
 		return p.to.Elements[0]
 	}
+	if e.Kind == bpmn.AdHocPath {
+		if subprocess := p.element(e.Scope); subprocess != nil && subprocess.AdHoc != nil {
+			return subprocess.AdHoc.Path
+		}
+		return nil
+	}
 	target := p.to.Element(p.ids[e.ID])
 	if e.Scope.Kind == bpmn.MultiInstance && target != nil && target.Loop != nil {
 		return target.Loop.Activity
@@ -166,6 +172,8 @@ func alike(a, b *bpmn.Element) bool {
 	switch {
 	case a.Kind != b.Kind || a.Type != b.Type || (a.Trigger == nil) != (b.Trigger == nil):
 		return false
+	case a.AdHoc != nil:
+		return (a.Job == nil) == (b.Job == nil)
 	case a.Loop != nil:
 		return a.Loop.Sequential == b.Loop.Sequential && alike(a.Loop.Activity, b.Loop.Activity)
 	}

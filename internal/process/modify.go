@@ -156,6 +156,8 @@ func (r *Runner) place(a *api.Activation) *Refusal {
 			return refuse(api.Code_INVALID_ARGUMENT, "that would add an instance to the multi-instance %q: name a running one as the ancestor", t.element.ID)
 		case t.incident != nil:
 			return refuse(api.Code_INVALID_STATE, "%q around it has incident %d: resolve that first", t.element.ID, t.incident.key)
+		case t.hasListenerJob():
+			return refuse(api.Code_INVALID_STATE, "%q around it waits for its listener's job %d: complete that first", t.element.ID, t.job.key)
 		case r.inst.admit(1) != nil:
 			return refuse(api.Code_INVALID_STATE, "the instance has %d active elements and waits: terminate some first", maxLoad)
 		}
@@ -204,6 +206,9 @@ func (inst *Instance) ancestor(e *bpmn.Element, key uint64) (*token, *Refusal) {
 	scope := &inst.root
 	for scope.element != e.Scope {
 		next := towards(e, scope.element)
+		if next.Kind == bpmn.AdHocPath {
+			return scope, nil // Each activation in an ad-hoc subprocess has a path of its own.
+		}
 		found := []*token(nil)
 		for t := scope.newestChild; t != nil && len(found) < 2; t = t.older {
 			if t.element == next {

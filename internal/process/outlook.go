@@ -73,5 +73,8 @@ func (inst *Instance) HeadsFor(goals bpmn.Goals) bool {
 			return true
 		}
 	}
+	if inst.paused() && inst.Awaits(ConditionWait) && inst.Model.Leads&goals != 0 {
+		return true // The check of a condition may have been deferred.
+	}
 	return inst.paused() && len(inst.inbox) > 0 && inst.outlook.possible.goals()&goals != 0
 }

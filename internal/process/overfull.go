@@ -39,7 +39,7 @@ func (r *Runner) recordWithoutPath(t *token, catch *bpmn.Element, e *event) {
 // changesNothing reports whether e is one of the two events that recordWithoutPath writes.
 func (e *event) changesNothing() bool {
 	switch e.kind {
-	case messageReceived, signalReceived, escalationCaught:
+	case messageReceived, signalReceived, escalationCaught, conditionMet:
 		return e.number == withoutPath
 	}
 	return e.kind == pathSkipped

@@ -67,10 +67,42 @@ func (d dice) migration(h *harness) *api.Migrate {
 	return &m
 }
 
+func (d dice) instruction(subprocess *bpmn.Element) *api.AdHocInstruction {
+	instruction := &api.AdHocInstruction{Complete: d.IntN(3) == 0, CancelRemaining: d.IntN(4) == 0}
+	for range d.IntN(3) {
+		instruction.Activate = append(instruction.Activate, &api.AdHocActivation{ElementId: subprocess.ID + d.pick("-0", "-1"), Variables: d.document()})
+	}
+	return instruction
+}
+
+// specialInput sometimes returns an input that only a user task or an ad-hoc subprocess takes.
+func (d dice) specialInput(inst *Instance) input {
+	if len(inst.tokens) == 0 || d.IntN(2) == 0 {
+		return nil
+	}
+	switch t := inst.tokens[d.IntN(len(inst.tokens))]; {
+	case t.listeners.stage.changesTask():
+		verdicts := []*api.TaskVerdict{nil, nil, {Denied: true, DeniedReason: "no"}, {Assignee: new(d.pick("", "bob"))}}
+		return request((*Runner).CompleteJob, &api.CompleteJob{JobKey: t.job.key, Verdict: verdicts[d.IntN(len(verdicts))]})
+	case t.task != "" && d.IntN(2) == 0:
+		return request((*Runner).AssignUserTask, &api.AssignUserTask{UserTaskKey: t.key, Assignee: d.pick("", "eve")})
+	case t.task != "":
+		return request((*Runner).UpdateUserTask, &api.UpdateUserTask{UserTaskKey: t.key, Priority: new(d.Int32N(100))})
+	case t.element.AdHoc != nil && t.job.key != 0 && d.IntN(4) > 0:
+		return request((*Runner).CompleteJob, &api.CompleteJob{JobKey: t.job.key, Variables: d.document(), AdHoc: d.instruction(t.element)})
+	case t.element.AdHoc != nil:
+		return request((*Runner).ActivateAdHoc, &api.ActivateAdHoc{SubprocessKey: t.key, Instruction: d.instruction(t.element)})
+	}
+	return nil
+}
+
 func (d dice) input(h *harness) input {
 	inst := h.live
 	doc := d.document()
 	job := d.key(inst, 1)
+	if in := d.specialInput(inst); in != nil {
+		return in
+	}
 	switch n := d.IntN(200); {
 	case n < 90 && len(inst.waits) > 0:
 		return end(inst.waits[d.IntN(len(inst.waits))], doc)
@@ -123,7 +155,7 @@ func wander(t testing.TB, seed uint64) *harness {
 // instance. The kinds left out need a full one.
 func TestRandomModelsReachEverything(t *testing.T) {
 	unseen := map[string]bool{}
-	for _, kind := range eventKinds[:waitClosed+1] {
+	for _, kind := range slices.Concat(eventKinds[:waitClosed+1], eventKinds[listenerJobCreated:conditionDeferred]) {
 		unseen[kind.name] = true
 	}
 	for seed := uint64(0); seed < randomModels && len(unseen) > len(outOfReach); seed++ {

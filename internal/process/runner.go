@@ -86,11 +86,12 @@ type Runner struct {
 	earlierWork int
 	tally       Tally
 
-	inst     *Instance
-	now      int64
-	work     int
-	step     []byte
-	closings closings
+	inst       *Instance
+	now        int64
+	work       int
+	step       []byte
+	closings   closings
+	conditions conditionChecks
 	// inboxDue is set while a message in the inbox may have a wait to take it.
 	inboxDue bool
 	// inboxNeedsRoom is set while such a wait may exist, but the instance is too full to start its
@@ -127,6 +128,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.terminatedStopped = false
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
+	r.conditions.begin(inst)
 	inst.resumePoint = resumePoint{}
 	clear(r.passedDown)
 }
@@ -165,11 +167,16 @@ func (r *Runner) run() {
 	r.earlierWork = r.earlierWork + forgiven
 	r.work = r.work - forgiven
 	mustStop := r.host.MustStop(inst)
-	for len(inst.arrivals) > 0 || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() {
+	for len(inst.arrivals) > 0 || r.conditions.outstanding() || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() {
 		switch {
+		case len(r.conditions.changes) > 0:
+			r.findAffectedConditions()
 		case r.work >= stepWork || r.brief:
+			r.deferConditions()
 			r.pause()
 			return
+		case r.conditions.outstanding():
+			r.checkNextCondition()
 		case len(inst.arrivals) > 0 && mustStop:
 			r.stop(inst.arrivals[0])
 		case len(inst.arrivals) > 0:
@@ -198,6 +205,7 @@ func (r *Runner) reportWaits() {
 	inst := r.inst
 	closed := r.closings.waits
 	inst.closings = nil
+	inst.conditions = nil
 	slices.SortFunc(closed, func(a, b *Wait) int { return cmp.Compare(a.ID, b.ID) })
 	for _, w := range closed {
 		r.host.WaitClosed(inst, w)

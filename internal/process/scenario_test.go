@@ -38,6 +38,8 @@ func shipment(t testing.TB) *bpmn.Process {
 //	migrate map=(source:target, same)
 //	trigger at= [newest]        ends the oldest wait at an element, or the newest
 //	complete|fail|throw|update  job= [retries=] [backoff=] [error=]
+//	judge job= [deny=] [to=] [groups=] [due=] [priority=]    completes a task listener
+//	steer job=|subprocess= [activate=] [done] [cancel]    the input is each activation's variables
 //	resolve incident= | set scope= [local] | send name= | cancel
 //	describe | job job= [fetch=]
 func TestScenarios(t *testing.T) {
@@ -70,8 +72,12 @@ func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
 		return showInstance(s.live.Describe())
 	case "job":
 		job := s.live.Job(arg[uint64](s, "job"), arg[[]string](s, "fetch"))
-		return fmt.Sprintf("%s at %s (%d) retries=%d headers=%s variables=%s",
+		shown := fmt.Sprintf("%s at %s (%d) retries=%d headers=%s variables=%s",
 			job.Type, job.ElementId, job.ElementInstanceKey, job.Retries, job.CustomHeaders, job.Variables)
+		if job.Kind != api.Job_BPMN_ELEMENT {
+			return showLine(job.Kind.String(), "", job.ListenerEvent.Name()) + shown
+		}
+		return shown
 	case "task":
 		u := s.live.UserTask(arg[uint64](s, "task"))
 		return showLine(u.State.String(), "assignee=", u.Assignee, "users=", strings.Join(u.CandidateUsers, "|"), "groups=", strings.Join(u.CandidateGroups, "|"),
@@ -127,6 +133,13 @@ func (s *scenario) input(doc []byte) input {
 		return end(waits[0], doc)
 	case "complete":
 		return request((*Runner).CompleteJob, &api.CompleteJob{JobKey: job, Variables: doc})
+	case "judge":
+		return request((*Runner).CompleteJob, &api.CompleteJob{JobKey: job, Verdict: s.verdict()})
+	case "steer":
+		if job != 0 {
+			return request((*Runner).CompleteJob, &api.CompleteJob{JobKey: job, AdHoc: s.instruction(doc)})
+		}
+		return request((*Runner).ActivateAdHoc, &api.ActivateAdHoc{SubprocessKey: arg[uint64](s, "subprocess"), Instruction: s.instruction(doc)})
 	case "fail":
 		return request((*Runner).FailJob, &api.FailJob{JobKey: job, Retries: retries, RetryBackOff: arg[int64](s, "backoff"), ErrorMessage: arg[string](s, "error"), Variables: doc})
 	case "throw":
@@ -183,6 +196,25 @@ func (s *scenario) amendment() *api.UpdateUserTask {
 	return &u
 }
 
+func (s *scenario) verdict() *api.TaskVerdict {
+	verdict := &api.TaskVerdict{Denied: s.d.HasArg("deny"), DeniedReason: arg[string](s, "deny")}
+	if s.d.HasArg("to") {
+		verdict.Assignee = new(arg[string](s, "to"))
+	}
+	if corrections := s.amendment(); corrections.SizeVT() > 0 {
+		verdict.Corrections = corrections
+	}
+	return verdict
+}
+
+func (s *scenario) instruction(doc []byte) *api.AdHocInstruction {
+	instruction := &api.AdHocInstruction{Complete: s.d.HasArg("done"), CancelRemaining: s.d.HasArg("cancel")}
+	for _, id := range arg[[]string](s, "activate") {
+		instruction.Activate = append(instruction.Activate, &api.AdHocActivation{ElementId: id, Variables: doc})
+	}
+	return instruction
+}
+
 func (s *scenario) modification(doc []byte) *api.Modify {
 	var m api.Modify
 	for _, id := range arg[[]string](s, "activate") {
@@ -229,7 +261,7 @@ func showTime(ms int64) string {
 func showEvents(events []*api.Event) (out string) {
 	for _, e := range events {
 		if e.Type != "ELEMENT_ACTIVATED" || e.Key != 0 {
-			out += showLine(e.Type, "", e.ElementId, "key=", e.Key, "name=", e.Name, "correlationKey=", e.CorrelationKey,
+			out += showLine(e.Type, "", e.ElementId, "", e.ListenerEvent.Name(), "key=", e.Key, "name=", e.Name, "correlationKey=", e.CorrelationKey,
 				"due=", showTime(e.DueAt), "retries=", e.Retries, "request=", e.RequestId, "", strings.Repeat("local", int(bit(e.Local))),
 				"", string(e.Variables), "error=", e.ErrorMessage)
 		}

@@ -21,6 +21,9 @@ const (
 )
 
 func (inst *Instance) put(t *token, to destination, doc []byte) {
+	if inst.Awaits(ConditionWait) && inst.conditions != nil {
+		inst.noteChanges(t, to, doc)
+	}
 	switch {
 	case to == toInstance:
 		inst.root.variables.set(doc)
@@ -69,6 +72,17 @@ func (r *Runner) write(writes []write) {
 		e := w.event()
 		r.emit(&e)
 	}
+}
+
+// emitWithWrites emits an event about t that brings variables, and makes the writes that those turn into.
+func (r *Runner) emitWithWrites(t *token, e *event, writes []write) {
+	e.destination = nowhere
+	if len(writes) == 1 && (writes[0].scope == t || writes[0].scope == &r.inst.root) {
+		e.destination = writes[0].destination()
+		writes = nil
+	}
+	r.emitAbout(t, e)
+	r.write(writes)
 }
 
 // spread applies Camunda's propagation: a variable goes to the first scope, from

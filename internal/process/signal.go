@@ -38,7 +38,7 @@ func (r *Runner) Signal(inst *Instance, c Cause, waitID, signalKey uint64, varia
 	r.begin(inst, &c)
 	switch catch := w.element; {
 	case !c.Repeat || len(variables) < minOmitted:
-	case len(catch.Outputs) > 0 && catch.Kind != bpmn.StartEvent:
+	case len(catch.Outputs) > 0 && catch.Kind != bpmn.StartEvent && !catch.MayHaveJob():
 		r.loan = loan{catch, variables}
 		r.earlierWork += len(variables) / bytesPerWork
 		variables = nil

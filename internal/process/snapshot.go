@@ -67,10 +67,11 @@ const callerMark = math.MaxUint64
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
 	leaving := t.incident != nil && t.incident.leaving
-	if !leaving && !t.interrupted && t.item == 0 && t.loop == nil && len(t.undo)+len(migrations) == 0 {
+	if !leaving && !t.interrupted && t.listeners.stage == noListeners && t.item == 0 && t.loop == nil && len(t.undo)+len(migrations) == 0 {
 		return b
 	}
-	b = appendNumbers(b, t.id, bit(leaving), bit(t.interrupted), uint64(t.item), uint64(len(t.undo)))
+	b = appendNumbers(b, t.id, bit(leaving), bit(t.interrupted), uint64(t.listeners.stage), uint64(t.listeners.done))
+	b = appendNumbers(b, uint64(t.item), uint64(len(t.undo)))
 	for _, u := range t.undo {
 		b = appendNumbers(b, uint64(u.activity.Index), uint64(u.count))
 	}
@@ -155,6 +156,11 @@ func (r *restorer) instance() {
 	r.repeat(r.arrival)
 	r.repeat(r.inbox)
 	r.rests()
+	for _, t := range inst.tokens {
+		if t.job.key != 0 && t.element.Job == nil && !t.hasListenerJob() {
+			r.fail()
+		}
+	}
 }
 
 func (r *restorer) rests() {
@@ -217,9 +223,6 @@ func (r *restorer) token() {
 	if t.job.key != 0 {
 		t.job.kind = r.string()
 		t.job.retries = int32(r.uint())
-		if t.element.Job == nil {
-			r.fail()
-		}
 	}
 	if r.uint() != 0 {
 		r.inst.setIncident(t, &incident{key: r.uint(), raisedAt: int64(r.uint()), failure: failure{r.string(), r.string()}})
@@ -234,6 +237,7 @@ func (r *restorer) rest(t *token) {
 		t.incident.leaving = true
 	}
 	t.interrupted = r.uint() != 0
+	t.listeners = listenerProgress{stage(r.below(int(stageCount))), uint8(r.below(math.MaxUint8 + 1))}
 	t.item = int32(r.below(maxItems + 1))
 	r.repeat(func() {
 		activity := r.element()

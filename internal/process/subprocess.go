@@ -22,16 +22,24 @@ func (r *Runner) scopeKey(element *bpmn.Element) uint64 {
 	return r.host.NextKey(r.inst.Key, r.inst.lastKey)
 }
 
-// open maps the inputs of a start event's scope and begins to wait for its events, or does neither.
+// open maps the inputs of a start event's scope and begins to wait for its events, or does neither. While
+// the scope has a start listener left, it runs that instead of beginning to wait.
 func (r *Runner) open(start *token) *failure {
 	scope := start.parent
-	if len(scope.element.Inputs)+len(scope.element.Catches) == 0 {
+	if len(scope.element.Inputs)+len(scope.element.Catches) == 0 && scope.element.Listeners == nil {
 		return nil
 	}
-	if f := r.prepare(scope); f != nil {
-		return f
+	r.scope.reset(scope)
+	r.staged = r.staged[:0]
+	if start.listeners.stage != startingScope {
+		if f := r.stageInputs(scope); f != nil {
+			return f
+		}
 	}
 	r.scope.token = start // With output mappings, a message's variables are there.
+	if listener := start.nextListener(startingScope); listener != nil {
+		return r.runListener(start, startingScope, listener)
+	}
 	return r.awaitEvents(scope)
 }
 
@@ -60,7 +68,7 @@ func (r *Runner) settle(scope *token) {
 	switch {
 	case len(scope.joined) > 0:
 		r.openJoins(scope)
-	case scope.children == 0 && scope.parent != nil:
+	case scope.children == 0 && scope.parent != nil && !scope.awaitsActivations():
 		r.depart(scope)
 	}
 }
@@ -101,7 +109,7 @@ func (r *Runner) terminateTree(t *token) {
 	r.work += elementWork
 	r.terminatedStopped = r.terminatedStopped || t.isStopped()
 	if t.task != "" && t.element.Kind == bpmn.HumanTask {
-		r.endTask(t, api.UserTask_CANCELED, &event{kind: userTaskCanceled})
+		r.endTask(t, decodeTask(t.task), api.UserTask_CANCELED, &event{kind: userTaskCanceled})
 	}
 	r.emitAbout(t, &event{kind: elementTerminated})
 }
@@ -136,5 +144,8 @@ func (inst *Instance) interrupt(scope *token) {
 		if w.element.Kind == bpmn.StartEvent {
 			inst.closeWait(w)
 		}
+	}
+	if scope.element.AdHoc != nil {
+		inst.dismissWorker(scope)
 	}
 }

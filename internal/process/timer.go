@@ -104,7 +104,7 @@ func (r *Runner) FireTimer(inst *Instance, c Cause, waitID uint64) []byte {
 	switch {
 	case w.element.Kind == bpmn.Root:
 		r.emitAbout(w.token, &event{kind: executionResumed})
-	case w.element.Job != nil:
+	case w.isBackOff():
 		r.retryJob(w.token)
 	case w.element.NonInterrupting && w.Name != "":
 		r.reportMissable(w)

@@ -17,7 +17,7 @@ func (r *Runner) MoveTimer(inst *Instance, c Cause, req *api.MoveTimer) ([]byte,
 	var timers []*Wait
 	for w := range inst.Waits() {
 		// A job's back-off and the pause of a long step are timer waits too, but not timer events.
-		if w.Kind == TimerWait && w.element.ID == req.ElementId && w.element.Job == nil && w.element != inst.root.element {
+		if w.Kind == TimerWait && w.element.ID == req.ElementId && !w.isBackOff() && w.element != inst.root.element {
 			timers = append(timers, w)
 		}
 	}

@@ -40,7 +40,10 @@ type token struct {
 	// finished is set once the element has its result, and only needs to be left.
 	finished bool
 	// interrupted marks a scope that an event subprocess has taken over.
+	// It also marks a process whose end listeners have begun, and an ad-hoc subprocess whose completion
+	// condition has been met. None of these starts any further event subprocess.
 	interrupted bool
+	listeners   listenerProgress
 	// item counts from 1 the instances of a multi-instance activity.
 	item int32
 	// held is a result that could not go straight to the instance's variables.

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -43,16 +44,31 @@ func (inst *Instance) setTask(t *token, task string) {
 	t.task = task
 }
 
+// stageAfter has the stages that a task's events begin. Its other events end the stage.
+var stageAfter = map[eventKind]stage{
+	userTaskCreating: creatingTask, userTaskAssigning: assigningTask, userTaskUpdating: updatingTask, userTaskCompleting: completingTask,
+}
+
 func (inst *Instance) applyToTask(t *token, e *event, now int64) {
 	inst.setTask(t, e.text)
 	switch e.kind {
-	case userTaskCreated:
-		inst.takeOwnKey(t, e)
-		inst.openWait(t, UserTaskWait, e, now)
+	case userTaskCorrected:
+		return
+	case userTaskCreated, userTaskCreating:
+		if t.waitFor(UserTaskWait) == nil {
+			inst.takeOwnKey(t, e)
+			inst.openWait(t, UserTaskWait, e, now)
+		}
+	case userTaskCompleting:
+		inst.put(t, toHeld, e.variables)
+	case userTaskDenied:
+		inst.put(t, toHeld, nil)
 	case userTaskCompleted, userTaskCanceled:
 		inst.setTask(t, "")
+		inst.put(t, toHeld, nil)
 		inst.applyResult(t, e.destination, e.variables)
 	}
+	t.listeners = listenerProgress{stage: stageAfter[e.kind]}
 }
 
 func (r *Runner) enterUserTask(t *token) *failure {
@@ -64,9 +80,13 @@ func (r *Runner) enterUserTask(t *token) *failure {
 		return f
 	}
 	r.emitStaged()
-	e := r.withOwnKey(t, &event{kind: userTaskCreated, text: task})
-	e.key = max(t.key, e.tokenKey)
-	r.emitAbout(t, e)
+	if t.hasTaskListeners(creatingTask) || t.hasTaskListeners(assigningTask) && decodeTask(task).Assignee != "" {
+		r.proposeCreation(t, decodeTask(task))
+	} else {
+		e := r.withOwnKey(t, &event{kind: userTaskCreated, text: task})
+		e.key = max(t.key, e.tokenKey)
+		r.emitAbout(t, e)
+	}
 	r.drainInbox()
 	return nil
 }
@@ -98,24 +118,37 @@ func (inst *Instance) taskToken(key uint64) (*token, *Refusal) {
 	return nil, refuse(api.Code_NOT_FOUND, "there is no open user task %d: it may have been completed, or cancelled with its element", key)
 }
 
+// changeableTask returns the token of an open task that does not wait for its listeners.
+func (inst *Instance) changeableTask(key uint64) (*token, *Refusal) {
+	t, refusal := inst.taskToken(key)
+	if refusal == nil && t.listeners.stage.changesTask() {
+		return nil, refuse(api.Code_INVALID_STATE, "user task %d is %s: try again when its listeners are done", key, taskChanges[t.listeners.stage].state)
+	}
+	return t, refusal
+}
+
 // CompleteUserTask moves on from a user task.
 func (r *Runner) CompleteUserTask(inst *Instance, c Cause, req *api.CompleteUserTask) ([]byte, *Refusal) {
-	t, refusal := inst.taskToken(req.UserTaskKey)
+	t, refusal := inst.changeableTask(req.UserTaskKey)
 	if refusal != nil {
 		return nil, refusal
+	}
+	task := decodeTask(t.task)
+	if t.hasTaskListeners(completingTask) {
+		return r.proposeChange(inst, c, t, completingTask, &api.TaskChange{Task: task, Action: cmp.Or(req.Action, "complete")}, req.Variables)
 	}
 	r.begin(inst, &c)
 	to, fits := r.route(t.element, t, req.Variables, t.localBytes())
 	if !fits {
 		return nil, tooLarge()
 	}
-	r.endTask(t, api.UserTask_COMPLETED, &event{kind: userTaskCompleted, variables: req.Variables, destination: to})
+	r.endTask(t, task, api.UserTask_COMPLETED, &event{kind: userTaskCompleted, variables: req.Variables, destination: to})
 	r.complete(t)
 	return r.finish(), nil
 }
 
-func (r *Runner) endTask(t *token, state api.UserTask_State, e *event) {
-	task := decodeTask(t.task)
+func (r *Runner) endTask(t *token, task *api.UserTask, state api.UserTask_State, e *event) {
+	task.Change = nil
 	task.State = state
 	task.EndedAt = r.now
 	e.key = t.key
@@ -126,7 +159,7 @@ func (r *Runner) endTask(t *token, state api.UserTask_State, e *event) {
 
 // AssignUserTask sets or removes a user task's assignee.
 func (r *Runner) AssignUserTask(inst *Instance, c Cause, req *api.AssignUserTask) ([]byte, *Refusal) {
-	t, refusal := inst.taskToken(req.UserTaskKey)
+	t, refusal := inst.changeableTask(req.UserTaskKey)
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -135,16 +168,25 @@ func (r *Runner) AssignUserTask(inst *Instance, c Cause, req *api.AssignUserTask
 		return nil, refuse(api.Code_INVALID_STATE, "user task %d is already assigned to %q: unassign it first, or allow the override", t.key, task.Assignee)
 	}
 	task.Assignee = req.Assignee
-	return r.changeTask(inst, c, t, userTaskAssigned, task)
+	action := "assign"
+	if req.Assignee == "" {
+		action = "unassign"
+	}
+	return r.changeTask(inst, c, t, assigningTask, &api.TaskChange{Task: task, Action: cmp.Or(req.Action, action)})
 }
 
 // UpdateUserTask changes a user task's candidates, dates or priority.
 func (r *Runner) UpdateUserTask(inst *Instance, c Cause, req *api.UpdateUserTask) ([]byte, *Refusal) {
-	t, refusal := inst.taskToken(req.UserTaskKey)
+	t, refusal := inst.changeableTask(req.UserTaskKey)
 	if refusal != nil {
 		return nil, refusal
 	}
 	task := decodeTask(t.task)
+	update(task, req)
+	return r.changeTask(inst, c, t, updatingTask, &api.TaskChange{Task: task, Action: cmp.Or(req.Action, "update")})
+}
+
+func update(task *api.UserTask, req *api.UpdateUserTask) {
 	if req.CandidateUsers != nil {
 		task.CandidateUsers = req.CandidateUsers.Names
 	}
@@ -156,21 +198,23 @@ func (r *Runner) UpdateUserTask(inst *Instance, c Cause, req *api.UpdateUserTask
 	}
 	updateDate(&task.DueDate, req.DueDate)
 	updateDate(&task.FollowUpDate, req.FollowUpDate)
-	return r.changeTask(inst, c, t, userTaskUpdated, task)
 }
 
-func updateDate(date, update *string) {
-	if update == nil {
+func updateDate(date, text *string) {
+	if text == nil {
 		return
 	}
 	*date = ""
-	if at, err := time.Parse(time.RFC3339, *update); err == nil {
+	if at, err := time.Parse(time.RFC3339, *text); err == nil {
 		*date = formatDate(at)
 	}
 }
 
-func (r *Runner) changeTask(inst *Instance, c Cause, t *token, kind eventKind, task *api.UserTask) ([]byte, *Refusal) {
-	e := event{kind: kind, key: t.key, text: encodeTask(task)}
+func (r *Runner) changeTask(inst *Instance, c Cause, t *token, at stage, change *api.TaskChange) ([]byte, *Refusal) {
+	if t.hasTaskListeners(at) {
+		return r.proposeChange(inst, c, t, at, change, nil)
+	}
+	e := event{kind: taskChanges[at].made, key: t.key, text: encodeTask(change.Task)}
 	if growth := len(e.text) - len(t.task); growth > 0 && !inst.hasRoom(growth) {
 		return nil, tooLarge()
 	}

@@ -27,9 +27,11 @@ const (
 	ParentWait
 	// A DecisionWait lasts until the version of a called decision is known.
 	DecisionWait
+	// A ConditionWait belongs to a conditional event. The instance's own steps end it.
+	ConditionWait
 )
 
-var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK", "CHILD", "PARENT", "DECISION"}
+var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK", "CHILD", "PARENT", "DECISION", "CONDITION"}
 
 func (k WaitKind) String() string { return waitKindNames[k] }
 
@@ -39,7 +41,8 @@ type Wait struct {
 	// ID is the version of the event that opened the wait.
 	ID   uint64
 	Kind WaitKind
-	// Pending marks a signal wait that the journal does not yet show as open.
+	// Pending marks a signal wait that the journal does not yet show as open, and a condition that a
+	// later step has to check.
 	Pending         bool
 	OpenedAt, DueAt int64
 	// Name is a job's type, a message's or a signal's name, a timer's cycle, a called
@@ -70,6 +73,11 @@ func (w *Wait) ProcessID() string {
 
 // Resumes reports whether the wait is the timer after which a step that was cut short goes on.
 func (w *Wait) Resumes() bool { return w.element.Kind == bpmn.Root }
+
+// isBackOff reports whether the wait is the timer after which a failed job is offered again.
+func (w *Wait) isBackOff() bool {
+	return w.Kind == TimerWait && w.element == w.token.element && w.token.job.key != 0
+}
 
 // Wait returns the wait with an ID, or nil if it is over.
 func (inst *Instance) Wait(id uint64) *Wait {

@@ -262,6 +262,18 @@ var amplifiers = []string{
 	"scriptTask; script n =assert(false, false, big)",
 	"serviceTask; job work; input copy =big",
 	"intermediateCatchEvent; duration PT1S; output copy =big",
+	"intermediateCatchEvent; when =count(for i in 1..3000 return v0) = string length(v1); output copy =big",
+	"task; input copy =big; listen start work",
+	"adHocSubProcess; with adHoc activeElementsCollection =[\"inside\",\"inside\"] outputCollection all outputElement =big",
+}
+
+// amplifier draws the declaration of an element, which has an id and an indentation.
+func amplifier(random *rand.Rand, id, indent string) string {
+	drawn := amplifiers[random.IntN(len(amplifiers))]
+	if strings.HasPrefix(drawn, "adHocSubProcess") {
+		return strings.ReplaceAll(drawn+"\n"+indent+"  inside: task", "inside", id+"-inside")
+	}
+	return drawn
 }
 
 // FuzzEntryIsBounded combines amplifiers, wide models, large variables and packed entries at
@@ -281,7 +293,7 @@ func FuzzEntryIsBounded(f *testing.F) {
 			c.deploy(fmt.Sprint("started", n), "start: startEvent; "+trigger+"\nstart -> end")
 		}
 		c.deploy("p", fmt.Sprintf("each: subProcess; each n =items\n  a: %s\n  inner-start -> a\nb: %s\nstart -> each\n%s",
-			amplifiers[random.IntN(len(amplifiers))], amplifiers[random.IntN(len(amplifiers))], strings.Repeat("start -> b\n", anyOf(1, 200))))
+			amplifier(random, "a", "  "), amplifier(random, "b", ""), strings.Repeat("start -> b\n", anyOf(1, 200))))
 		items := `{"items":[0` + strings.Repeat(",0", anyOf(0, 300, 3000)) + "],"
 		newStart := func() *api.Request { return start("p", "", append([]byte(items), big()[1:]...)) }
 		key := c.must("first", "k1", newStart())

@@ -84,6 +84,8 @@ func (ir *instanceRequests) run(inst *process.Instance, req *api.Request, cause 
 		return ir.runner.AssignUserTask(inst, cause, op.AssignUserTask)
 	case *api.Request_UpdateUserTask:
 		return ir.runner.UpdateUserTask(inst, cause, op.UpdateUserTask)
+	case *api.Request_ActivateAdHoc:
+		return ir.runner.ActivateAdHoc(inst, cause, op.ActivateAdHoc)
 	case *api.Request_Cancel:
 		return ir.runner.Cancel(inst, cause)
 	default:

@@ -126,7 +126,7 @@ func (s *Search) waits(kept shard.Kept, kind process.WaitKind, emit emitter) {
 			continue
 		}
 		if kind == process.JobWait {
-			item.Job = &api.Job{CustomHeaders: w.Holder().JobHeaders()}
+			item.Job = w.Holder().Job()
 		}
 		if !emit(item, w.ID, "") {
 			return

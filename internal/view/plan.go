@@ -37,7 +37,7 @@ func (v *View) clauses(kind api.Search_Kind, f search.Filter) []clause {
 	case api.Search_JOBS:
 		// A job's type is not the type of its element, which is what the index knows.
 		withoutType := slices.DeleteFunc(slices.Clone(f), func(c search.Condition) bool { return c.Field == api.FieldType })
-		return v.clause(kind, index.Element, withoutType).narrowed(func(term index.Term) bool { return v.element(term).Job != nil })
+		return v.clause(kind, index.Element, withoutType).narrowed(func(term index.Term) bool { return v.element(term).MayHaveJob() })
 	case api.Search_MESSAGE_SUBSCRIPTIONS:
 		return v.clause(kind, index.State, f).narrowed(func(term index.Term) bool { return api.State(term.Value()) == api.State_ACTIVE })
 	}

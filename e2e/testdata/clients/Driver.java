@@ -92,6 +92,11 @@ public class Driver {
       case "unassign" -> client.newUnassignUserTaskCommand(key).execute();
       case "update" -> client.newUpdateUserTaskCommand(key).candidateGroups(text("group")).execute();
       case "finish" -> client.newCompleteUserTaskCommand(key).variables(variables()).execute();
+      case "steer" -> client.newCompleteCommand(key).withResult(r -> r.forAdHocSubProcess().activateElement(text("activate")).variables(variables())).execute();
+      case "conclude" -> client.newCompleteCommand(key).withResult(r -> r.forAdHocSubProcess().completionConditionFulfilled(true)).execute();
+      case "deny" -> client.newCompleteCommand(key).withResult(r -> r.forUserTask().deny(true, "not on the team")).execute();
+      case "correct" -> client.newCompleteCommand(key).withResult(r -> r.forUserTask().correctAssignee(text("assignee"))
+          .correctCandidateGroups(List.of(text("group"))).correctPriority(90)).execute();
       case "conditional" -> client.newEvaluateConditionalCommand().variables(variables()).execute();
       default -> throw new AssertionError("there is no call " + text("call"));
     }
@@ -141,9 +146,14 @@ public class Driver {
   }
 
   private static Map<String, ?> describe(ActivatedJob job) {
-    return Map.of("key", job.getKey(), "variables", job.getVariablesAsMap(), "facts", List.of(
+    var facts = new ArrayList<>(List.of(
         job.getBpmnProcessId() + " v" + job.getProcessDefinitionVersion(), job.getElementId(), job.getRetries() + " retries",
         job.getCustomHeaders().toString(), job.getKind() + " " + job.getListenerEventType()));
+    var task = job.getUserTask();
+    if (task != null) {
+      facts.add(task.getUserTaskKey() + " " + task.getAction() + " " + task.getAssignee() + " " + task.getChangedAttributes() + " " + task.getPriority());
+    }
+    return Map.of("key", job.getKey(), "variables", job.getVariablesAsMap(), "facts", facts);
   }
 
   private Map<String, ?> evaluate() {

@@ -181,13 +181,14 @@ type Journal struct {
 
 // An Event is an entry in a journal.
 type Event struct {
-	Version   uint64          `json:"version"`
-	Type      string          `json:"type"`
-	Time      Time            `json:"time"`
-	ElementID string          `json:"elementId,omitempty"`
-	RequestID string          `json:"requestId,omitempty"`
-	Variables json.RawMessage `json:"variables,omitempty"`
-	Local     bool            `json:"local,omitempty" doc:"The variables went to an element's own scope."`
+	Version           uint64          `json:"version"`
+	Type              string          `json:"type"`
+	Time              Time            `json:"time"`
+	ElementID         string          `json:"elementId,omitempty"`
+	RequestID         string          `json:"requestId,omitempty"`
+	Variables         json.RawMessage `json:"variables,omitempty"`
+	Local             bool            `json:"local,omitempty" doc:"The variables went to an element's own scope."`
+	ListenerEventType string          `json:"listenerEventType,omitempty" doc:"Set where a job is created for a listener."`
 	Subject
 }
 
@@ -198,7 +199,7 @@ func journalOf(resp *api.Response) Journal {
 
 func eventOf(e *api.Event) Event {
 	return Event{
-		e.Version, e.Type, timeOf(e.Time), e.ElementId, e.RequestId, e.Variables, e.Local,
+		e.Version, e.Type, timeOf(e.Time), e.ElementId, e.RequestId, e.Variables, e.Local, e.ListenerEvent.Name(),
 		Subject{Key(e.Key), e.Name, e.CorrelationKey, optionalTime(e.DueAt), e.Retries, e.ErrorMessage},
 	}
 }

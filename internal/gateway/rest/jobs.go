@@ -40,13 +40,13 @@ type job struct {
 	Retries                int32           `json:"retries"`
 	Deadline               int64           `json:"deadline" doc:"The end of the lease, in milliseconds since the Unix epoch."`
 	Variables              json.RawMessage `json:"variables"`
-	Kind                   string          `json:"kind" doc:"Always BPMN_ELEMENT."`
-	ListenerEventType      string          `json:"listenerEventType" doc:"Always UNSPECIFIED."`
+	Kind                   string          `json:"kind" doc:"BPMN_ELEMENT, EXECUTION_LISTENER, TASK_LISTENER or AD_HOC_SUB_PROCESS."`
+	ListenerEventType      string          `json:"listenerEventType" doc:"START, END, CREATING, ASSIGNING, UPDATING or COMPLETING for a listener, and otherwise UNSPECIFIED."`
 	Tags                   []string        `json:"tags" doc:"Always empty."`
 	PhysicalTenantID       string          `json:"physicalTenantId" doc:"Always default."`
 	Priority               int32           `json:"priority" doc:"Always 0."`
 	RootProcessInstanceKey Null            `json:"rootProcessInstanceKey"`
-	UserTask               Null            `json:"userTask"`
+	UserTask               *taskProperties `json:"userTask" doc:"Null unless the job is a task listener's."`
 	JobLeaseToken          Null            `json:"jobLeaseToken"`
 }
 
@@ -56,19 +56,21 @@ func jobsOf(resp *api.Response) jobs {
 			JobKey: Key(j.Key), Type: j.Type, ProcessInstanceKey: Key(j.InstanceKey), BusinessID: NullableText(j.BusinessId),
 			Definition: definitionOf(j.Definition), ElementID: j.ElementId, ElementInstanceKey: Key(j.ElementInstanceKey),
 			CustomHeaders: object(j.CustomHeaders), Worker: j.Worker, Retries: j.Retries, Deadline: j.Deadline,
-			Variables: object(j.Variables), Kind: "BPMN_ELEMENT", ListenerEventType: "UNSPECIFIED", Tags: []string{},
-			PhysicalTenantID: "default",
+			Variables: object(j.Variables), Kind: j.Kind.String(), ListenerEventType: j.ListenerEvent.String(), Tags: []string{},
+			PhysicalTenantID: "default", UserTask: taskPropertiesOf(j.TaskChange),
 		}
 	})}
 }
 
 type completionRequest struct {
 	Variables json.RawMessage `json:"variables,omitempty"`
-	Result    unsupported     `json:"result"`
+	Result    *jobResult      `json:"result,omitempty"`
 }
 
 func completeJob(c *call, b *completionRequest) *api.Request {
-	return &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: c.path("key"), Variables: b.Variables}}}
+	return &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{
+		JobKey: c.path("key"), Variables: b.Variables, Verdict: b.Result.verdict(), AdHoc: b.Result.instruction(),
+	}}}
 }
 
 type failureRequest struct {

@@ -30,6 +30,7 @@ var routes = []route{
 	{"PATCH", "/v2/jobs/{key}", api.RoleWrite, "Update a job", withBody(updateJob), noContent},
 	{"POST", "/v2/incidents/{key}/resolution", api.RoleWrite, "Resolve an incident", withBody(resolveIncident), noContent},
 	{"PUT", "/v2/element-instances/{key}/variables", api.RoleWrite, "Set variables", withBody(setVariables), noContent},
+	{"POST", "/v2/element-instances/ad-hoc-activities/{key}/activation", api.RoleWrite, "Activate elements in an ad-hoc subprocess", withBody(activateAdHoc), noContent},
 	{"GET", "/v2/user-tasks/{key}", api.RoleRead, "Read a user task", withQuery(getUserTask), replyOf(userTaskReply)},
 	{"GET", "/v2/user-tasks/{key}/form", api.RoleRead, "Read the form of a user task", withQuery(getResource(api.GetResource_USER_TASK)), replyOf(formOf)},
 	{"PATCH", "/v2/user-tasks/{key}", api.RoleWrite, "Update a user task", withBody(updateUserTask), noContent},

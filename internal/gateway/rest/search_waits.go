@@ -36,8 +36,8 @@ type OpenJob struct {
 	ElementID          string          `json:"elementId"`
 	ElementInstanceKey Key             `json:"elementInstanceKey"`
 	LastUpdateTime     Time            `json:"lastUpdateTime" doc:"When it last became available."`
-	Kind               string          `json:"kind" doc:"Always BPMN_ELEMENT."`
-	ListenerEventType  string          `json:"listenerEventType" doc:"Always UNSPECIFIED."`
+	Kind               string          `json:"kind"`
+	ListenerEventType  string          `json:"listenerEventType"`
 	Owner
 
 	Worker                   string `json:"worker" doc:"Always empty: leases are not stored."`
@@ -58,7 +58,7 @@ func jobPageOf(resp *api.Response) JobPage {
 		return OpenJob{
 			JobKey: Key(w.Key), State: api.OnlyState[api.Search_JOBS], Type: w.Name, Retries: w.Retries,
 			CustomHeaders: object(item.Job.GetCustomHeaders()), ElementID: w.ElementId, ElementInstanceKey: Key(w.ElementInstanceKey),
-			LastUpdateTime: timeOf(w.Since), Kind: "BPMN_ELEMENT", ListenerEventType: "UNSPECIFIED", Owner: ownerOf(item.Instance),
+			LastUpdateTime: timeOf(w.Since), Kind: item.Job.GetKind().String(), ListenerEventType: item.Job.GetListenerEvent().String(), Owner: ownerOf(item.Instance),
 		}
 	}))
 }

@@ -13,7 +13,7 @@ func getUserTask(c *call) *api.Request {
 // A UserTask is work for a person.
 type UserTask struct {
 	UserTaskKey        Key    `json:"userTaskKey"`
-	State              string `json:"state" doc:"CREATED, COMPLETED or CANCELED."`
+	State              string `json:"state" doc:"CREATED, COMPLETED or CANCELED. While it waits for its listeners: CREATING, ASSIGNING, UPDATING or COMPLETING."`
 	Name               string `json:"name"`
 	ProcessInstanceKey Key    `json:"processInstanceKey"`
 	Definition
@@ -52,15 +52,19 @@ func userTaskOf(u *api.UserTask) UserTask {
 
 type userTaskCompletionRequest struct {
 	Variables json.RawMessage `json:"variables,omitempty"`
+	Action    string          `json:"action,omitempty" doc:"A word of your choice, which the task's listeners are shown."`
 }
 
 func completeUserTask(c *call, b *userTaskCompletionRequest) *api.Request {
-	return &api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: &api.CompleteUserTask{UserTaskKey: c.path("key"), Variables: b.Variables}}}
+	return &api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: &api.CompleteUserTask{
+		UserTaskKey: c.path("key"), Variables: b.Variables, Action: b.Action,
+	}}}
 }
 
 type assignmentRequest struct {
 	Assignee      string `json:"assignee"`
 	AllowOverride *bool  `json:"allowOverride,omitempty" doc:"If false, a task that has an assignee refuses the request."`
+	Action        string `json:"action,omitempty" doc:"A word of your choice, which the task's listeners are shown."`
 }
 
 func assignUserTask(c *call, b *assignmentRequest) *api.Request {
@@ -68,7 +72,7 @@ func assignUserTask(c *call, b *assignmentRequest) *api.Request {
 		c.invalid("assignee is missing: name one, or unassign the task with DELETE /v2/user-tasks/{key}/assignee")
 	}
 	return &api.Request{Op: &api.Request_AssignUserTask{AssignUserTask: &api.AssignUserTask{
-		UserTaskKey: c.path("key"), Assignee: b.Assignee, OnlyIfUnassigned: b.AllowOverride != nil && !*b.AllowOverride,
+		UserTaskKey: c.path("key"), Assignee: b.Assignee, OnlyIfUnassigned: b.AllowOverride != nil && !*b.AllowOverride, Action: b.Action,
 	}}}
 }
 
@@ -77,10 +81,12 @@ func unassignUserTask(c *call, _ *emptyRequest) *api.Request {
 }
 
 type userTaskUpdateRequest struct {
-	Changeset userTaskChangeset `json:"changeset" doc:"What is left out or null stays as it is. An empty list or date removes what was there."`
+	Changeset UserTaskChangeset `json:"changeset" doc:"What is left out or null stays as it is. An empty list or date removes what was there."`
+	Action    string            `json:"action,omitempty" doc:"A word of your choice, which the task's listeners are shown."`
 }
 
-type userTaskChangeset struct {
+// A UserTaskChangeset has the attributes of a task that an update can change.
+type UserTaskChangeset struct {
 	CandidateUsers  []string `json:"candidateUsers,omitempty"`
 	CandidateGroups []string `json:"candidateGroups,omitempty"`
 	DueDate         *string  `json:"dueDate,omitempty"`
@@ -89,11 +95,17 @@ type userTaskChangeset struct {
 }
 
 func updateUserTask(c *call, b *userTaskUpdateRequest) *api.Request {
-	change := b.Changeset
-	return &api.Request{Op: &api.Request_UpdateUserTask{UpdateUserTask: &api.UpdateUserTask{
-		UserTaskKey: c.path("key"), CandidateUsers: namesOf(change.CandidateUsers), CandidateGroups: namesOf(change.CandidateGroups),
+	update := b.Changeset.update()
+	update.UserTaskKey = c.path("key")
+	update.Action = b.Action
+	return &api.Request{Op: &api.Request_UpdateUserTask{UpdateUserTask: update}}
+}
+
+func (change *UserTaskChangeset) update() *api.UpdateUserTask {
+	return &api.UpdateUserTask{
+		CandidateUsers: namesOf(change.CandidateUsers), CandidateGroups: namesOf(change.CandidateGroups),
 		DueDate: change.DueDate, FollowUpDate: change.FollowUpDate, Priority: change.Priority,
-	}}}
+	}
 }
 
 // namesOf keeps a list that was not sent apart from an empty one.

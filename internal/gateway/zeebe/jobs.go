@@ -58,15 +58,17 @@ func jobOf(j *api.Job) *zeebepb.Job {
 		ProcessId: j.Definition.GetProcessId(), Version: j.Definition.GetVersion(), DefinitionKey: j.Definition.GetKey(),
 		ElementId: j.ElementId, ElementInstanceKey: j.ElementInstanceKey, CustomHeaders: camunda.Object(j.CustomHeaders),
 		Worker: j.Worker, Retries: j.Retries, Deadline: j.Deadline, Variables: camunda.Object(j.Variables),
-		Tenant: camunda.DefaultTenant, ListenerEvent: zeebepb.Job_NONE,
+		Tenant: camunda.DefaultTenant, Kind: jobKinds[j.Kind], ListenerEvent: listenerEvents[j.ListenerEvent], UserTask: taskPropertiesOf(j.TaskChange),
 	}
 }
 
 func (s *server) CompleteJob(ctx context.Context, in *zeebepb.Completion) (*zeebepb.Nothing, error) {
-	if len(in.Result) > 0 {
-		return nil, notImplemented("a job's result")
+	completion := &api.CompleteJob{JobKey: in.JobKey, Variables: in.Variables}
+	if in.Result != nil {
+		completion.Verdict = verdictOf(in.Result)
+		completion.AdHoc = instructionOf(in.Result)
 	}
-	return s.tell(ctx, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: in.JobKey, Variables: in.Variables}}})
+	return s.tell(ctx, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: completion}})
 }
 
 func (s *server) FailJob(ctx context.Context, in *zeebepb.Failure) (*zeebepb.Nothing, error) {

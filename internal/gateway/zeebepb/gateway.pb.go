@@ -124,19 +124,34 @@ func (Partition_Health) EnumDescriptor() ([]byte, []int) {
 type Job_ListenerEvent int32
 
 const (
-	Job_ASSIGNING Job_ListenerEvent = 0
-	Job_NONE      Job_ListenerEvent = 6
+	Job_ASSIGNING  Job_ListenerEvent = 0
+	Job_COMPLETING Job_ListenerEvent = 2
+	Job_CREATING   Job_ListenerEvent = 3
+	Job_END        Job_ListenerEvent = 4
+	Job_START      Job_ListenerEvent = 5
+	Job_NONE       Job_ListenerEvent = 6
+	Job_UPDATING   Job_ListenerEvent = 7
 )
 
 // Enum value maps for Job_ListenerEvent.
 var (
 	Job_ListenerEvent_name = map[int32]string{
 		0: "ASSIGNING",
+		2: "COMPLETING",
+		3: "CREATING",
+		4: "END",
+		5: "START",
 		6: "NONE",
+		7: "UPDATING",
 	}
 	Job_ListenerEvent_value = map[string]int32{
-		"ASSIGNING": 0,
-		"NONE":      6,
+		"ASSIGNING":  0,
+		"COMPLETING": 2,
+		"CREATING":   3,
+		"END":        4,
+		"START":      5,
+		"NONE":       6,
+		"UPDATING":   7,
 	}
 )
 
@@ -165,6 +180,58 @@ func (x Job_ListenerEvent) Number() protoreflect.EnumNumber {
 // Deprecated: Use Job_ListenerEvent.Descriptor instead.
 func (Job_ListenerEvent) EnumDescriptor() ([]byte, []int) {
 	return file_zeebe_gateway_proto_rawDescGZIP(), []int{39, 0}
+}
+
+type Job_Kind int32
+
+const (
+	Job_BPMN_ELEMENT       Job_Kind = 0
+	Job_EXECUTION_LISTENER Job_Kind = 1
+	Job_TASK_LISTENER      Job_Kind = 2
+	Job_AD_HOC_SUB_PROCESS Job_Kind = 3
+)
+
+// Enum value maps for Job_Kind.
+var (
+	Job_Kind_name = map[int32]string{
+		0: "BPMN_ELEMENT",
+		1: "EXECUTION_LISTENER",
+		2: "TASK_LISTENER",
+		3: "AD_HOC_SUB_PROCESS",
+	}
+	Job_Kind_value = map[string]int32{
+		"BPMN_ELEMENT":       0,
+		"EXECUTION_LISTENER": 1,
+		"TASK_LISTENER":      2,
+		"AD_HOC_SUB_PROCESS": 3,
+	}
+)
+
+func (x Job_Kind) Enum() *Job_Kind {
+	p := new(Job_Kind)
+	*p = x
+	return p
+}
+
+func (x Job_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Job_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_zeebe_gateway_proto_enumTypes[3].Descriptor()
+}
+
+func (Job_Kind) Type() protoreflect.EnumType {
+	return &file_zeebe_gateway_proto_enumTypes[3]
+}
+
+func (x Job_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Job_Kind.Descriptor instead.
+func (Job_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{39, 1}
 }
 
 type Nothing struct {
@@ -2781,6 +2848,8 @@ type Job struct {
 	Deadline           int64                  `protobuf:"varint,12,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	Variables          []byte                 `protobuf:"bytes,13,opt,name=variables,proto3" json:"variables,omitempty"`
 	Tenant             string                 `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	UserTask           *TaskProperties        `protobuf:"bytes,15,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
+	Kind               Job_Kind               `protobuf:"varint,16,opt,name=kind,proto3,enum=gateway_protocol.Job_Kind" json:"kind,omitempty"`
 	ListenerEvent      Job_ListenerEvent      `protobuf:"varint,17,opt,name=listener_event,json=listenerEvent,proto3,enum=gateway_protocol.Job_ListenerEvent" json:"listener_event,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -2914,6 +2983,20 @@ func (x *Job) GetTenant() string {
 	return ""
 }
 
+func (x *Job) GetUserTask() *TaskProperties {
+	if x != nil {
+		return x.UserTask
+	}
+	return nil
+}
+
+func (x *Job) GetKind() Job_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Job_BPMN_ELEMENT
+}
+
 func (x *Job) GetListenerEvent() Job_ListenerEvent {
 	if x != nil {
 		return x.ListenerEvent
@@ -2921,19 +3004,127 @@ func (x *Job) GetListenerEvent() Job_ListenerEvent {
 	return Job_ASSIGNING
 }
 
+type TaskProperties struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Action            *string                `protobuf:"bytes,1,opt,name=action,proto3,oneof" json:"action,omitempty"`
+	Assignee          *string                `protobuf:"bytes,2,opt,name=assignee,proto3,oneof" json:"assignee,omitempty"`
+	CandidateGroups   []string               `protobuf:"bytes,3,rep,name=candidate_groups,json=candidateGroups,proto3" json:"candidate_groups,omitempty"`
+	CandidateUsers    []string               `protobuf:"bytes,4,rep,name=candidate_users,json=candidateUsers,proto3" json:"candidate_users,omitempty"`
+	ChangedAttributes []string               `protobuf:"bytes,5,rep,name=changed_attributes,json=changedAttributes,proto3" json:"changed_attributes,omitempty"`
+	DueDate           *string                `protobuf:"bytes,6,opt,name=due_date,json=dueDate,proto3,oneof" json:"due_date,omitempty"`
+	FollowUpDate      *string                `protobuf:"bytes,7,opt,name=follow_up_date,json=followUpDate,proto3,oneof" json:"follow_up_date,omitempty"`
+	Priority          *int32                 `protobuf:"varint,9,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	Key               *uint64                `protobuf:"varint,10,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *TaskProperties) Reset() {
+	*x = TaskProperties{}
+	mi := &file_zeebe_gateway_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskProperties) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskProperties) ProtoMessage() {}
+
+func (x *TaskProperties) ProtoReflect() protoreflect.Message {
+	mi := &file_zeebe_gateway_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskProperties.ProtoReflect.Descriptor instead.
+func (*TaskProperties) Descriptor() ([]byte, []int) {
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *TaskProperties) GetAction() string {
+	if x != nil && x.Action != nil {
+		return *x.Action
+	}
+	return ""
+}
+
+func (x *TaskProperties) GetAssignee() string {
+	if x != nil && x.Assignee != nil {
+		return *x.Assignee
+	}
+	return ""
+}
+
+func (x *TaskProperties) GetCandidateGroups() []string {
+	if x != nil {
+		return x.CandidateGroups
+	}
+	return nil
+}
+
+func (x *TaskProperties) GetCandidateUsers() []string {
+	if x != nil {
+		return x.CandidateUsers
+	}
+	return nil
+}
+
+func (x *TaskProperties) GetChangedAttributes() []string {
+	if x != nil {
+		return x.ChangedAttributes
+	}
+	return nil
+}
+
+func (x *TaskProperties) GetDueDate() string {
+	if x != nil && x.DueDate != nil {
+		return *x.DueDate
+	}
+	return ""
+}
+
+func (x *TaskProperties) GetFollowUpDate() string {
+	if x != nil && x.FollowUpDate != nil {
+		return *x.FollowUpDate
+	}
+	return ""
+}
+
+func (x *TaskProperties) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+func (x *TaskProperties) GetKey() uint64 {
+	if x != nil && x.Key != nil {
+		return *x.Key
+	}
+	return 0
+}
+
 type Completion struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	JobKey    uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
 	Variables []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
 	// The verdict of a task listener or an ad-hoc subprocess.
-	Result        []byte `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	Result        *JobResult `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_zeebe_gateway_proto_msgTypes[40]
+	mi := &file_zeebe_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3136,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[40]
+	mi := &file_zeebe_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3149,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{40}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Completion) GetJobKey() uint64 {
@@ -2975,9 +3166,273 @@ func (x *Completion) GetVariables() []byte {
 	return nil
 }
 
-func (x *Completion) GetResult() []byte {
+func (x *Completion) GetResult() *JobResult {
 	if x != nil {
 		return x.Result
+	}
+	return nil
+}
+
+type JobResult struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Denied          bool                   `protobuf:"varint,1,opt,name=denied,proto3" json:"denied,omitempty"`
+	Corrections     *Corrections           `protobuf:"bytes,2,opt,name=corrections,proto3" json:"corrections,omitempty"`
+	DeniedReason    string                 `protobuf:"bytes,3,opt,name=denied_reason,json=deniedReason,proto3" json:"denied_reason,omitempty"`
+	Activate        []*ElementToActivate   `protobuf:"bytes,5,rep,name=activate,proto3" json:"activate,omitempty"`
+	Complete        bool                   `protobuf:"varint,6,opt,name=complete,proto3" json:"complete,omitempty"`
+	CancelRemaining bool                   `protobuf:"varint,7,opt,name=cancel_remaining,json=cancelRemaining,proto3" json:"cancel_remaining,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *JobResult) Reset() {
+	*x = JobResult{}
+	mi := &file_zeebe_gateway_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobResult) ProtoMessage() {}
+
+func (x *JobResult) ProtoReflect() protoreflect.Message {
+	mi := &file_zeebe_gateway_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
+func (*JobResult) Descriptor() ([]byte, []int) {
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *JobResult) GetDenied() bool {
+	if x != nil {
+		return x.Denied
+	}
+	return false
+}
+
+func (x *JobResult) GetCorrections() *Corrections {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
+func (x *JobResult) GetDeniedReason() string {
+	if x != nil {
+		return x.DeniedReason
+	}
+	return ""
+}
+
+func (x *JobResult) GetActivate() []*ElementToActivate {
+	if x != nil {
+		return x.Activate
+	}
+	return nil
+}
+
+func (x *JobResult) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *JobResult) GetCancelRemaining() bool {
+	if x != nil {
+		return x.CancelRemaining
+	}
+	return false
+}
+
+type Corrections struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Assignee        *string                `protobuf:"bytes,1,opt,name=assignee,proto3,oneof" json:"assignee,omitempty"`
+	DueDate         *string                `protobuf:"bytes,2,opt,name=due_date,json=dueDate,proto3,oneof" json:"due_date,omitempty"`
+	FollowUpDate    *string                `protobuf:"bytes,3,opt,name=follow_up_date,json=followUpDate,proto3,oneof" json:"follow_up_date,omitempty"`
+	CandidateUsers  *Strings               `protobuf:"bytes,4,opt,name=candidate_users,json=candidateUsers,proto3" json:"candidate_users,omitempty"`
+	CandidateGroups *Strings               `protobuf:"bytes,5,opt,name=candidate_groups,json=candidateGroups,proto3" json:"candidate_groups,omitempty"`
+	Priority        *int32                 `protobuf:"varint,6,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Corrections) Reset() {
+	*x = Corrections{}
+	mi := &file_zeebe_gateway_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Corrections) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Corrections) ProtoMessage() {}
+
+func (x *Corrections) ProtoReflect() protoreflect.Message {
+	mi := &file_zeebe_gateway_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Corrections.ProtoReflect.Descriptor instead.
+func (*Corrections) Descriptor() ([]byte, []int) {
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Corrections) GetAssignee() string {
+	if x != nil && x.Assignee != nil {
+		return *x.Assignee
+	}
+	return ""
+}
+
+func (x *Corrections) GetDueDate() string {
+	if x != nil && x.DueDate != nil {
+		return *x.DueDate
+	}
+	return ""
+}
+
+func (x *Corrections) GetFollowUpDate() string {
+	if x != nil && x.FollowUpDate != nil {
+		return *x.FollowUpDate
+	}
+	return ""
+}
+
+func (x *Corrections) GetCandidateUsers() *Strings {
+	if x != nil {
+		return x.CandidateUsers
+	}
+	return nil
+}
+
+func (x *Corrections) GetCandidateGroups() *Strings {
+	if x != nil {
+		return x.CandidateGroups
+	}
+	return nil
+}
+
+func (x *Corrections) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+type Strings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Values        []string               `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Strings) Reset() {
+	*x = Strings{}
+	mi := &file_zeebe_gateway_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Strings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Strings) ProtoMessage() {}
+
+func (x *Strings) ProtoReflect() protoreflect.Message {
+	mi := &file_zeebe_gateway_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Strings.ProtoReflect.Descriptor instead.
+func (*Strings) Descriptor() ([]byte, []int) {
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Strings) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+type ElementToActivate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ElementId     string                 `protobuf:"bytes,1,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
+	Variables     []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ElementToActivate) Reset() {
+	*x = ElementToActivate{}
+	mi := &file_zeebe_gateway_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ElementToActivate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ElementToActivate) ProtoMessage() {}
+
+func (x *ElementToActivate) ProtoReflect() protoreflect.Message {
+	mi := &file_zeebe_gateway_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ElementToActivate.ProtoReflect.Descriptor instead.
+func (*ElementToActivate) Descriptor() ([]byte, []int) {
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *ElementToActivate) GetElementId() string {
+	if x != nil {
+		return x.ElementId
+	}
+	return ""
+}
+
+func (x *ElementToActivate) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
 	}
 	return nil
 }
@@ -2995,7 +3450,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_zeebe_gateway_proto_msgTypes[41]
+	mi := &file_zeebe_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3462,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[41]
+	mi := &file_zeebe_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3475,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{41}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Failure) GetJobKey() uint64 {
@@ -3070,7 +3525,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_zeebe_gateway_proto_msgTypes[42]
+	mi := &file_zeebe_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3537,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[42]
+	mi := &file_zeebe_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3550,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{42}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Error) GetJobKey() uint64 {
@@ -3136,7 +3591,7 @@ type Retries struct {
 
 func (x *Retries) Reset() {
 	*x = Retries{}
-	mi := &file_zeebe_gateway_proto_msgTypes[43]
+	mi := &file_zeebe_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3603,7 @@ func (x *Retries) String() string {
 func (*Retries) ProtoMessage() {}
 
 func (x *Retries) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[43]
+	mi := &file_zeebe_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3616,7 @@ func (x *Retries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retries.ProtoReflect.Descriptor instead.
 func (*Retries) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{43}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Retries) GetJobKey() uint64 {
@@ -3188,7 +3643,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_zeebe_gateway_proto_msgTypes[44]
+	mi := &file_zeebe_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3655,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[44]
+	mi := &file_zeebe_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3668,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{44}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Lease) GetJobKey() uint64 {
@@ -3451,7 +3906,7 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\x0ffetch_variables\x18\x05 \x03(\tR\x0efetchVariables\x12\x18\n" +
 	"\atenants\x18\x06 \x03(\tR\atenants\"1\n" +
 	"\x04Jobs\x12)\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x15.gateway_protocol.JobR\x04jobs\"\xa0\x04\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x15.gateway_protocol.JobR\x04jobs\"\xac\x06\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12!\n" +
@@ -3469,16 +3924,70 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\aretries\x18\v \x01(\x05R\aretries\x12\x1a\n" +
 	"\bdeadline\x18\f \x01(\x03R\bdeadline\x12\x1c\n" +
 	"\tvariables\x18\r \x01(\fR\tvariables\x12\x16\n" +
-	"\x06tenant\x18\x0e \x01(\tR\x06tenant\x12J\n" +
-	"\x0elistener_event\x18\x11 \x01(\x0e2#.gateway_protocol.Job.ListenerEventR\rlistenerEvent\"(\n" +
+	"\x06tenant\x18\x0e \x01(\tR\x06tenant\x12=\n" +
+	"\tuser_task\x18\x0f \x01(\v2 .gateway_protocol.TaskPropertiesR\buserTask\x12.\n" +
+	"\x04kind\x18\x10 \x01(\x0e2\x1a.gateway_protocol.Job.KindR\x04kind\x12J\n" +
+	"\x0elistener_event\x18\x11 \x01(\x0e2#.gateway_protocol.Job.ListenerEventR\rlistenerEvent\"h\n" +
 	"\rListenerEvent\x12\r\n" +
-	"\tASSIGNING\x10\x00\x12\b\n" +
-	"\x04NONE\x10\x06\"[\n" +
+	"\tASSIGNING\x10\x00\x12\x0e\n" +
+	"\n" +
+	"COMPLETING\x10\x02\x12\f\n" +
+	"\bCREATING\x10\x03\x12\a\n" +
+	"\x03END\x10\x04\x12\t\n" +
+	"\x05START\x10\x05\x12\b\n" +
+	"\x04NONE\x10\x06\x12\f\n" +
+	"\bUPDATING\x10\a\"[\n" +
+	"\x04Kind\x12\x10\n" +
+	"\fBPMN_ELEMENT\x10\x00\x12\x16\n" +
+	"\x12EXECUTION_LISTENER\x10\x01\x12\x11\n" +
+	"\rTASK_LISTENER\x10\x02\x12\x16\n" +
+	"\x12AD_HOC_SUB_PROCESS\x10\x03\"\xa1\x03\n" +
+	"\x0eTaskProperties\x12\x1b\n" +
+	"\x06action\x18\x01 \x01(\tH\x00R\x06action\x88\x01\x01\x12\x1f\n" +
+	"\bassignee\x18\x02 \x01(\tH\x01R\bassignee\x88\x01\x01\x12)\n" +
+	"\x10candidate_groups\x18\x03 \x03(\tR\x0fcandidateGroups\x12'\n" +
+	"\x0fcandidate_users\x18\x04 \x03(\tR\x0ecandidateUsers\x12-\n" +
+	"\x12changed_attributes\x18\x05 \x03(\tR\x11changedAttributes\x12\x1e\n" +
+	"\bdue_date\x18\x06 \x01(\tH\x02R\adueDate\x88\x01\x01\x12)\n" +
+	"\x0efollow_up_date\x18\a \x01(\tH\x03R\ffollowUpDate\x88\x01\x01\x12\x1f\n" +
+	"\bpriority\x18\t \x01(\x05H\x04R\bpriority\x88\x01\x01\x12\x15\n" +
+	"\x03key\x18\n" +
+	" \x01(\x04H\x05R\x03key\x88\x01\x01B\t\n" +
+	"\a_actionB\v\n" +
+	"\t_assigneeB\v\n" +
+	"\t_due_dateB\x11\n" +
+	"\x0f_follow_up_dateB\v\n" +
+	"\t_priorityB\x06\n" +
+	"\x04_key\"x\n" +
 	"\n" +
 	"Completion\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x1c\n" +
-	"\tvariables\x18\x02 \x01(\fR\tvariables\x12\x16\n" +
-	"\x06result\x18\x03 \x01(\fR\x06result\"\x8f\x01\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\x123\n" +
+	"\x06result\x18\x03 \x01(\v2\x1b.gateway_protocol.JobResultR\x06result\"\x91\x02\n" +
+	"\tJobResult\x12\x16\n" +
+	"\x06denied\x18\x01 \x01(\bR\x06denied\x12?\n" +
+	"\vcorrections\x18\x02 \x01(\v2\x1d.gateway_protocol.CorrectionsR\vcorrections\x12#\n" +
+	"\rdenied_reason\x18\x03 \x01(\tR\fdeniedReason\x12?\n" +
+	"\bactivate\x18\x05 \x03(\v2#.gateway_protocol.ElementToActivateR\bactivate\x12\x1a\n" +
+	"\bcomplete\x18\x06 \x01(\bR\bcomplete\x12)\n" +
+	"\x10cancel_remaining\x18\a \x01(\bR\x0fcancelRemaining\"\xde\x02\n" +
+	"\vCorrections\x12\x1f\n" +
+	"\bassignee\x18\x01 \x01(\tH\x00R\bassignee\x88\x01\x01\x12\x1e\n" +
+	"\bdue_date\x18\x02 \x01(\tH\x01R\adueDate\x88\x01\x01\x12)\n" +
+	"\x0efollow_up_date\x18\x03 \x01(\tH\x02R\ffollowUpDate\x88\x01\x01\x12B\n" +
+	"\x0fcandidate_users\x18\x04 \x01(\v2\x19.gateway_protocol.StringsR\x0ecandidateUsers\x12D\n" +
+	"\x10candidate_groups\x18\x05 \x01(\v2\x19.gateway_protocol.StringsR\x0fcandidateGroups\x12\x1f\n" +
+	"\bpriority\x18\x06 \x01(\x05H\x03R\bpriority\x88\x01\x01B\v\n" +
+	"\t_assigneeB\v\n" +
+	"\t_due_dateB\x11\n" +
+	"\x0f_follow_up_dateB\v\n" +
+	"\t_priority\"!\n" +
+	"\aStrings\x12\x16\n" +
+	"\x06values\x18\x01 \x03(\tR\x06values\"P\n" +
+	"\x11ElementToActivate\x12\x1d\n" +
+	"\n" +
+	"element_id\x18\x01 \x01(\tR\telementId\x12\x1c\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\"\x8f\x01\n" +
 	"\aFailure\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x18\n" +
 	"\aretries\x18\x02 \x01(\x05R\aretries\x12\x18\n" +
@@ -3532,130 +4041,143 @@ func file_zeebe_gateway_proto_rawDescGZIP() []byte {
 	return file_zeebe_gateway_proto_rawDescData
 }
 
-var file_zeebe_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_zeebe_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_zeebe_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_zeebe_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_zeebe_gateway_proto_goTypes = []any{
 	(Partition_Role)(0),       // 0: gateway_protocol.Partition.Role
 	(Partition_Health)(0),     // 1: gateway_protocol.Partition.Health
 	(Job_ListenerEvent)(0),    // 2: gateway_protocol.Job.ListenerEvent
-	(*Nothing)(nil),           // 3: gateway_protocol.Nothing
-	(*Key)(nil),               // 4: gateway_protocol.Key
-	(*Cluster)(nil),           // 5: gateway_protocol.Cluster
-	(*Broker)(nil),            // 6: gateway_protocol.Broker
-	(*Partition)(nil),         // 7: gateway_protocol.Partition
-	(*Resources)(nil),         // 8: gateway_protocol.Resources
-	(*Resource)(nil),          // 9: gateway_protocol.Resource
-	(*Deployment)(nil),        // 10: gateway_protocol.Deployment
-	(*ProcessDeployment)(nil), // 11: gateway_protocol.ProcessDeployment
-	(*Deployed)(nil),          // 12: gateway_protocol.Deployed
-	(*Definition)(nil),        // 13: gateway_protocol.Definition
-	(*Decision)(nil),          // 14: gateway_protocol.Decision
-	(*Requirements)(nil),      // 15: gateway_protocol.Requirements
-	(*Deletion)(nil),          // 16: gateway_protocol.Deletion
-	(*Deleted)(nil),           // 17: gateway_protocol.Deleted
-	(*Question)(nil),          // 18: gateway_protocol.Question
-	(*Evaluation)(nil),        // 19: gateway_protocol.Evaluation
-	(*EvaluatedDecision)(nil), // 20: gateway_protocol.EvaluatedDecision
-	(*MatchedRule)(nil),       // 21: gateway_protocol.MatchedRule
-	(*EvaluatedValue)(nil),    // 22: gateway_protocol.EvaluatedValue
-	(*Start)(nil),             // 23: gateway_protocol.Start
-	(*Element)(nil),           // 24: gateway_protocol.Element
-	(*Started)(nil),           // 25: gateway_protocol.Started
-	(*AwaitedStart)(nil),      // 26: gateway_protocol.AwaitedStart
-	(*Result)(nil),            // 27: gateway_protocol.Result
-	(*Modification)(nil),      // 28: gateway_protocol.Modification
-	(*Activation)(nil),        // 29: gateway_protocol.Activation
-	(*ScopedVariables)(nil),   // 30: gateway_protocol.ScopedVariables
-	(*Termination)(nil),       // 31: gateway_protocol.Termination
-	(*Migration)(nil),         // 32: gateway_protocol.Migration
-	(*Plan)(nil),              // 33: gateway_protocol.Plan
-	(*Mapping)(nil),           // 34: gateway_protocol.Mapping
-	(*Assignment)(nil),        // 35: gateway_protocol.Assignment
-	(*Message)(nil),           // 36: gateway_protocol.Message
-	(*Signal)(nil),            // 37: gateway_protocol.Signal
-	(*Receipt)(nil),           // 38: gateway_protocol.Receipt
-	(*Poll)(nil),              // 39: gateway_protocol.Poll
-	(*Subscription)(nil),      // 40: gateway_protocol.Subscription
-	(*Jobs)(nil),              // 41: gateway_protocol.Jobs
-	(*Job)(nil),               // 42: gateway_protocol.Job
-	(*Completion)(nil),        // 43: gateway_protocol.Completion
-	(*Failure)(nil),           // 44: gateway_protocol.Failure
-	(*Error)(nil),             // 45: gateway_protocol.Error
-	(*Retries)(nil),           // 46: gateway_protocol.Retries
-	(*Lease)(nil),             // 47: gateway_protocol.Lease
+	(Job_Kind)(0),             // 3: gateway_protocol.Job.Kind
+	(*Nothing)(nil),           // 4: gateway_protocol.Nothing
+	(*Key)(nil),               // 5: gateway_protocol.Key
+	(*Cluster)(nil),           // 6: gateway_protocol.Cluster
+	(*Broker)(nil),            // 7: gateway_protocol.Broker
+	(*Partition)(nil),         // 8: gateway_protocol.Partition
+	(*Resources)(nil),         // 9: gateway_protocol.Resources
+	(*Resource)(nil),          // 10: gateway_protocol.Resource
+	(*Deployment)(nil),        // 11: gateway_protocol.Deployment
+	(*ProcessDeployment)(nil), // 12: gateway_protocol.ProcessDeployment
+	(*Deployed)(nil),          // 13: gateway_protocol.Deployed
+	(*Definition)(nil),        // 14: gateway_protocol.Definition
+	(*Decision)(nil),          // 15: gateway_protocol.Decision
+	(*Requirements)(nil),      // 16: gateway_protocol.Requirements
+	(*Deletion)(nil),          // 17: gateway_protocol.Deletion
+	(*Deleted)(nil),           // 18: gateway_protocol.Deleted
+	(*Question)(nil),          // 19: gateway_protocol.Question
+	(*Evaluation)(nil),        // 20: gateway_protocol.Evaluation
+	(*EvaluatedDecision)(nil), // 21: gateway_protocol.EvaluatedDecision
+	(*MatchedRule)(nil),       // 22: gateway_protocol.MatchedRule
+	(*EvaluatedValue)(nil),    // 23: gateway_protocol.EvaluatedValue
+	(*Start)(nil),             // 24: gateway_protocol.Start
+	(*Element)(nil),           // 25: gateway_protocol.Element
+	(*Started)(nil),           // 26: gateway_protocol.Started
+	(*AwaitedStart)(nil),      // 27: gateway_protocol.AwaitedStart
+	(*Result)(nil),            // 28: gateway_protocol.Result
+	(*Modification)(nil),      // 29: gateway_protocol.Modification
+	(*Activation)(nil),        // 30: gateway_protocol.Activation
+	(*ScopedVariables)(nil),   // 31: gateway_protocol.ScopedVariables
+	(*Termination)(nil),       // 32: gateway_protocol.Termination
+	(*Migration)(nil),         // 33: gateway_protocol.Migration
+	(*Plan)(nil),              // 34: gateway_protocol.Plan
+	(*Mapping)(nil),           // 35: gateway_protocol.Mapping
+	(*Assignment)(nil),        // 36: gateway_protocol.Assignment
+	(*Message)(nil),           // 37: gateway_protocol.Message
+	(*Signal)(nil),            // 38: gateway_protocol.Signal
+	(*Receipt)(nil),           // 39: gateway_protocol.Receipt
+	(*Poll)(nil),              // 40: gateway_protocol.Poll
+	(*Subscription)(nil),      // 41: gateway_protocol.Subscription
+	(*Jobs)(nil),              // 42: gateway_protocol.Jobs
+	(*Job)(nil),               // 43: gateway_protocol.Job
+	(*TaskProperties)(nil),    // 44: gateway_protocol.TaskProperties
+	(*Completion)(nil),        // 45: gateway_protocol.Completion
+	(*JobResult)(nil),         // 46: gateway_protocol.JobResult
+	(*Corrections)(nil),       // 47: gateway_protocol.Corrections
+	(*Strings)(nil),           // 48: gateway_protocol.Strings
+	(*ElementToActivate)(nil), // 49: gateway_protocol.ElementToActivate
+	(*Failure)(nil),           // 50: gateway_protocol.Failure
+	(*Error)(nil),             // 51: gateway_protocol.Error
+	(*Retries)(nil),           // 52: gateway_protocol.Retries
+	(*Lease)(nil),             // 53: gateway_protocol.Lease
 }
 var file_zeebe_gateway_proto_depIdxs = []int32{
-	6,  // 0: gateway_protocol.Cluster.brokers:type_name -> gateway_protocol.Broker
-	7,  // 1: gateway_protocol.Broker.partitions:type_name -> gateway_protocol.Partition
+	7,  // 0: gateway_protocol.Cluster.brokers:type_name -> gateway_protocol.Broker
+	8,  // 1: gateway_protocol.Broker.partitions:type_name -> gateway_protocol.Partition
 	0,  // 2: gateway_protocol.Partition.role:type_name -> gateway_protocol.Partition.Role
 	1,  // 3: gateway_protocol.Partition.health:type_name -> gateway_protocol.Partition.Health
-	9,  // 4: gateway_protocol.Resources.resources:type_name -> gateway_protocol.Resource
-	12, // 5: gateway_protocol.Deployment.deployed:type_name -> gateway_protocol.Deployed
-	13, // 6: gateway_protocol.ProcessDeployment.processes:type_name -> gateway_protocol.Definition
-	13, // 7: gateway_protocol.Deployed.process:type_name -> gateway_protocol.Definition
-	14, // 8: gateway_protocol.Deployed.decision:type_name -> gateway_protocol.Decision
-	15, // 9: gateway_protocol.Deployed.requirements:type_name -> gateway_protocol.Requirements
-	13, // 10: gateway_protocol.Deployed.form:type_name -> gateway_protocol.Definition
-	20, // 11: gateway_protocol.Evaluation.decisions:type_name -> gateway_protocol.EvaluatedDecision
-	21, // 12: gateway_protocol.EvaluatedDecision.rules:type_name -> gateway_protocol.MatchedRule
-	22, // 13: gateway_protocol.EvaluatedDecision.inputs:type_name -> gateway_protocol.EvaluatedValue
-	22, // 14: gateway_protocol.MatchedRule.outputs:type_name -> gateway_protocol.EvaluatedValue
-	24, // 15: gateway_protocol.Start.start_before:type_name -> gateway_protocol.Element
-	23, // 16: gateway_protocol.AwaitedStart.start:type_name -> gateway_protocol.Start
-	29, // 17: gateway_protocol.Modification.activate:type_name -> gateway_protocol.Activation
-	31, // 18: gateway_protocol.Modification.terminate:type_name -> gateway_protocol.Termination
-	30, // 19: gateway_protocol.Activation.variables:type_name -> gateway_protocol.ScopedVariables
-	33, // 20: gateway_protocol.Migration.plan:type_name -> gateway_protocol.Plan
-	34, // 21: gateway_protocol.Plan.mappings:type_name -> gateway_protocol.Mapping
-	42, // 22: gateway_protocol.Jobs.jobs:type_name -> gateway_protocol.Job
-	2,  // 23: gateway_protocol.Job.listener_event:type_name -> gateway_protocol.Job.ListenerEvent
-	3,  // 24: gateway_protocol.Gateway.Topology:input_type -> gateway_protocol.Nothing
-	8,  // 25: gateway_protocol.Gateway.DeployResource:input_type -> gateway_protocol.Resources
-	8,  // 26: gateway_protocol.Gateway.DeployProcess:input_type -> gateway_protocol.Resources
-	16, // 27: gateway_protocol.Gateway.DeleteResource:input_type -> gateway_protocol.Deletion
-	18, // 28: gateway_protocol.Gateway.EvaluateDecision:input_type -> gateway_protocol.Question
-	23, // 29: gateway_protocol.Gateway.CreateProcessInstance:input_type -> gateway_protocol.Start
-	26, // 30: gateway_protocol.Gateway.CreateProcessInstanceWithResult:input_type -> gateway_protocol.AwaitedStart
-	4,  // 31: gateway_protocol.Gateway.CancelProcessInstance:input_type -> gateway_protocol.Key
-	28, // 32: gateway_protocol.Gateway.ModifyProcessInstance:input_type -> gateway_protocol.Modification
-	32, // 33: gateway_protocol.Gateway.MigrateProcessInstance:input_type -> gateway_protocol.Migration
-	35, // 34: gateway_protocol.Gateway.SetVariables:input_type -> gateway_protocol.Assignment
-	4,  // 35: gateway_protocol.Gateway.ResolveIncident:input_type -> gateway_protocol.Key
-	36, // 36: gateway_protocol.Gateway.PublishMessage:input_type -> gateway_protocol.Message
-	37, // 37: gateway_protocol.Gateway.BroadcastSignal:input_type -> gateway_protocol.Signal
-	39, // 38: gateway_protocol.Gateway.ActivateJobs:input_type -> gateway_protocol.Poll
-	40, // 39: gateway_protocol.Gateway.StreamActivatedJobs:input_type -> gateway_protocol.Subscription
-	43, // 40: gateway_protocol.Gateway.CompleteJob:input_type -> gateway_protocol.Completion
-	44, // 41: gateway_protocol.Gateway.FailJob:input_type -> gateway_protocol.Failure
-	45, // 42: gateway_protocol.Gateway.ThrowError:input_type -> gateway_protocol.Error
-	46, // 43: gateway_protocol.Gateway.UpdateJobRetries:input_type -> gateway_protocol.Retries
-	47, // 44: gateway_protocol.Gateway.UpdateJobTimeout:input_type -> gateway_protocol.Lease
-	5,  // 45: gateway_protocol.Gateway.Topology:output_type -> gateway_protocol.Cluster
-	10, // 46: gateway_protocol.Gateway.DeployResource:output_type -> gateway_protocol.Deployment
-	11, // 47: gateway_protocol.Gateway.DeployProcess:output_type -> gateway_protocol.ProcessDeployment
-	17, // 48: gateway_protocol.Gateway.DeleteResource:output_type -> gateway_protocol.Deleted
-	19, // 49: gateway_protocol.Gateway.EvaluateDecision:output_type -> gateway_protocol.Evaluation
-	25, // 50: gateway_protocol.Gateway.CreateProcessInstance:output_type -> gateway_protocol.Started
-	27, // 51: gateway_protocol.Gateway.CreateProcessInstanceWithResult:output_type -> gateway_protocol.Result
-	3,  // 52: gateway_protocol.Gateway.CancelProcessInstance:output_type -> gateway_protocol.Nothing
-	3,  // 53: gateway_protocol.Gateway.ModifyProcessInstance:output_type -> gateway_protocol.Nothing
-	3,  // 54: gateway_protocol.Gateway.MigrateProcessInstance:output_type -> gateway_protocol.Nothing
-	4,  // 55: gateway_protocol.Gateway.SetVariables:output_type -> gateway_protocol.Key
-	3,  // 56: gateway_protocol.Gateway.ResolveIncident:output_type -> gateway_protocol.Nothing
-	38, // 57: gateway_protocol.Gateway.PublishMessage:output_type -> gateway_protocol.Receipt
-	38, // 58: gateway_protocol.Gateway.BroadcastSignal:output_type -> gateway_protocol.Receipt
-	41, // 59: gateway_protocol.Gateway.ActivateJobs:output_type -> gateway_protocol.Jobs
-	42, // 60: gateway_protocol.Gateway.StreamActivatedJobs:output_type -> gateway_protocol.Job
-	3,  // 61: gateway_protocol.Gateway.CompleteJob:output_type -> gateway_protocol.Nothing
-	3,  // 62: gateway_protocol.Gateway.FailJob:output_type -> gateway_protocol.Nothing
-	3,  // 63: gateway_protocol.Gateway.ThrowError:output_type -> gateway_protocol.Nothing
-	3,  // 64: gateway_protocol.Gateway.UpdateJobRetries:output_type -> gateway_protocol.Nothing
-	3,  // 65: gateway_protocol.Gateway.UpdateJobTimeout:output_type -> gateway_protocol.Nothing
-	45, // [45:66] is the sub-list for method output_type
-	24, // [24:45] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 4: gateway_protocol.Resources.resources:type_name -> gateway_protocol.Resource
+	13, // 5: gateway_protocol.Deployment.deployed:type_name -> gateway_protocol.Deployed
+	14, // 6: gateway_protocol.ProcessDeployment.processes:type_name -> gateway_protocol.Definition
+	14, // 7: gateway_protocol.Deployed.process:type_name -> gateway_protocol.Definition
+	15, // 8: gateway_protocol.Deployed.decision:type_name -> gateway_protocol.Decision
+	16, // 9: gateway_protocol.Deployed.requirements:type_name -> gateway_protocol.Requirements
+	14, // 10: gateway_protocol.Deployed.form:type_name -> gateway_protocol.Definition
+	21, // 11: gateway_protocol.Evaluation.decisions:type_name -> gateway_protocol.EvaluatedDecision
+	22, // 12: gateway_protocol.EvaluatedDecision.rules:type_name -> gateway_protocol.MatchedRule
+	23, // 13: gateway_protocol.EvaluatedDecision.inputs:type_name -> gateway_protocol.EvaluatedValue
+	23, // 14: gateway_protocol.MatchedRule.outputs:type_name -> gateway_protocol.EvaluatedValue
+	25, // 15: gateway_protocol.Start.start_before:type_name -> gateway_protocol.Element
+	24, // 16: gateway_protocol.AwaitedStart.start:type_name -> gateway_protocol.Start
+	30, // 17: gateway_protocol.Modification.activate:type_name -> gateway_protocol.Activation
+	32, // 18: gateway_protocol.Modification.terminate:type_name -> gateway_protocol.Termination
+	31, // 19: gateway_protocol.Activation.variables:type_name -> gateway_protocol.ScopedVariables
+	34, // 20: gateway_protocol.Migration.plan:type_name -> gateway_protocol.Plan
+	35, // 21: gateway_protocol.Plan.mappings:type_name -> gateway_protocol.Mapping
+	43, // 22: gateway_protocol.Jobs.jobs:type_name -> gateway_protocol.Job
+	44, // 23: gateway_protocol.Job.user_task:type_name -> gateway_protocol.TaskProperties
+	3,  // 24: gateway_protocol.Job.kind:type_name -> gateway_protocol.Job.Kind
+	2,  // 25: gateway_protocol.Job.listener_event:type_name -> gateway_protocol.Job.ListenerEvent
+	46, // 26: gateway_protocol.Completion.result:type_name -> gateway_protocol.JobResult
+	47, // 27: gateway_protocol.JobResult.corrections:type_name -> gateway_protocol.Corrections
+	49, // 28: gateway_protocol.JobResult.activate:type_name -> gateway_protocol.ElementToActivate
+	48, // 29: gateway_protocol.Corrections.candidate_users:type_name -> gateway_protocol.Strings
+	48, // 30: gateway_protocol.Corrections.candidate_groups:type_name -> gateway_protocol.Strings
+	4,  // 31: gateway_protocol.Gateway.Topology:input_type -> gateway_protocol.Nothing
+	9,  // 32: gateway_protocol.Gateway.DeployResource:input_type -> gateway_protocol.Resources
+	9,  // 33: gateway_protocol.Gateway.DeployProcess:input_type -> gateway_protocol.Resources
+	17, // 34: gateway_protocol.Gateway.DeleteResource:input_type -> gateway_protocol.Deletion
+	19, // 35: gateway_protocol.Gateway.EvaluateDecision:input_type -> gateway_protocol.Question
+	24, // 36: gateway_protocol.Gateway.CreateProcessInstance:input_type -> gateway_protocol.Start
+	27, // 37: gateway_protocol.Gateway.CreateProcessInstanceWithResult:input_type -> gateway_protocol.AwaitedStart
+	5,  // 38: gateway_protocol.Gateway.CancelProcessInstance:input_type -> gateway_protocol.Key
+	29, // 39: gateway_protocol.Gateway.ModifyProcessInstance:input_type -> gateway_protocol.Modification
+	33, // 40: gateway_protocol.Gateway.MigrateProcessInstance:input_type -> gateway_protocol.Migration
+	36, // 41: gateway_protocol.Gateway.SetVariables:input_type -> gateway_protocol.Assignment
+	5,  // 42: gateway_protocol.Gateway.ResolveIncident:input_type -> gateway_protocol.Key
+	37, // 43: gateway_protocol.Gateway.PublishMessage:input_type -> gateway_protocol.Message
+	38, // 44: gateway_protocol.Gateway.BroadcastSignal:input_type -> gateway_protocol.Signal
+	40, // 45: gateway_protocol.Gateway.ActivateJobs:input_type -> gateway_protocol.Poll
+	41, // 46: gateway_protocol.Gateway.StreamActivatedJobs:input_type -> gateway_protocol.Subscription
+	45, // 47: gateway_protocol.Gateway.CompleteJob:input_type -> gateway_protocol.Completion
+	50, // 48: gateway_protocol.Gateway.FailJob:input_type -> gateway_protocol.Failure
+	51, // 49: gateway_protocol.Gateway.ThrowError:input_type -> gateway_protocol.Error
+	52, // 50: gateway_protocol.Gateway.UpdateJobRetries:input_type -> gateway_protocol.Retries
+	53, // 51: gateway_protocol.Gateway.UpdateJobTimeout:input_type -> gateway_protocol.Lease
+	6,  // 52: gateway_protocol.Gateway.Topology:output_type -> gateway_protocol.Cluster
+	11, // 53: gateway_protocol.Gateway.DeployResource:output_type -> gateway_protocol.Deployment
+	12, // 54: gateway_protocol.Gateway.DeployProcess:output_type -> gateway_protocol.ProcessDeployment
+	18, // 55: gateway_protocol.Gateway.DeleteResource:output_type -> gateway_protocol.Deleted
+	20, // 56: gateway_protocol.Gateway.EvaluateDecision:output_type -> gateway_protocol.Evaluation
+	26, // 57: gateway_protocol.Gateway.CreateProcessInstance:output_type -> gateway_protocol.Started
+	28, // 58: gateway_protocol.Gateway.CreateProcessInstanceWithResult:output_type -> gateway_protocol.Result
+	4,  // 59: gateway_protocol.Gateway.CancelProcessInstance:output_type -> gateway_protocol.Nothing
+	4,  // 60: gateway_protocol.Gateway.ModifyProcessInstance:output_type -> gateway_protocol.Nothing
+	4,  // 61: gateway_protocol.Gateway.MigrateProcessInstance:output_type -> gateway_protocol.Nothing
+	5,  // 62: gateway_protocol.Gateway.SetVariables:output_type -> gateway_protocol.Key
+	4,  // 63: gateway_protocol.Gateway.ResolveIncident:output_type -> gateway_protocol.Nothing
+	39, // 64: gateway_protocol.Gateway.PublishMessage:output_type -> gateway_protocol.Receipt
+	39, // 65: gateway_protocol.Gateway.BroadcastSignal:output_type -> gateway_protocol.Receipt
+	42, // 66: gateway_protocol.Gateway.ActivateJobs:output_type -> gateway_protocol.Jobs
+	43, // 67: gateway_protocol.Gateway.StreamActivatedJobs:output_type -> gateway_protocol.Job
+	4,  // 68: gateway_protocol.Gateway.CompleteJob:output_type -> gateway_protocol.Nothing
+	4,  // 69: gateway_protocol.Gateway.FailJob:output_type -> gateway_protocol.Nothing
+	4,  // 70: gateway_protocol.Gateway.ThrowError:output_type -> gateway_protocol.Nothing
+	4,  // 71: gateway_protocol.Gateway.UpdateJobRetries:output_type -> gateway_protocol.Nothing
+	4,  // 72: gateway_protocol.Gateway.UpdateJobTimeout:output_type -> gateway_protocol.Nothing
+	52, // [52:73] is the sub-list for method output_type
+	31, // [31:52] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_zeebe_gateway_proto_init() }
@@ -3663,13 +4185,15 @@ func file_zeebe_gateway_proto_init() {
 	if File_zeebe_gateway_proto != nil {
 		return
 	}
+	file_zeebe_gateway_proto_msgTypes[40].OneofWrappers = []any{}
+	file_zeebe_gateway_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zeebe_gateway_proto_rawDesc), len(file_zeebe_gateway_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   45,
+			NumEnums:      4,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

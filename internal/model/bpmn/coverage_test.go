@@ -28,7 +28,7 @@ const catchPlace, boundaryPlace, throwPlace = 3, 4, 6
 func eventSketch(event string, place int) []byte {
 	properties := map[string]string{
 		"message": "; message m =key", "signal": "; signal s", "timer": "; date 2030-01-01T00:00:00Z", "error": "; error x",
-		"escalation": "; escalation x", "compensation": "; compensate", "link": "; link l", "terminate": "; terminate", "conditional": "; terminate",
+		"escalation": "; escalation x", "compensation": "; compensate", "link": "; link l", "terminate": "; terminate", "conditional": "; when =ready",
 	}[event]
 	text := fmt.Sprintf(places[place], properties)
 	switch {
@@ -38,8 +38,6 @@ func eventSketch(event string, place int) []byte {
 		text = "t: serviceTask; job t; undo u\nu: serviceTask; job u; handler\nstart -> t"
 	case event == "link" && (place == catchPlace || place == throwPlace):
 		text = "from: intermediateThrowEvent; link l\nto: intermediateCatchEvent; link l\nstart -> from\nto -> end"
-	case event == "conditional":
-		return []byte(strings.ReplaceAll(string(bpmntest.Sketch("p", text)), "terminateEvent", "conditionalEvent"))
 	}
 	return bpmntest.Sketch("p", text)
 }

@@ -11,13 +11,11 @@ import (
 
 // remedies says what to draw in place of what is not supported.
 var remedies = map[string]string{
-	"adHocSubProcess":             "model its activities with gateways",
 	"transaction":                 "use a subprocess with an error boundary event and compensation",
 	"complexGateway":              "use exclusive, inclusive and parallel gateways",
 	"standardLoopCharacteristics": "loop with an exclusive gateway, or make the activity multi-instance",
-	"conditionalEventDefinition":  "send a message when the condition holds, and catch that",
 	"cancelEventDefinition":       "use an error event",
-	"executionListeners":          "put a service task before or after the element",
+	"executionListeners":          "put them on the process, an activity, an event or a gateway",
 }
 
 func (p *parser) refuseUnsupported(n *node) {
@@ -42,12 +40,23 @@ func isDrawing(tag string) bool {
 
 func isActivity(n *node) bool {
 	tag := n.Name.Local
-	return strings.HasSuffix(tag, "Task") || oneOf(tag, "task", "callActivity") || tag == "subProcess" && !isEventSubProcess(n)
+	return strings.HasSuffix(tag, "Task") || oneOf(tag, "task", "callActivity", "adHocSubProcess") || tag == "subProcess" && !isEventSubProcess(n)
 }
 
-// allowExtensions refuses the zeebe: extensions other than those named. Modelers
+func isFlowNode(n *node) bool {
+	tag := n.Name.Local
+	return isActivity(n) || tag == "subProcess" || strings.HasSuffix(tag, "Event") || strings.HasSuffix(tag, "Gateway")
+}
+
+// allowExtensions refuses the zeebe: extensions other than listeners and those named. Modelers
 // leave empty containers behind, which mean nothing.
 func (p *parser) allowExtensions(n *node, tags ...string) {
+	if isFlowNode(n) || n.is("process") {
+		tags = append(tags, "executionListeners", "taskListeners")
+	}
+	if n.extension("executionListeners") != nil {
+		tags = append(tags, "taskHeaders")
+	}
 	seen := map[string]bool{}
 	for extension := range n.extensions() {
 		switch tag := extension.Name.Local; {
@@ -87,6 +96,9 @@ func (p *parser) element(n *node) *Element {
 	case "subProcess":
 		p.subProcess(e, n)
 		return e // The graph reads what is inside.
+	case "adHocSubProcess":
+		p.adHocSubProcess(e, n)
+		return e
 	case "eventBasedGateway":
 		p.gateway(e, n, EventGateway)
 	default:
@@ -156,13 +168,19 @@ func (p *parser) fixed(at *node, what, value string) string {
 }
 
 func (p *parser) job(task *node) *Job {
-	job := &Job{Retries: Text{Static: "3"}, Headers: p.headers(task.extension("taskHeaders"))}
-	definition := task.extension("taskDefinition")
-	if definition == nil {
+	job := new(Job)
+	if definition := task.extension("taskDefinition"); definition != nil {
+		job = p.jobDefinition(definition)
+	} else {
 		p.refuse(task, `the element has no job type: add <zeebe:taskDefinition type="..."/>`)
-		return job
 	}
-	job.Type = p.name(definition, "job type", definition.attr("type"))
+	job.Headers = p.headers(task.extension("taskHeaders"))
+	return job
+}
+
+// jobDefinition reads the type and the retries of a task definition or a listener.
+func (p *parser) jobDefinition(definition *node) *Job {
+	job := &Job{Type: p.name(definition, "job type", definition.attr("type")), Retries: Text{Static: "3"}}
 	if retries := strings.TrimSpace(definition.attr("retries")); retries != "" {
 		job.Retries = p.text(definition, "number of retries", retries)
 	}

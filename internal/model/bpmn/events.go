@@ -59,7 +59,11 @@ func (p *parser) eventDefinition(event *node) (definition *node) {
 			p.refuse(child, "an event can have only one event definition: draw an event for each")
 		default:
 			definition = child
-			p.allowExtensions(child)
+			if child.is("conditionalEventDefinition") {
+				p.allowExtensions(child, "conditionalFilter")
+			} else {
+				p.allowExtensions(child)
+			}
 		}
 	}
 	return definition
@@ -90,7 +94,7 @@ func (p *parser) throwEvent(e *Element, definition *node, kind Kind) {
 // awaited reads what a catch or boundary event waits for.
 func (p *parser) awaited(event, definition *node) *Trigger {
 	if definition == nil {
-		p.refuse(event, "the event waits for nothing: make it a message, timer or signal event")
+		p.refuse(event, "the event waits for nothing: make it a message, timer, signal or conditional event")
 		return nil
 	}
 	switch definition.Name.Local {
@@ -101,6 +105,8 @@ func (p *parser) awaited(event, definition *node) *Trigger {
 		return trigger
 	case "timerEventDefinition":
 		return p.timer(definition)
+	case "conditionalEventDefinition":
+		return p.conditional(definition)
 	}
 	p.refuseUnsupported(definition)
 	return nil

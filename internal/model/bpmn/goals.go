@@ -32,6 +32,9 @@ func ending(e *Element) moment   { return moment{e, "end"} }
 func joining(e *Element) moment  { return moment{e, "join"} }
 func hearing(e *Element) moment  { return moment{e, "hear"} }
 
+// changing is a write of any variable in the instance.
+var changing = moment{nil, "change"}
+
 // markGoals sets EntryLeads, Leads and the marks that follow from the same graph. It is conservative:
 // it may include a goal that cannot be reached, which only delays a reply, but it never misses one.
 func markGoals(p *Process) {
@@ -43,6 +46,9 @@ func markGoals(p *Process) {
 	p.Elements[0].handlings(leads)
 	for _, e := range p.Elements[1:] {
 		e.consequences(leads)
+		if p.Watched != nil {
+			e.changes(leads)
+		}
 		if awaitsSignal(e) {
 			goals[ToSignal] = append(goals[ToSignal], entering(e))
 		}
@@ -55,7 +61,7 @@ func markGoals(p *Process) {
 		if e.Kind == Throw || e.Kind == Compensate {
 			jumps = append(jumps, entering(e))
 		}
-		if e.Entry != nil && e.Kind != InclusiveGateway && e.Scope.Kind != MultiInstance {
+		if e.Entry != nil && e.Kind != InclusiveGateway && e.Scope.Kind != MultiInstance && !e.isActivatable() {
 			jumps = append(jumps, entering(e), ending(e))
 		}
 	}
@@ -95,6 +101,13 @@ func markAborts(p *Process, causes map[moment][]moment) {
 // abortedScope returns the outermost scope whose other paths e may end, or nil. The catchers of errors
 // and escalations are not analysed, so a throw may end the whole process.
 func (e *Element) abortedScope() *Element {
+	if e.condition() != nil && !e.NonInterrupting {
+		// An event subprocess ends what is beside it. So may a boundary event, or one after a gateway.
+		if e.StartsEventSubProcess() {
+			return e.Scope.Scope
+		}
+		return e.Scope
+	}
 	switch e.Kind {
 	case TerminateEnd:
 		return e.Scope
@@ -171,6 +184,8 @@ func (e *Element) consequences(leads func(cause, effect moment)) {
 		leads(entering(e), entering(e.Loop.Activity))
 		leads(ending(e.Loop.Activity), entering(e.Loop.Activity))
 		leads(entering(e), ending(e))
+	case e.AdHoc != nil:
+		leads(entering(e), entering(e.AdHoc.Path))
 	case e.Kind == CallActivity: // Its child may end, or throw, as it starts.
 		leads(entering(e), hearing(e))
 		leads(hearing(e), ending(e))
@@ -192,6 +207,9 @@ func (e *Element) consequences(leads func(cause, effect moment)) {
 	if len(e.Outgoing) == 0 {
 		leads(ending(e), ending(e.Scope))
 	}
+	if e.isActivatable() {
+		leads(entering(e.Scope), entering(e))
+	}
 	if e.StartsEventSubProcess() {
 		leads(ending(e), entering(e.Scope))
 	}
@@ -199,6 +217,17 @@ func (e *Element) consequences(leads func(cause, effect moment)) {
 	leads(ending(e), joining(e.Scope))
 	if e.Kind == InclusiveGateway && e.Entry != nil {
 		leads(joining(e.Scope), entering(e))
+	}
+}
+
+// changes is consequences for a process with conditional events. Any element may write a variable, and
+// any write may trigger any such event.
+func (e *Element) changes(leads func(cause, effect moment)) {
+	leads(entering(e), changing)
+	leads(ending(e), changing)
+	if e.condition() != nil {
+		leads(changing, entering(e))
+		leads(changing, ending(e))
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // A graph is a process under construction.
@@ -24,7 +26,9 @@ func (p *parser) process(n *node) *Process {
 	if tag := n.extension("versionTag"); tag != nil {
 		g.VersionTag = tag.attr("value")
 	}
-	g.fill(g.add(&Element{ID: g.ID, Kind: Root}, n, nil), n)
+	root := g.add(&Element{ID: g.ID, Kind: Root}, n, nil)
+	g.listeners(root, n)
+	g.fill(root, n)
 	for _, flow := range g.flows {
 		g.connect(flow)
 	}
@@ -45,7 +49,7 @@ func (g *graph) add(e *Element, n *node, scope *Element) *Element {
 	e.Scope = scope
 	g.Elements = append(g.Elements, e)
 	g.nodes = append(g.nodes, n)
-	if scope != nil && scope.Kind != MultiInstance {
+	if scope != nil && scope.Kind != MultiInstance && e.Kind != AdHocPath {
 		g.elements[e.ID] = e
 	}
 	return e
@@ -54,18 +58,22 @@ func (g *graph) add(e *Element, n *node, scope *Element) *Element {
 // fill reads what is drawn inside a process or subprocess.
 func (g *graph) fill(scope *Element, n *node) {
 	for child := range n.in(bpmnSpace) {
-		switch tag := child.Name.Local; {
-		case tag == "sequenceFlow":
-			g.flows = append(g.flows, child)
-		case child == loopOf(n):
-		case strings.HasSuffix(tag, "LoopCharacteristics"):
-			g.refuseUnsupported(child)
-		case !isDrawing(tag):
-			g.place(g.element(child), child, scope)
-		}
+		g.fillWith(child, scope)
 	}
 	if n.child(bpmnSpace, "startEvent") == nil {
 		g.refuse(n, "the %s has no start event: add one", strings.ToLower(n.Name.Local))
+	}
+}
+
+func (g *graph) fillWith(n *node, scope *Element) {
+	switch tag := n.Name.Local; {
+	case tag == "sequenceFlow":
+		g.flows = append(g.flows, n)
+	case n == loopOf(n.parent):
+	case strings.HasSuffix(tag, "LoopCharacteristics"):
+		g.refuseUnsupported(n)
+	case !isDrawing(tag):
+		g.place(g.element(n), n, scope)
 	}
 }
 
@@ -74,7 +82,15 @@ func (g *graph) place(e *Element, n *node, scope *Element) {
 		scope = g.add(&Element{ID: e.ID, Name: e.Name, Type: "MULTI_INSTANCE_BODY", Kind: MultiInstance, Loop: g.loop(loop, e)}, n, scope)
 	}
 	g.add(e, n, scope)
-	if e.IsScope() {
+	if e.Kind != unsupported {
+		g.listeners(e, n)
+	}
+	if c := e.condition(); c != nil {
+		g.watch(c)
+	}
+	if e.Kind == AdHocSubProcess {
+		g.fillAdHoc(e, n)
+	} else if e.IsScope() {
 		g.fill(e, n)
 	}
 	if linkOf(n) != nil && n.is("intermediateCatchEvent") {
@@ -190,6 +206,9 @@ func (g *graph) link(e *Element, n *node) {
 			g.followLink(e, n)
 		}
 	}
+	if e.Kind != Root && e.Scope.Kind == AdHocPath {
+		g.offerToAdHoc(e, n)
+	}
 }
 
 func (g *graph) attach(e *Element, n *node) {
@@ -206,7 +225,7 @@ func (g *graph) attach(e *Element, n *node) {
 	case e.Trigger == nil:
 	case e.Trigger.Kind == Compensation:
 		g.addUndo(activity, n)
-	case e.Trigger.Kind == Escalation && !at.is("subProcess") && !at.is("callActivity"):
+	case e.Trigger.Kind == Escalation && !oneOf(at.Name.Local, "subProcess", "adHocSubProcess", "callActivity"):
 		g.refuse(n, "a task cannot escalate: attach the event to a subprocess or a call activity")
 	default:
 		activity.await(e)
@@ -250,6 +269,9 @@ func (g *graph) addRace(e *Element, n *node) {
 			g.refuse(n, "%.256q follows an event-based gateway, so its input mappings would never run: remove them", target.ID)
 		default:
 			e.Catches = append(e.Catches, target)
+			if len(target.Listeners.On(api.ListenerEvent_START)) > 0 {
+				g.warn(g.nodes[target.Index], "an event after an event-based gateway is activated by its trigger, and its start listeners do not run: move them to the gateway")
+			}
 		}
 	}
 }
@@ -259,10 +281,13 @@ func (g *graph) finish(e *Element, n *node) {
 	if e.Kind == CatchEvent || e.Kind == ReceiveTask {
 		e.Catches = append(e.Catches, e)
 	}
+	if e.AdHoc != nil {
+		g.declareAdHocLocals(e.AdHoc, n)
+	}
 	if max(len(e.Incoming), len(e.Outgoing), len(e.Catches)+len(e.Handlers), len(e.Inputs), len(e.Outputs), len(e.Joins)) > maxFanOut {
 		g.refuse(n, "an element can have at most %d each of incoming flows, outgoing flows, events, inputs, outputs and inclusive joins: split it", maxFanOut)
 	}
-	if e.Undoes != nil && e.Undoes.Undo == nil && !g.nodes[e.Undoes.Index].is("subProcess") {
+	if e.Undoes != nil && e.Undoes.Undo == nil && !oneOf(g.nodes[e.Undoes.Index].Name.Local, "subProcess", "adHocSubProcess") {
 		g.refuse(n, "%.256q has nothing to compensate it: give it a compensation boundary event", e.Undoes.ID)
 	}
 	// Event subprocesses take precedence over boundary events, and an event with a code over a

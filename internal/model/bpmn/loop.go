@@ -37,15 +37,20 @@ func (p *parser) loop(n *node, activity *Element) *Loop {
 	if item := strings.TrimSpace(settings.attr("inputElement")); item != "" {
 		loop.Item = p.fixed(settings, "input element", item)
 	}
-	results := strings.TrimSpace(settings.attr("outputCollection"))
-	result := strings.TrimSpace(settings.attr("outputElement"))
-	if results != "" || result != "" {
-		loop.Results = p.fixed(settings, "output collection", results)
-		loop.Result = p.expression(settings, "output element", result)
-	}
+	loop.Results, loop.Result = p.outputCollection(settings)
 	loop.ItemsPath = pathOf(loop.Items)
 	loop.ResultPath = pathOf(loop.Result)
 	return loop
+}
+
+// outputCollection reads the name of a list of results and the expression for each, or neither.
+func (p *parser) outputCollection(settings *node) (string, *feel.Expression) {
+	results := strings.TrimSpace(settings.attr("outputCollection"))
+	result := strings.TrimSpace(settings.attr("outputElement"))
+	if results == "" && result == "" {
+		return "", nil
+	}
+	return p.fixed(settings, "output collection", results), p.expression(settings, "output element", result)
 }
 
 var plainPath = regexp.MustCompile(`^[\pL_][\pL\d_]*(\.[\pL_][\pL\d_]*)*$`)

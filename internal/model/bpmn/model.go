@@ -14,7 +14,7 @@ import (
 // Journals name elements and flows by index, and the same XML is parsed again
 // after every restart and upgrade. The numbering is therefore a stored format:
 // both follow document order. A multi-instance body comes just before its activity,
-// and the flows that are not drawn come after those that are.
+// an AdHocPath just after its subprocess, and the flows that are not drawn come after those that are.
 type Process struct {
 	ID string
 	// Elements starts with the process itself, as the outermost scope.
@@ -28,6 +28,8 @@ type Process struct {
 	VersionTag                  string
 	// Leads has the goals that any of its elements leads to.
 	Leads Goals
+	// Watched has the names of the variables that its conditional events depend on.
+	Watched map[string]bool
 
 	namedStarts map[namedStart]*Element
 	elements    map[string]*Element
@@ -99,6 +101,10 @@ const (
 	SignalThrow
 	// DecisionTask is a business rule task that calls a decision. One that a job worker runs is a JobTask.
 	DecisionTask
+	AdHocSubProcess
+	// AdHocPath is the scope of one activation in an ad-hoc subprocess. It is not drawn. All that is
+	// drawn in the subprocess lies inside it, apart from event subprocesses.
+	AdHocPath
 )
 
 // An Element is a node of the process graph.
@@ -141,14 +147,20 @@ type Element struct {
 	Joins []*Element
 	Loop  *Loop
 	// Entry is a flow that is not drawn. It leads to an activity from its body, to a
-	// compensation handler from whatever invokes it, and to one of Joins once it may go on.
+	// compensation handler from whatever invokes it, to one of Joins once it may go on, and to an
+	// element that an ad-hoc subprocess activates.
 	Entry *Flow
 	// Undo is an activity's compensation handler.
 	Undo *Element
 	// Undoes is the only activity that a Compensate compensates, or nil for all.
 	Undoes *Element
 
+	// Listeners is nil if the element has none.
+	Listeners *Listeners
+
+	// Job is set for a JobTask, and for an ad-hoc subprocess that a worker steers.
 	Job      *Job
+	AdHoc    *AdHoc
 	Script   *Script
 	Call     *Call
 	UserTask *UserTask
@@ -161,7 +173,11 @@ type Element struct {
 
 // IsScope reports whether other elements are drawn inside e, or repeated by it.
 func (e *Element) IsScope() bool {
-	return e.Kind == Root || e.Kind == SubProcess || e.Kind == EventSubProcess || e.Kind == MultiInstance
+	switch e.Kind {
+	case Root, SubProcess, EventSubProcess, MultiInstance, AdHocSubProcess, AdHocPath:
+		return true
+	}
+	return false
 }
 
 // Within reports whether e is outer, or at any depth inside it.
@@ -241,6 +257,7 @@ const (
 	Error
 	Escalation
 	Compensation
+	Conditional
 )
 
 // A Trigger is an event definition.
@@ -251,7 +268,8 @@ type Trigger struct {
 	Name           Text
 	CorrelationKey Text
 	// Time is a timer's duration, date or cycle.
-	Time Text
+	Time      Text
+	Condition *Condition
 }
 
 // StaticName returns the element's job type, message name or signal name if the

@@ -83,7 +83,8 @@ func FuzzParse(f *testing.F) {
 			for i, e := range p.Elements {
 				require.Equal(t, i, e.Index)
 				require.NotEqual(t, unsupported, e.Kind)
-				require.Equal(t, e.Kind == JobTask, e.Job != nil)
+				require.True(t, (e.Kind == JobTask) == (e.Job != nil) || e.AdHoc != nil)
+				require.Equal(t, e.Kind == AdHocSubProcess, e.AdHoc != nil && e.AdHoc.Path != nil)
 				require.Equal(t, e.Kind == SubProcess || e.Kind == EventSubProcess, e.Start != nil)
 				require.True(t, e.Undo == nil || e.Undo.Entry != nil)
 				require.True(t, e.Loop == nil || e.Loop.Items != nil && (e.Loop.Result == nil) == (e.Loop.Results == ""))
@@ -92,7 +93,7 @@ func FuzzParse(f *testing.F) {
 				}
 				for _, catch := range e.Catches {
 					require.NotNil(t, catch.Trigger)
-					require.False(t, catch.Trigger.Name == Text{} && catch.Trigger.Time == Text{})
+					require.False(t, catch.Trigger.Name == Text{} && catch.Trigger.Time == Text{} && catch.Trigger.Condition == nil)
 				}
 			}
 		}

@@ -28,6 +28,8 @@ func (p *parser) startEvent(e *Element, definition *node) {
 		if e.Trigger.Time.Expression != nil && !isTime(e.Trigger.Kind, constant(e.Trigger.Time.Expression)) {
 			p.refuse(definition, "the timer of a start event must give its date, duration or cycle without any variables: enter a fixed one")
 		}
+	case definition.is("conditionalEventDefinition"):
+		p.refuse(definition, "a condition cannot start a process: use a signal start event, followed by an exclusive gateway that tests the condition")
 	default:
 		p.refuse(definition, "%.100s is not supported on a start event: use a none, message, signal or timer start event", definition.Name.Local)
 	}

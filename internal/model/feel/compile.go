@@ -8,6 +8,8 @@ const inputName = "?"
 type compiler struct {
 	// slots numbers the names that may turn out to be variables of the scope.
 	slots map[string]int
+	// aiCalls has the arguments of each call of fromAi.
+	aiCalls [][]node
 	// locals are the names bound around the node being compiled, innermost last. They tell the
 	// call of a function literal from a mistyped built-in.
 	locals []local

@@ -43,6 +43,9 @@ func (c *compiler) builtinCall(n callNode, overloads []builtin) code {
 	var signatures []string
 	for _, b := range overloads {
 		if arguments, ok := b.arrange(n.arguments); ok {
+			if strings.HasPrefix(b.signature, "fromAi(") {
+				c.aiCalls = append(c.aiCalls, arguments)
+			}
 			return c.invokeBuiltin(b.run, arguments)
 		}
 		signatures = append(signatures, b.signature)

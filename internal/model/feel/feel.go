@@ -11,6 +11,8 @@ package feel
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -30,6 +32,10 @@ type Expression struct {
 	variables int
 	// nodes is the size of the syntax tree.
 	nodes int
+	// names are those of the variables that it may read, in order.
+	names []string
+	// aiCalls has the arguments of each call of fromAi.
+	aiCalls [][]node
 }
 
 // Compile checks source, which has no leading "=". Its error names the column and a remedy.
@@ -68,7 +74,8 @@ func (f Functions) compile(source string, grammar func(*parser) node) (e *Expres
 	}()
 	c := compiler{slots: map[string]int{}, outside: f}
 	run := c.compile(parse(source, grammar))
-	return &Expression{source: source, run: run, variables: len(c.slots), nodes: c.nodes}, nil
+	names := slices.Sorted(maps.Keys(c.slots))
+	return &Expression{source: source, run: run, variables: len(names), nodes: c.nodes, names: names, aiCalls: c.aiCalls}, nil
 }
 
 // Eval computes the expression; a nil scope has no variables. As in Camunda, a missing variable
@@ -85,6 +92,10 @@ func (e *Expression) Eval(scope Scope, now time.Time) (result Value, steps int, 
 	m.measure(v)
 	return v, 0, nil
 }
+
+// Variables returns, in order, the names of all variables that an evaluation may read. The caller must
+// not change the list.
+func (e *Expression) Variables() []string { return e.names }
 
 // String returns the source.
 func (e *Expression) String() string { return e.source }

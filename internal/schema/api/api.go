@@ -40,3 +40,11 @@ func (r *Response) InstanceOfFailure() uint64 {
 	}
 	return 0
 }
+
+// Name returns the event's name, or "" for a job that is not a listener's.
+func (e ListenerEvent) Name() string {
+	if e == ListenerEvent_UNSPECIFIED {
+		return ""
+	}
+	return e.String()
+}

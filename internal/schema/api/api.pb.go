@@ -111,6 +111,68 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_v1_api_proto_rawDescGZIP(), []int{0}
 }
 
+// ListenerEvent is what a listener's job was created for.
+type ListenerEvent int32
+
+const (
+	ListenerEvent_UNSPECIFIED ListenerEvent = 0
+	ListenerEvent_START       ListenerEvent = 1
+	ListenerEvent_END         ListenerEvent = 2
+	ListenerEvent_CREATING    ListenerEvent = 3
+	ListenerEvent_ASSIGNING   ListenerEvent = 4
+	ListenerEvent_UPDATING    ListenerEvent = 5
+	ListenerEvent_COMPLETING  ListenerEvent = 6
+)
+
+// Enum value maps for ListenerEvent.
+var (
+	ListenerEvent_name = map[int32]string{
+		0: "UNSPECIFIED",
+		1: "START",
+		2: "END",
+		3: "CREATING",
+		4: "ASSIGNING",
+		5: "UPDATING",
+		6: "COMPLETING",
+	}
+	ListenerEvent_value = map[string]int32{
+		"UNSPECIFIED": 0,
+		"START":       1,
+		"END":         2,
+		"CREATING":    3,
+		"ASSIGNING":   4,
+		"UPDATING":    5,
+		"COMPLETING":  6,
+	}
+)
+
+func (x ListenerEvent) Enum() *ListenerEvent {
+	p := new(ListenerEvent)
+	*p = x
+	return p
+}
+
+func (x ListenerEvent) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ListenerEvent) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_v1_api_proto_enumTypes[1].Descriptor()
+}
+
+func (ListenerEvent) Type() protoreflect.EnumType {
+	return &file_millrace_v1_api_proto_enumTypes[1]
+}
+
+func (x ListenerEvent) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ListenerEvent.Descriptor instead.
+func (ListenerEvent) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{1}
+}
+
 type State int32
 
 const (
@@ -144,11 +206,11 @@ func (x State) String() string {
 }
 
 func (State) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[1].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[2].Descriptor()
 }
 
 func (State) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[1]
+	return &file_millrace_v1_api_proto_enumTypes[2]
 }
 
 func (x State) Number() protoreflect.EnumNumber {
@@ -157,7 +219,7 @@ func (x State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use State.Descriptor instead.
 func (State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
 // What the key is a key of.
@@ -202,11 +264,11 @@ func (x GetResource_Kind) String() string {
 }
 
 func (GetResource_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[2].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[3].Descriptor()
 }
 
 func (GetResource_Kind) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[2]
+	return &file_millrace_v1_api_proto_enumTypes[3]
 }
 
 func (x GetResource_Kind) Number() protoreflect.EnumNumber {
@@ -215,7 +277,59 @@ func (x GetResource_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetResource_Kind.Descriptor instead.
 func (GetResource_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51, 0}
+}
+
+type Job_Kind int32
+
+const (
+	Job_BPMN_ELEMENT       Job_Kind = 0
+	Job_EXECUTION_LISTENER Job_Kind = 1
+	Job_TASK_LISTENER      Job_Kind = 2
+	Job_AD_HOC_SUB_PROCESS Job_Kind = 3
+)
+
+// Enum value maps for Job_Kind.
+var (
+	Job_Kind_name = map[int32]string{
+		0: "BPMN_ELEMENT",
+		1: "EXECUTION_LISTENER",
+		2: "TASK_LISTENER",
+		3: "AD_HOC_SUB_PROCESS",
+	}
+	Job_Kind_value = map[string]int32{
+		"BPMN_ELEMENT":       0,
+		"EXECUTION_LISTENER": 1,
+		"TASK_LISTENER":      2,
+		"AD_HOC_SUB_PROCESS": 3,
+	}
+)
+
+func (x Job_Kind) Enum() *Job_Kind {
+	p := new(Job_Kind)
+	*p = x
+	return p
+}
+
+func (x Job_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Job_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_v1_api_proto_enumTypes[4].Descriptor()
+}
+
+func (Job_Kind) Type() protoreflect.EnumType {
+	return &file_millrace_v1_api_proto_enumTypes[4]
+}
+
+func (x Job_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Job_Kind.Descriptor instead.
+func (Job_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59, 0}
 }
 
 type UserTask_State int32
@@ -224,6 +338,11 @@ const (
 	UserTask_CREATED   UserTask_State = 0
 	UserTask_COMPLETED UserTask_State = 1
 	UserTask_CANCELED  UserTask_State = 2
+	// In these four, the task waits for its listeners.
+	UserTask_CREATING   UserTask_State = 3
+	UserTask_ASSIGNING  UserTask_State = 4
+	UserTask_UPDATING   UserTask_State = 5
+	UserTask_COMPLETING UserTask_State = 6
 )
 
 // Enum value maps for UserTask_State.
@@ -232,11 +351,19 @@ var (
 		0: "CREATED",
 		1: "COMPLETED",
 		2: "CANCELED",
+		3: "CREATING",
+		4: "ASSIGNING",
+		5: "UPDATING",
+		6: "COMPLETING",
 	}
 	UserTask_State_value = map[string]int32{
-		"CREATED":   0,
-		"COMPLETED": 1,
-		"CANCELED":  2,
+		"CREATED":    0,
+		"COMPLETED":  1,
+		"CANCELED":   2,
+		"CREATING":   3,
+		"ASSIGNING":  4,
+		"UPDATING":   5,
+		"COMPLETING": 6,
 	}
 )
 
@@ -251,11 +378,11 @@ func (x UserTask_State) String() string {
 }
 
 func (UserTask_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[3].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[5].Descriptor()
 }
 
 func (UserTask_State) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[3]
+	return &file_millrace_v1_api_proto_enumTypes[5]
 }
 
 func (x UserTask_State) Number() protoreflect.EnumNumber {
@@ -264,7 +391,7 @@ func (x UserTask_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UserTask_State.Descriptor instead.
 func (UserTask_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61, 0}
 }
 
 type MessageStatus_State int32
@@ -300,11 +427,11 @@ func (x MessageStatus_State) String() string {
 }
 
 func (MessageStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[4].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[6].Descriptor()
 }
 
 func (MessageStatus_State) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[4]
+	return &file_millrace_v1_api_proto_enumTypes[6]
 }
 
 func (x MessageStatus_State) Number() protoreflect.EnumNumber {
@@ -313,7 +440,7 @@ func (x MessageStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageStatus_State.Descriptor instead.
 func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73, 0}
 }
 
 // These are Camunda's names.
@@ -359,11 +486,11 @@ func (x BatchPlan_Type) String() string {
 }
 
 func (BatchPlan_Type) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[5].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[7].Descriptor()
 }
 
 func (BatchPlan_Type) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[5]
+	return &file_millrace_v1_api_proto_enumTypes[7]
 }
 
 func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
@@ -372,7 +499,7 @@ func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchPlan_Type.Descriptor instead.
 func (BatchPlan_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86, 0}
 }
 
 type Batch_State int32
@@ -419,11 +546,11 @@ func (x Batch_State) String() string {
 }
 
 func (Batch_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[6].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[8].Descriptor()
 }
 
 func (Batch_State) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[6]
+	return &file_millrace_v1_api_proto_enumTypes[8]
 }
 
 func (x Batch_State) Number() protoreflect.EnumNumber {
@@ -432,7 +559,7 @@ func (x Batch_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Batch_State.Descriptor instead.
 func (Batch_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90, 0}
 }
 
 type RequestBatch struct {
@@ -567,6 +694,7 @@ type Request struct {
 	//	*Request_UpdateUserTask
 	//	*Request_GetUserTask
 	//	*Request_DeleteResource
+	//	*Request_ActivateAdHoc
 	//	*Request_Deploy
 	//	*Request_GetInstance
 	//	*Request_GetJournal
@@ -863,6 +991,15 @@ func (x *Request) GetDeleteResource() *DeleteResource {
 	return nil
 }
 
+func (x *Request) GetActivateAdHoc() *ActivateAdHoc {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ActivateAdHoc); ok {
+			return x.ActivateAdHoc
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetDeploy() *Deploy {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Deploy); ok {
@@ -1116,6 +1253,10 @@ type Request_DeleteResource struct {
 	DeleteResource *DeleteResource `protobuf:"bytes,36,opt,name=delete_resource,json=deleteResource,proto3,oneof"`
 }
 
+type Request_ActivateAdHoc struct {
+	ActivateAdHoc *ActivateAdHoc `protobuf:"bytes,37,opt,name=activate_ad_hoc,json=activateAdHoc,proto3,oneof"`
+}
+
 type Request_Deploy struct {
 	Deploy *Deploy `protobuf:"bytes,16,opt,name=deploy,proto3,oneof"`
 }
@@ -1231,6 +1372,8 @@ func (*Request_UpdateUserTask) isRequest_Op() {}
 func (*Request_GetUserTask) isRequest_Op() {}
 
 func (*Request_DeleteResource) isRequest_Op() {}
+
+func (*Request_ActivateAdHoc) isRequest_Op() {}
 
 func (*Request_Deploy) isRequest_Op() {}
 
@@ -2111,9 +2254,13 @@ func (x *ActivateJobs) GetFetchVariables() []string {
 }
 
 type CompleteJob struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	JobKey        uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
-	Variables     []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	JobKey    uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
+	Variables []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	// Only for the job of a task listener.
+	Verdict *TaskVerdict `protobuf:"bytes,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// Only for the job of an ad-hoc subprocess.
+	AdHoc         *AdHocInstruction `protobuf:"bytes,4,opt,name=ad_hoc,json=adHoc,proto3" json:"ad_hoc,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2162,6 +2309,262 @@ func (x *CompleteJob) GetVariables() []byte {
 	return nil
 }
 
+func (x *CompleteJob) GetVerdict() *TaskVerdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+func (x *CompleteJob) GetAdHoc() *AdHocInstruction {
+	if x != nil {
+		return x.AdHoc
+	}
+	return nil
+}
+
+// TaskVerdict is a task listener's answer to a change of its user task.
+type TaskVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drops the change, with all corrections to it.
+	Denied       bool   `protobuf:"varint,1,opt,name=denied,proto3" json:"denied,omitempty"`
+	DeniedReason string `protobuf:"bytes,2,opt,name=denied_reason,json=deniedReason,proto3" json:"denied_reason,omitempty"`
+	// Corrects the assignee. Empty means nobody.
+	Assignee *string `protobuf:"bytes,3,opt,name=assignee,proto3,oneof" json:"assignee,omitempty"`
+	// Corrects the other attributes. Its key and its action are not used.
+	Corrections   *UpdateUserTask `protobuf:"bytes,4,opt,name=corrections,proto3" json:"corrections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskVerdict) Reset() {
+	*x = TaskVerdict{}
+	mi := &file_millrace_v1_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskVerdict) ProtoMessage() {}
+
+func (x *TaskVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskVerdict.ProtoReflect.Descriptor instead.
+func (*TaskVerdict) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TaskVerdict) GetDenied() bool {
+	if x != nil {
+		return x.Denied
+	}
+	return false
+}
+
+func (x *TaskVerdict) GetDeniedReason() string {
+	if x != nil {
+		return x.DeniedReason
+	}
+	return ""
+}
+
+func (x *TaskVerdict) GetAssignee() string {
+	if x != nil && x.Assignee != nil {
+		return *x.Assignee
+	}
+	return ""
+}
+
+func (x *TaskVerdict) GetCorrections() *UpdateUserTask {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
+// ActivateAdHoc activates elements inside an ad-hoc subprocess.
+type ActivateAdHoc struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key of the subprocess's element instance.
+	SubprocessKey uint64            `protobuf:"varint,1,opt,name=subprocess_key,json=subprocessKey,proto3" json:"subprocess_key,omitempty"`
+	Instruction   *AdHocInstruction `protobuf:"bytes,2,opt,name=instruction,proto3" json:"instruction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivateAdHoc) Reset() {
+	*x = ActivateAdHoc{}
+	mi := &file_millrace_v1_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivateAdHoc) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivateAdHoc) ProtoMessage() {}
+
+func (x *ActivateAdHoc) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivateAdHoc.ProtoReflect.Descriptor instead.
+func (*ActivateAdHoc) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ActivateAdHoc) GetSubprocessKey() uint64 {
+	if x != nil {
+		return x.SubprocessKey
+	}
+	return 0
+}
+
+func (x *ActivateAdHoc) GetInstruction() *AdHocInstruction {
+	if x != nil {
+		return x.Instruction
+	}
+	return nil
+}
+
+// AdHocInstruction says what an ad-hoc subprocess does next.
+type AdHocInstruction struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Activate []*AdHocActivation     `protobuf:"bytes,1,rep,name=activate,proto3" json:"activate,omitempty"`
+	// Completes the subprocess once nothing is active in it. It excludes activations.
+	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// First terminates all that is active in the subprocess.
+	CancelRemaining bool `protobuf:"varint,3,opt,name=cancel_remaining,json=cancelRemaining,proto3" json:"cancel_remaining,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AdHocInstruction) Reset() {
+	*x = AdHocInstruction{}
+	mi := &file_millrace_v1_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdHocInstruction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdHocInstruction) ProtoMessage() {}
+
+func (x *AdHocInstruction) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdHocInstruction.ProtoReflect.Descriptor instead.
+func (*AdHocInstruction) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AdHocInstruction) GetActivate() []*AdHocActivation {
+	if x != nil {
+		return x.Activate
+	}
+	return nil
+}
+
+func (x *AdHocInstruction) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *AdHocInstruction) GetCancelRemaining() bool {
+	if x != nil {
+		return x.CancelRemaining
+	}
+	return false
+}
+
+type AdHocActivation struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ElementId string                 `protobuf:"bytes,1,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
+	// These are local to the path that begins at the element.
+	Variables     []byte `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdHocActivation) Reset() {
+	*x = AdHocActivation{}
+	mi := &file_millrace_v1_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdHocActivation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdHocActivation) ProtoMessage() {}
+
+func (x *AdHocActivation) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdHocActivation.ProtoReflect.Descriptor instead.
+func (*AdHocActivation) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AdHocActivation) GetElementId() string {
+	if x != nil {
+		return x.ElementId
+	}
+	return ""
+}
+
+func (x *AdHocActivation) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
 type FailJob struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	JobKey uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
@@ -2176,7 +2579,7 @@ type FailJob struct {
 
 func (x *FailJob) Reset() {
 	*x = FailJob{}
-	mi := &file_millrace_v1_api_proto_msgTypes[12]
+	mi := &file_millrace_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2591,7 @@ func (x *FailJob) String() string {
 func (*FailJob) ProtoMessage() {}
 
 func (x *FailJob) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[12]
+	mi := &file_millrace_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2604,7 @@ func (x *FailJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailJob.ProtoReflect.Descriptor instead.
 func (*FailJob) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FailJob) GetJobKey() uint64 {
@@ -2251,7 +2654,7 @@ type ThrowError struct {
 
 func (x *ThrowError) Reset() {
 	*x = ThrowError{}
-	mi := &file_millrace_v1_api_proto_msgTypes[13]
+	mi := &file_millrace_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2666,7 @@ func (x *ThrowError) String() string {
 func (*ThrowError) ProtoMessage() {}
 
 func (x *ThrowError) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[13]
+	mi := &file_millrace_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2679,7 @@ func (x *ThrowError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThrowError.ProtoReflect.Descriptor instead.
 func (*ThrowError) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ThrowError) GetJobKey() uint64 {
@@ -2321,7 +2724,7 @@ type UpdateJob struct {
 
 func (x *UpdateJob) Reset() {
 	*x = UpdateJob{}
-	mi := &file_millrace_v1_api_proto_msgTypes[14]
+	mi := &file_millrace_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2736,7 @@ func (x *UpdateJob) String() string {
 func (*UpdateJob) ProtoMessage() {}
 
 func (x *UpdateJob) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[14]
+	mi := &file_millrace_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2749,7 @@ func (x *UpdateJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateJob.ProtoReflect.Descriptor instead.
 func (*UpdateJob) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateJob) GetJobKey() uint64 {
@@ -2379,7 +2782,7 @@ type ResolveIncident struct {
 
 func (x *ResolveIncident) Reset() {
 	*x = ResolveIncident{}
-	mi := &file_millrace_v1_api_proto_msgTypes[15]
+	mi := &file_millrace_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2794,7 @@ func (x *ResolveIncident) String() string {
 func (*ResolveIncident) ProtoMessage() {}
 
 func (x *ResolveIncident) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[15]
+	mi := &file_millrace_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2807,7 @@ func (x *ResolveIncident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveIncident.ProtoReflect.Descriptor instead.
 func (*ResolveIncident) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResolveIncident) GetIncidentKey() uint64 {
@@ -2426,7 +2829,7 @@ type SetVariables struct {
 
 func (x *SetVariables) Reset() {
 	*x = SetVariables{}
-	mi := &file_millrace_v1_api_proto_msgTypes[16]
+	mi := &file_millrace_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2841,7 @@ func (x *SetVariables) String() string {
 func (*SetVariables) ProtoMessage() {}
 
 func (x *SetVariables) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[16]
+	mi := &file_millrace_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2854,7 @@ func (x *SetVariables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVariables.ProtoReflect.Descriptor instead.
 func (*SetVariables) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetVariables) GetScopeKey() uint64 {
@@ -2487,7 +2890,7 @@ type Modify struct {
 
 func (x *Modify) Reset() {
 	*x = Modify{}
-	mi := &file_millrace_v1_api_proto_msgTypes[17]
+	mi := &file_millrace_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2902,7 @@ func (x *Modify) String() string {
 func (*Modify) ProtoMessage() {}
 
 func (x *Modify) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[17]
+	mi := &file_millrace_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2915,7 @@ func (x *Modify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Modify.ProtoReflect.Descriptor instead.
 func (*Modify) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Modify) GetInstanceKey() uint64 {
@@ -2548,7 +2951,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[18]
+	mi := &file_millrace_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2963,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[18]
+	mi := &file_millrace_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2976,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Activation) GetElementId() string {
@@ -2608,7 +3011,7 @@ type ScopedVariables struct {
 
 func (x *ScopedVariables) Reset() {
 	*x = ScopedVariables{}
-	mi := &file_millrace_v1_api_proto_msgTypes[19]
+	mi := &file_millrace_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +3023,7 @@ func (x *ScopedVariables) String() string {
 func (*ScopedVariables) ProtoMessage() {}
 
 func (x *ScopedVariables) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[19]
+	mi := &file_millrace_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +3036,7 @@ func (x *ScopedVariables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopedVariables.ProtoReflect.Descriptor instead.
 func (*ScopedVariables) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScopedVariables) GetScopeId() string {
@@ -2661,7 +3064,7 @@ type Termination struct {
 
 func (x *Termination) Reset() {
 	*x = Termination{}
-	mi := &file_millrace_v1_api_proto_msgTypes[20]
+	mi := &file_millrace_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +3076,7 @@ func (x *Termination) String() string {
 func (*Termination) ProtoMessage() {}
 
 func (x *Termination) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[20]
+	mi := &file_millrace_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +3089,7 @@ func (x *Termination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Termination.ProtoReflect.Descriptor instead.
 func (*Termination) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Termination) GetElementInstanceKey() uint64 {
@@ -2715,7 +3118,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_millrace_v1_api_proto_msgTypes[21]
+	mi := &file_millrace_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +3130,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[21]
+	mi := &file_millrace_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +3143,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Migrate) GetInstanceKey() uint64 {
@@ -2774,7 +3177,7 @@ type ElementMapping struct {
 
 func (x *ElementMapping) Reset() {
 	*x = ElementMapping{}
-	mi := &file_millrace_v1_api_proto_msgTypes[22]
+	mi := &file_millrace_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +3189,7 @@ func (x *ElementMapping) String() string {
 func (*ElementMapping) ProtoMessage() {}
 
 func (x *ElementMapping) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[22]
+	mi := &file_millrace_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +3202,7 @@ func (x *ElementMapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElementMapping.ProtoReflect.Descriptor instead.
 func (*ElementMapping) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ElementMapping) GetSourceId() string {
@@ -2817,16 +3220,18 @@ func (x *ElementMapping) GetTargetId() string {
 }
 
 type CompleteUserTask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UserTaskKey   uint64                 `protobuf:"varint,1,opt,name=user_task_key,json=userTaskKey,proto3" json:"user_task_key,omitempty"`
-	Variables     []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	UserTaskKey uint64                 `protobuf:"varint,1,opt,name=user_task_key,json=userTaskKey,proto3" json:"user_task_key,omitempty"`
+	Variables   []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	// A word of the client's choice, which the task's listeners are shown.
+	Action        string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompleteUserTask) Reset() {
 	*x = CompleteUserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[23]
+	mi := &file_millrace_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +3243,7 @@ func (x *CompleteUserTask) String() string {
 func (*CompleteUserTask) ProtoMessage() {}
 
 func (x *CompleteUserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[23]
+	mi := &file_millrace_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +3256,7 @@ func (x *CompleteUserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUserTask.ProtoReflect.Descriptor instead.
 func (*CompleteUserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CompleteUserTask) GetUserTaskKey() uint64 {
@@ -2868,6 +3273,13 @@ func (x *CompleteUserTask) GetVariables() []byte {
 	return nil
 }
 
+func (x *CompleteUserTask) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
 type AssignUserTask struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	UserTaskKey uint64                 `protobuf:"varint,1,opt,name=user_task_key,json=userTaskKey,proto3" json:"user_task_key,omitempty"`
@@ -2875,13 +3287,15 @@ type AssignUserTask struct {
 	Assignee string `protobuf:"bytes,2,opt,name=assignee,proto3" json:"assignee,omitempty"`
 	// Refuses the request if the task has an assignee.
 	OnlyIfUnassigned bool `protobuf:"varint,3,opt,name=only_if_unassigned,json=onlyIfUnassigned,proto3" json:"only_if_unassigned,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in CompleteUserTask.
+	Action        string `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AssignUserTask) Reset() {
 	*x = AssignUserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[24]
+	mi := &file_millrace_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +3307,7 @@ func (x *AssignUserTask) String() string {
 func (*AssignUserTask) ProtoMessage() {}
 
 func (x *AssignUserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[24]
+	mi := &file_millrace_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3320,7 @@ func (x *AssignUserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignUserTask.ProtoReflect.Descriptor instead.
 func (*AssignUserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AssignUserTask) GetUserTaskKey() uint64 {
@@ -2930,6 +3344,13 @@ func (x *AssignUserTask) GetOnlyIfUnassigned() bool {
 	return false
 }
 
+func (x *AssignUserTask) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
 // UpdateUserTask changes what is set, and leaves the rest.
 type UpdateUserTask struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2937,16 +3358,18 @@ type UpdateUserTask struct {
 	CandidateUsers  *Names                 `protobuf:"bytes,2,opt,name=candidate_users,json=candidateUsers,proto3" json:"candidate_users,omitempty"`
 	CandidateGroups *Names                 `protobuf:"bytes,3,opt,name=candidate_groups,json=candidateGroups,proto3" json:"candidate_groups,omitempty"`
 	// RFC 3339, or empty to remove the date.
-	DueDate       *string `protobuf:"bytes,4,opt,name=due_date,json=dueDate,proto3,oneof" json:"due_date,omitempty"`
-	FollowUpDate  *string `protobuf:"bytes,5,opt,name=follow_up_date,json=followUpDate,proto3,oneof" json:"follow_up_date,omitempty"`
-	Priority      *int32  `protobuf:"varint,6,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	DueDate      *string `protobuf:"bytes,4,opt,name=due_date,json=dueDate,proto3,oneof" json:"due_date,omitempty"`
+	FollowUpDate *string `protobuf:"bytes,5,opt,name=follow_up_date,json=followUpDate,proto3,oneof" json:"follow_up_date,omitempty"`
+	Priority     *int32  `protobuf:"varint,6,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	// As in CompleteUserTask.
+	Action        string `protobuf:"bytes,7,opt,name=action,proto3" json:"action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateUserTask) Reset() {
 	*x = UpdateUserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[25]
+	mi := &file_millrace_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3381,7 @@ func (x *UpdateUserTask) String() string {
 func (*UpdateUserTask) ProtoMessage() {}
 
 func (x *UpdateUserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[25]
+	mi := &file_millrace_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3394,7 @@ func (x *UpdateUserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateUserTask.ProtoReflect.Descriptor instead.
 func (*UpdateUserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UpdateUserTask) GetUserTaskKey() uint64 {
@@ -3016,6 +3439,13 @@ func (x *UpdateUserTask) GetPriority() int32 {
 	return 0
 }
 
+func (x *UpdateUserTask) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
 type Names struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -3025,7 +3455,7 @@ type Names struct {
 
 func (x *Names) Reset() {
 	*x = Names{}
-	mi := &file_millrace_v1_api_proto_msgTypes[26]
+	mi := &file_millrace_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3467,7 @@ func (x *Names) String() string {
 func (*Names) ProtoMessage() {}
 
 func (x *Names) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[26]
+	mi := &file_millrace_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3480,7 @@ func (x *Names) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Names.ProtoReflect.Descriptor instead.
 func (*Names) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Names) GetNames() []string {
@@ -3069,7 +3499,7 @@ type GetUserTask struct {
 
 func (x *GetUserTask) Reset() {
 	*x = GetUserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	mi := &file_millrace_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3511,7 @@ func (x *GetUserTask) String() string {
 func (*GetUserTask) ProtoMessage() {}
 
 func (x *GetUserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	mi := &file_millrace_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3524,7 @@ func (x *GetUserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUserTask.ProtoReflect.Descriptor instead.
 func (*GetUserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetUserTask) GetUserTaskKey() uint64 {
@@ -3114,7 +3544,7 @@ type DeleteResource struct {
 
 func (x *DeleteResource) Reset() {
 	*x = DeleteResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	mi := &file_millrace_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3556,7 @@ func (x *DeleteResource) String() string {
 func (*DeleteResource) ProtoMessage() {}
 
 func (x *DeleteResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	mi := &file_millrace_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3569,7 @@ func (x *DeleteResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResource.ProtoReflect.Descriptor instead.
 func (*DeleteResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeleteResource) GetResourceKey() uint64 {
@@ -3158,7 +3588,7 @@ type Deploy struct {
 
 func (x *Deploy) Reset() {
 	*x = Deploy{}
-	mi := &file_millrace_v1_api_proto_msgTypes[29]
+	mi := &file_millrace_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3600,7 @@ func (x *Deploy) String() string {
 func (*Deploy) ProtoMessage() {}
 
 func (x *Deploy) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[29]
+	mi := &file_millrace_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3613,7 @@ func (x *Deploy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deploy.ProtoReflect.Descriptor instead.
 func (*Deploy) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Deploy) GetResources() []*Resource {
@@ -3203,7 +3633,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[30]
+	mi := &file_millrace_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3645,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[30]
+	mi := &file_millrace_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3658,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Resource) GetName() string {
@@ -3256,7 +3686,7 @@ type GetView struct {
 
 func (x *GetView) Reset() {
 	*x = GetView{}
-	mi := &file_millrace_v1_api_proto_msgTypes[31]
+	mi := &file_millrace_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3698,7 @@ func (x *GetView) String() string {
 func (*GetView) ProtoMessage() {}
 
 func (x *GetView) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[31]
+	mi := &file_millrace_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3711,7 @@ func (x *GetView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetView.ProtoReflect.Descriptor instead.
 func (*GetView) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetView) GetInstanceKey() uint64 {
@@ -3311,7 +3741,7 @@ type GetInstance struct {
 
 func (x *GetInstance) Reset() {
 	*x = GetInstance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[32]
+	mi := &file_millrace_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3753,7 @@ func (x *GetInstance) String() string {
 func (*GetInstance) ProtoMessage() {}
 
 func (x *GetInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[32]
+	mi := &file_millrace_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3766,7 @@ func (x *GetInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInstance.ProtoReflect.Descriptor instead.
 func (*GetInstance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetInstance) GetInstanceKey() uint64 {
@@ -3373,7 +3803,7 @@ type GetJournal struct {
 
 func (x *GetJournal) Reset() {
 	*x = GetJournal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[33]
+	mi := &file_millrace_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3815,7 @@ func (x *GetJournal) String() string {
 func (*GetJournal) ProtoMessage() {}
 
 func (x *GetJournal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[33]
+	mi := &file_millrace_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3828,7 @@ func (x *GetJournal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJournal.ProtoReflect.Descriptor instead.
 func (*GetJournal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetJournal) GetInstanceKey() uint64 {
@@ -3431,7 +3861,7 @@ type GetMessage struct {
 
 func (x *GetMessage) Reset() {
 	*x = GetMessage{}
-	mi := &file_millrace_v1_api_proto_msgTypes[34]
+	mi := &file_millrace_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3873,7 @@ func (x *GetMessage) String() string {
 func (*GetMessage) ProtoMessage() {}
 
 func (x *GetMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[34]
+	mi := &file_millrace_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3886,7 @@ func (x *GetMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMessage.ProtoReflect.Descriptor instead.
 func (*GetMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetMessage) GetMessageKey() uint64 {
@@ -3475,7 +3905,7 @@ type GetSignal struct {
 
 func (x *GetSignal) Reset() {
 	*x = GetSignal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[35]
+	mi := &file_millrace_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3917,7 @@ func (x *GetSignal) String() string {
 func (*GetSignal) ProtoMessage() {}
 
 func (x *GetSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[35]
+	mi := &file_millrace_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3930,7 @@ func (x *GetSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSignal.ProtoReflect.Descriptor instead.
 func (*GetSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetSignal) GetSignalKey() uint64 {
@@ -3520,7 +3950,7 @@ type ListInstances struct {
 
 func (x *ListInstances) Reset() {
 	*x = ListInstances{}
-	mi := &file_millrace_v1_api_proto_msgTypes[36]
+	mi := &file_millrace_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3962,7 @@ func (x *ListInstances) String() string {
 func (*ListInstances) ProtoMessage() {}
 
 func (x *ListInstances) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[36]
+	mi := &file_millrace_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3975,7 @@ func (x *ListInstances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstances.ProtoReflect.Descriptor instead.
 func (*ListInstances) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListInstances) GetShard() uint64 {
@@ -3570,7 +4000,7 @@ type GetCluster struct {
 
 func (x *GetCluster) Reset() {
 	*x = GetCluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[37]
+	mi := &file_millrace_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +4012,7 @@ func (x *GetCluster) String() string {
 func (*GetCluster) ProtoMessage() {}
 
 func (x *GetCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[37]
+	mi := &file_millrace_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +4025,7 @@ func (x *GetCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCluster.ProtoReflect.Descriptor instead.
 func (*GetCluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 type BeginBackup struct {
@@ -3606,7 +4036,7 @@ type BeginBackup struct {
 
 func (x *BeginBackup) Reset() {
 	*x = BeginBackup{}
-	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +4048,7 @@ func (x *BeginBackup) String() string {
 func (*BeginBackup) ProtoMessage() {}
 
 func (x *BeginBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +4061,7 @@ func (x *BeginBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBackup.ProtoReflect.Descriptor instead.
 func (*BeginBackup) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 type GetBackup struct {
@@ -3643,7 +4073,7 @@ type GetBackup struct {
 
 func (x *GetBackup) Reset() {
 	*x = GetBackup{}
-	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +4085,7 @@ func (x *GetBackup) String() string {
 func (*GetBackup) ProtoMessage() {}
 
 func (x *GetBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +4098,7 @@ func (x *GetBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackup.ProtoReflect.Descriptor instead.
 func (*GetBackup) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetBackup) GetId() uint64 {
@@ -3693,7 +4123,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +4135,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +4148,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Backup) GetId() uint64 {
@@ -3770,7 +4200,7 @@ type Definition struct {
 
 func (x *Definition) Reset() {
 	*x = Definition{}
-	mi := &file_millrace_v1_api_proto_msgTypes[41]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +4212,7 @@ func (x *Definition) String() string {
 func (*Definition) ProtoMessage() {}
 
 func (x *Definition) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[41]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +4225,7 @@ func (x *Definition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Definition.ProtoReflect.Descriptor instead.
 func (*Definition) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Definition) GetKey() uint64 {
@@ -3845,7 +4275,7 @@ type StartForm struct {
 
 func (x *StartForm) Reset() {
 	*x = StartForm{}
-	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +4287,7 @@ func (x *StartForm) String() string {
 func (*StartForm) ProtoMessage() {}
 
 func (x *StartForm) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +4300,7 @@ func (x *StartForm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartForm.ProtoReflect.Descriptor instead.
 func (*StartForm) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StartForm) GetId() string {
@@ -3909,7 +4339,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +4351,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +4364,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Deployment) GetKey() uint64 {
@@ -3993,7 +4423,7 @@ type Requirements struct {
 
 func (x *Requirements) Reset() {
 	*x = Requirements{}
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4435,7 @@ func (x *Requirements) String() string {
 func (*Requirements) ProtoMessage() {}
 
 func (x *Requirements) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4448,7 @@ func (x *Requirements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requirements.ProtoReflect.Descriptor instead.
 func (*Requirements) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Requirements) GetKey() uint64 {
@@ -4072,7 +4502,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4514,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4527,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Decision) GetKey() uint64 {
@@ -4163,7 +4593,7 @@ type Form struct {
 
 func (x *Form) Reset() {
 	*x = Form{}
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4605,7 @@ func (x *Form) String() string {
 func (*Form) ProtoMessage() {}
 
 func (x *Form) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4618,7 @@ func (x *Form) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Form.ProtoReflect.Descriptor instead.
 func (*Form) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Form) GetKey() uint64 {
@@ -4237,7 +4667,7 @@ type GetResource struct {
 
 func (x *GetResource) Reset() {
 	*x = GetResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4249,7 +4679,7 @@ func (x *GetResource) String() string {
 func (*GetResource) ProtoMessage() {}
 
 func (x *GetResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4262,7 +4692,7 @@ func (x *GetResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResource.ProtoReflect.Descriptor instead.
 func (*GetResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetResource) GetKey() uint64 {
@@ -4290,7 +4720,7 @@ type StoredResource struct {
 
 func (x *StoredResource) Reset() {
 	*x = StoredResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4302,7 +4732,7 @@ func (x *StoredResource) String() string {
 func (*StoredResource) ProtoMessage() {}
 
 func (x *StoredResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4315,7 +4745,7 @@ func (x *StoredResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredResource.ProtoReflect.Descriptor instead.
 func (*StoredResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StoredResource) GetContent() []byte {
@@ -4345,7 +4775,7 @@ type EvaluateDecision struct {
 
 func (x *EvaluateDecision) Reset() {
 	*x = EvaluateDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[49]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4357,7 +4787,7 @@ func (x *EvaluateDecision) String() string {
 func (*EvaluateDecision) ProtoMessage() {}
 
 func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[49]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4370,7 +4800,7 @@ func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluateDecision.ProtoReflect.Descriptor instead.
 func (*EvaluateDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *EvaluateDecision) GetDecisionId() string {
@@ -4410,7 +4840,7 @@ type Evaluation struct {
 
 func (x *Evaluation) Reset() {
 	*x = Evaluation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +4852,7 @@ func (x *Evaluation) String() string {
 func (*Evaluation) ProtoMessage() {}
 
 func (x *Evaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +4865,7 @@ func (x *Evaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evaluation.ProtoReflect.Descriptor instead.
 func (*Evaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Evaluation) GetDecision() *Decision {
@@ -4487,7 +4917,7 @@ type EvaluatedDecision struct {
 
 func (x *EvaluatedDecision) Reset() {
 	*x = EvaluatedDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[51]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4499,7 +4929,7 @@ func (x *EvaluatedDecision) String() string {
 func (*EvaluatedDecision) ProtoMessage() {}
 
 func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[51]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4512,7 +4942,7 @@ func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedDecision.ProtoReflect.Descriptor instead.
 func (*EvaluatedDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *EvaluatedDecision) GetDecision() *Decision {
@@ -4562,7 +4992,7 @@ type EvaluatedValue struct {
 
 func (x *EvaluatedValue) Reset() {
 	*x = EvaluatedValue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[52]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +5004,7 @@ func (x *EvaluatedValue) String() string {
 func (*EvaluatedValue) ProtoMessage() {}
 
 func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[52]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +5017,7 @@ func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedValue.ProtoReflect.Descriptor instead.
 func (*EvaluatedValue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EvaluatedValue) GetId() string {
@@ -4623,7 +5053,7 @@ type MatchedRule struct {
 
 func (x *MatchedRule) Reset() {
 	*x = MatchedRule{}
-	mi := &file_millrace_v1_api_proto_msgTypes[53]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4635,7 +5065,7 @@ func (x *MatchedRule) String() string {
 func (*MatchedRule) ProtoMessage() {}
 
 func (x *MatchedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[53]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4648,7 +5078,7 @@ func (x *MatchedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
 func (*MatchedRule) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *MatchedRule) GetId() string {
@@ -4681,7 +5111,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +5123,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +5136,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -4725,19 +5155,23 @@ type Job struct {
 	ElementId          string                 `protobuf:"bytes,5,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
 	ElementInstanceKey uint64                 `protobuf:"varint,6,opt,name=element_instance_key,json=elementInstanceKey,proto3" json:"element_instance_key,omitempty"`
 	// A JSON object of strings.
-	CustomHeaders []byte `protobuf:"bytes,7,opt,name=custom_headers,json=customHeaders,proto3" json:"custom_headers,omitempty"`
-	Worker        string `protobuf:"bytes,8,opt,name=worker,proto3" json:"worker,omitempty"`
-	Retries       int32  `protobuf:"varint,9,opt,name=retries,proto3" json:"retries,omitempty"`
-	Deadline      int64  `protobuf:"varint,10,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Variables     []byte `protobuf:"bytes,11,opt,name=variables,proto3" json:"variables,omitempty"`
-	BusinessId    string `protobuf:"bytes,12,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
+	CustomHeaders []byte        `protobuf:"bytes,7,opt,name=custom_headers,json=customHeaders,proto3" json:"custom_headers,omitempty"`
+	Worker        string        `protobuf:"bytes,8,opt,name=worker,proto3" json:"worker,omitempty"`
+	Retries       int32         `protobuf:"varint,9,opt,name=retries,proto3" json:"retries,omitempty"`
+	Deadline      int64         `protobuf:"varint,10,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Variables     []byte        `protobuf:"bytes,11,opt,name=variables,proto3" json:"variables,omitempty"`
+	BusinessId    string        `protobuf:"bytes,12,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
+	Kind          Job_Kind      `protobuf:"varint,13,opt,name=kind,proto3,enum=millrace.v1.Job_Kind" json:"kind,omitempty"`
+	ListenerEvent ListenerEvent `protobuf:"varint,14,opt,name=listener_event,json=listenerEvent,proto3,enum=millrace.v1.ListenerEvent" json:"listener_event,omitempty"`
+	// Set for a task listener.
+	TaskChange    *TaskChange `protobuf:"bytes,15,opt,name=task_change,json=taskChange,proto3" json:"task_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4749,7 +5183,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4762,7 +5196,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -4849,6 +5283,90 @@ func (x *Job) GetBusinessId() string {
 	return ""
 }
 
+func (x *Job) GetKind() Job_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Job_BPMN_ELEMENT
+}
+
+func (x *Job) GetListenerEvent() ListenerEvent {
+	if x != nil {
+		return x.ListenerEvent
+	}
+	return ListenerEvent_UNSPECIFIED
+}
+
+func (x *Job) GetTaskChange() *TaskChange {
+	if x != nil {
+		return x.TaskChange
+	}
+	return nil
+}
+
+// TaskChange is a change of a user task that waits for the task's listeners.
+type TaskChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The task as it will be, with the corrections so far.
+	Task   *UserTask `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	Action string    `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	// Camunda's names of the attributes that differ from the task's present ones. It is not stored.
+	ChangedAttributes []string `protobuf:"bytes,3,rep,name=changed_attributes,json=changedAttributes,proto3" json:"changed_attributes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *TaskChange) Reset() {
+	*x = TaskChange{}
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskChange) ProtoMessage() {}
+
+func (x *TaskChange) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskChange.ProtoReflect.Descriptor instead.
+func (*TaskChange) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *TaskChange) GetTask() *UserTask {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+func (x *TaskChange) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *TaskChange) GetChangedAttributes() []string {
+	if x != nil {
+		return x.ChangedAttributes
+	}
+	return nil
+}
+
 type UserTask struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Key                uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -4878,13 +5396,15 @@ type UserTask struct {
 	CustomHeaders []byte `protobuf:"bytes,16,opt,name=custom_headers,json=customHeaders,proto3" json:"custom_headers,omitempty"`
 	CreatedAt     int64  `protobuf:"varint,17,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	EndedAt       int64  `protobuf:"varint,18,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	// Set while the task waits for its listeners.
+	Change        *TaskChange `protobuf:"bytes,19,opt,name=change,proto3" json:"change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UserTask) Reset() {
 	*x = UserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4896,7 +5416,7 @@ func (x *UserTask) String() string {
 func (*UserTask) ProtoMessage() {}
 
 func (x *UserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4909,7 +5429,7 @@ func (x *UserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserTask.ProtoReflect.Descriptor instead.
 func (*UserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *UserTask) GetKey() uint64 {
@@ -5052,6 +5572,13 @@ func (x *UserTask) GetEndedAt() int64 {
 	return 0
 }
 
+func (x *UserTask) GetChange() *TaskChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
 type View struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	InstanceKey    uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
@@ -5071,7 +5598,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5083,7 +5610,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5096,7 +5623,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *View) GetInstanceKey() uint64 {
@@ -5184,7 +5711,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5196,7 +5723,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5209,7 +5736,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Found) GetItems() []*Item {
@@ -5270,7 +5797,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5282,7 +5809,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5295,7 +5822,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Item) GetPlace() *Place {
@@ -5381,7 +5908,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5393,7 +5920,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5406,7 +5933,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Counts) GetDefinitions() []*DefinitionCount {
@@ -5445,7 +5972,7 @@ type DefinitionCount struct {
 
 func (x *DefinitionCount) Reset() {
 	*x = DefinitionCount{}
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5457,7 +5984,7 @@ func (x *DefinitionCount) String() string {
 func (*DefinitionCount) ProtoMessage() {}
 
 func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5470,7 +5997,7 @@ func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefinitionCount.ProtoReflect.Descriptor instead.
 func (*DefinitionCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DefinitionCount) GetDefinition() *Definition {
@@ -5530,7 +6057,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +6069,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +6082,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Feed) GetSteps() []*FeedStep {
@@ -5606,7 +6133,7 @@ type FeedStep struct {
 
 func (x *FeedStep) Reset() {
 	*x = FeedStep{}
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5618,7 +6145,7 @@ func (x *FeedStep) String() string {
 func (*FeedStep) ProtoMessage() {}
 
 func (x *FeedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5631,7 +6158,7 @@ func (x *FeedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStep.ProtoReflect.Descriptor instead.
 func (*FeedStep) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *FeedStep) GetInstanceKey() uint64 {
@@ -5675,7 +6202,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5687,7 +6214,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5700,7 +6227,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Instance) GetSummary() *View {
@@ -5734,7 +6261,7 @@ func (x *Instance) GetElements() []*ElementCount {
 // Wait is something that must happen before an instance can move on.
 type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT or INCIDENT.
+	// JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT, DECISION, CONDITION or INCIDENT.
 	Kind               string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	ElementId          string `protobuf:"bytes,2,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
 	ElementInstanceKey uint64 `protobuf:"varint,3,opt,name=element_instance_key,json=elementInstanceKey,proto3" json:"element_instance_key,omitempty"`
@@ -5753,7 +6280,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5765,7 +6292,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5778,7 +6305,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Wait) GetKind() string {
@@ -5862,7 +6389,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5874,7 +6401,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5887,7 +6414,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Journal) GetEvents() []*Event {
@@ -5920,6 +6447,8 @@ type Event struct {
 	CorrelationKey string `protobuf:"bytes,10,opt,name=correlation_key,json=correlationKey,proto3" json:"correlation_key,omitempty"`
 	Retries        int32  `protobuf:"varint,11,opt,name=retries,proto3" json:"retries,omitempty"`
 	ErrorMessage   string `protobuf:"bytes,12,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	// Set where a job is created for a listener.
+	ListenerEvent ListenerEvent `protobuf:"varint,50,opt,name=listener_event,json=listenerEvent,proto3,enum=millrace.v1.ListenerEvent" json:"listener_event,omitempty"`
 	// Set where the variables went to an element's own scope, not the instance's.
 	Local bool `protobuf:"varint,13,opt,name=local,proto3" json:"local,omitempty"`
 	// On the events of a user task: the task as it is afterwards, without its definition.
@@ -5930,7 +6459,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5942,7 +6471,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5955,7 +6484,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -6042,6 +6571,13 @@ func (x *Event) GetErrorMessage() string {
 	return ""
 }
 
+func (x *Event) GetListenerEvent() ListenerEvent {
+	if x != nil {
+		return x.ListenerEvent
+	}
+	return ListenerEvent_UNSPECIFIED
+}
+
 func (x *Event) GetLocal() bool {
 	if x != nil {
 		return x.Local
@@ -6074,7 +6610,7 @@ type MessageStatus struct {
 
 func (x *MessageStatus) Reset() {
 	*x = MessageStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6086,7 +6622,7 @@ func (x *MessageStatus) String() string {
 func (*MessageStatus) ProtoMessage() {}
 
 func (x *MessageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6099,7 +6635,7 @@ func (x *MessageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageStatus.ProtoReflect.Descriptor instead.
 func (*MessageStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *MessageStatus) GetKey() uint64 {
@@ -6168,7 +6704,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6180,7 +6716,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6193,7 +6729,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Delivery) GetProcessId() string {
@@ -6226,7 +6762,7 @@ type SignalStatus struct {
 
 func (x *SignalStatus) Reset() {
 	*x = SignalStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6238,7 +6774,7 @@ func (x *SignalStatus) String() string {
 func (*SignalStatus) ProtoMessage() {}
 
 func (x *SignalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6251,7 +6787,7 @@ func (x *SignalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalStatus.ProtoReflect.Descriptor instead.
 func (*SignalStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SignalStatus) GetKey() uint64 {
@@ -6312,7 +6848,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6324,7 +6860,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6337,7 +6873,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Keys) GetKeys() []uint64 {
@@ -6359,7 +6895,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6371,7 +6907,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6384,7 +6920,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Drain) GetNode() uint64 {
@@ -6425,7 +6961,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6437,7 +6973,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6450,7 +6986,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Cluster) GetId() string {
@@ -6542,7 +7078,7 @@ type JobQueue struct {
 
 func (x *JobQueue) Reset() {
 	*x = JobQueue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6554,7 +7090,7 @@ func (x *JobQueue) String() string {
 func (*JobQueue) ProtoMessage() {}
 
 func (x *JobQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6567,7 +7103,7 @@ func (x *JobQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobQueue.ProtoReflect.Descriptor instead.
 func (*JobQueue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *JobQueue) GetType() string {
@@ -6625,7 +7161,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6637,7 +7173,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6650,7 +7186,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Move) GetFrom() *Shard {
@@ -6702,7 +7238,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6714,7 +7250,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6727,7 +7263,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Node) GetId() uint64 {
@@ -6839,7 +7375,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6851,7 +7387,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6864,7 +7400,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Activity) GetUptime() int64 {
@@ -6932,7 +7468,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6944,7 +7480,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6957,7 +7493,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -7015,7 +7551,7 @@ type MoveTimer struct {
 
 func (x *MoveTimer) Reset() {
 	*x = MoveTimer{}
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7027,7 +7563,7 @@ func (x *MoveTimer) String() string {
 func (*MoveTimer) ProtoMessage() {}
 
 func (x *MoveTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7040,7 +7576,7 @@ func (x *MoveTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTimer.ProtoReflect.Descriptor instead.
 func (*MoveTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *MoveTimer) GetInstanceKey() uint64 {
@@ -7074,7 +7610,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7086,7 +7622,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7099,7 +7635,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Erase) GetInstanceKey() uint64 {
@@ -7126,7 +7662,7 @@ type BatchPlan struct {
 
 func (x *BatchPlan) Reset() {
 	*x = BatchPlan{}
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7138,7 +7674,7 @@ func (x *BatchPlan) String() string {
 func (*BatchPlan) ProtoMessage() {}
 
 func (x *BatchPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7151,7 +7687,7 @@ func (x *BatchPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPlan.ProtoReflect.Descriptor instead.
 func (*BatchPlan) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *BatchPlan) GetType() BatchPlan_Type {
@@ -7194,7 +7730,7 @@ type SteerBatch struct {
 
 func (x *SteerBatch) Reset() {
 	*x = SteerBatch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7206,7 +7742,7 @@ func (x *SteerBatch) String() string {
 func (*SteerBatch) ProtoMessage() {}
 
 func (x *SteerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7219,7 +7755,7 @@ func (x *SteerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerBatch.ProtoReflect.Descriptor instead.
 func (*SteerBatch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *SteerBatch) GetBatchKey() uint64 {
@@ -7247,7 +7783,7 @@ type GetBatches struct {
 
 func (x *GetBatches) Reset() {
 	*x = GetBatches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7259,7 +7795,7 @@ func (x *GetBatches) String() string {
 func (*GetBatches) ProtoMessage() {}
 
 func (x *GetBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7272,7 +7808,7 @@ func (x *GetBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatches.ProtoReflect.Descriptor instead.
 func (*GetBatches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *GetBatches) GetBatchKey() uint64 {
@@ -7293,7 +7829,7 @@ type Batches struct {
 
 func (x *Batches) Reset() {
 	*x = Batches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7305,7 +7841,7 @@ func (x *Batches) String() string {
 func (*Batches) ProtoMessage() {}
 
 func (x *Batches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7318,7 +7854,7 @@ func (x *Batches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batches.ProtoReflect.Descriptor instead.
 func (*Batches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Batches) GetBatches() []*Batch {
@@ -7358,7 +7894,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7370,7 +7906,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7383,7 +7919,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Batch) GetKey() uint64 {
@@ -7477,7 +8013,7 @@ type BatchOrder struct {
 
 func (x *BatchOrder) Reset() {
 	*x = BatchOrder{}
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7489,7 +8025,7 @@ func (x *BatchOrder) String() string {
 func (*BatchOrder) ProtoMessage() {}
 
 func (x *BatchOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7502,7 +8038,7 @@ func (x *BatchOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOrder.ProtoReflect.Descriptor instead.
 func (*BatchOrder) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *BatchOrder) GetId() uint64 {
@@ -7536,7 +8072,7 @@ type BatchFailure struct {
 
 func (x *BatchFailure) Reset() {
 	*x = BatchFailure{}
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7548,7 +8084,7 @@ func (x *BatchFailure) String() string {
 func (*BatchFailure) ProtoMessage() {}
 
 func (x *BatchFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7561,7 +8097,7 @@ func (x *BatchFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
 func (*BatchFailure) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *BatchFailure) GetInstanceKey() uint64 {
@@ -7587,7 +8123,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"u\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\x12/\n" +
-	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xe0\x13\n" +
+	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xa6\x14\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -7619,7 +8155,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x10assign_user_task\x18! \x01(\v2\x1b.millrace.v1.AssignUserTaskH\x00R\x0eassignUserTask\x12G\n" +
 	"\x10update_user_task\x18\" \x01(\v2\x1b.millrace.v1.UpdateUserTaskH\x00R\x0eupdateUserTask\x12>\n" +
 	"\rget_user_task\x18# \x01(\v2\x18.millrace.v1.GetUserTaskH\x00R\vgetUserTask\x12F\n" +
-	"\x0fdelete_resource\x18$ \x01(\v2\x1b.millrace.v1.DeleteResourceH\x00R\x0edeleteResource\x12-\n" +
+	"\x0fdelete_resource\x18$ \x01(\v2\x1b.millrace.v1.DeleteResourceH\x00R\x0edeleteResource\x12D\n" +
+	"\x0factivate_ad_hoc\x18% \x01(\v2\x1a.millrace.v1.ActivateAdHocH\x00R\ractivateAdHoc\x12-\n" +
 	"\x06deploy\x18\x10 \x01(\v2\x13.millrace.v1.DeployH\x00R\x06deploy\x12=\n" +
 	"\fget_instance\x18\x11 \x01(\v2\x18.millrace.v1.GetInstanceH\x00R\vgetInstance\x12:\n" +
 	"\vget_journal\x18\x12 \x01(\v2\x17.millrace.v1.GetJournalH\x00R\n" +
@@ -7712,9 +8249,28 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\atimeout\x18\x03 \x01(\x03R\atimeout\x12\x19\n" +
 	"\bmax_jobs\x18\x04 \x01(\x05R\amaxJobs\x12'\n" +
 	"\x0frequest_timeout\x18\x05 \x01(\x03R\x0erequestTimeout\x12'\n" +
-	"\x0ffetch_variables\x18\x06 \x03(\tR\x0efetchVariables\"D\n" +
+	"\x0ffetch_variables\x18\x06 \x03(\tR\x0efetchVariables\"\xae\x01\n" +
 	"\vCompleteJob\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x1c\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\x122\n" +
+	"\averdict\x18\x03 \x01(\v2\x18.millrace.v1.TaskVerdictR\averdict\x124\n" +
+	"\x06ad_hoc\x18\x04 \x01(\v2\x1d.millrace.v1.AdHocInstructionR\x05adHoc\"\xb7\x01\n" +
+	"\vTaskVerdict\x12\x16\n" +
+	"\x06denied\x18\x01 \x01(\bR\x06denied\x12#\n" +
+	"\rdenied_reason\x18\x02 \x01(\tR\fdeniedReason\x12\x1f\n" +
+	"\bassignee\x18\x03 \x01(\tH\x00R\bassignee\x88\x01\x01\x12=\n" +
+	"\vcorrections\x18\x04 \x01(\v2\x1b.millrace.v1.UpdateUserTaskR\vcorrectionsB\v\n" +
+	"\t_assignee\"w\n" +
+	"\rActivateAdHoc\x12%\n" +
+	"\x0esubprocess_key\x18\x01 \x01(\x04R\rsubprocessKey\x12?\n" +
+	"\vinstruction\x18\x02 \x01(\v2\x1d.millrace.v1.AdHocInstructionR\vinstruction\"\x93\x01\n" +
+	"\x10AdHocInstruction\x128\n" +
+	"\bactivate\x18\x01 \x03(\v2\x1c.millrace.v1.AdHocActivationR\bactivate\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12)\n" +
+	"\x10cancel_remaining\x18\x03 \x01(\bR\x0fcancelRemaining\"N\n" +
+	"\x0fAdHocActivation\x12\x1d\n" +
+	"\n" +
+	"element_id\x18\x01 \x01(\tR\telementId\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\"\xa5\x01\n" +
 	"\aFailJob\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x18\n" +
@@ -7764,21 +8320,24 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\bmappings\x18\x03 \x03(\v2\x1b.millrace.v1.ElementMappingR\bmappings\"J\n" +
 	"\x0eElementMapping\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12\x1b\n" +
-	"\ttarget_id\x18\x02 \x01(\tR\btargetId\"T\n" +
+	"\ttarget_id\x18\x02 \x01(\tR\btargetId\"l\n" +
 	"\x10CompleteUserTask\x12\"\n" +
 	"\ruser_task_key\x18\x01 \x01(\x04R\vuserTaskKey\x12\x1c\n" +
-	"\tvariables\x18\x02 \x01(\fR\tvariables\"~\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\x12\x16\n" +
+	"\x06action\x18\x03 \x01(\tR\x06action\"\x96\x01\n" +
 	"\x0eAssignUserTask\x12\"\n" +
 	"\ruser_task_key\x18\x01 \x01(\x04R\vuserTaskKey\x12\x1a\n" +
 	"\bassignee\x18\x02 \x01(\tR\bassignee\x12,\n" +
-	"\x12only_if_unassigned\x18\x03 \x01(\bR\x10onlyIfUnassigned\"\xc9\x02\n" +
+	"\x12only_if_unassigned\x18\x03 \x01(\bR\x10onlyIfUnassigned\x12\x16\n" +
+	"\x06action\x18\x04 \x01(\tR\x06action\"\xe1\x02\n" +
 	"\x0eUpdateUserTask\x12\"\n" +
 	"\ruser_task_key\x18\x01 \x01(\x04R\vuserTaskKey\x12;\n" +
 	"\x0fcandidate_users\x18\x02 \x01(\v2\x12.millrace.v1.NamesR\x0ecandidateUsers\x12=\n" +
 	"\x10candidate_groups\x18\x03 \x01(\v2\x12.millrace.v1.NamesR\x0fcandidateGroups\x12\x1e\n" +
 	"\bdue_date\x18\x04 \x01(\tH\x00R\adueDate\x88\x01\x01\x12)\n" +
 	"\x0efollow_up_date\x18\x05 \x01(\tH\x01R\ffollowUpDate\x88\x01\x01\x12\x1f\n" +
-	"\bpriority\x18\x06 \x01(\x05H\x02R\bpriority\x88\x01\x01B\v\n" +
+	"\bpriority\x18\x06 \x01(\x05H\x02R\bpriority\x88\x01\x01\x12\x16\n" +
+	"\x06action\x18\a \x01(\tR\x06actionB\v\n" +
 	"\t_due_dateB\x11\n" +
 	"\x0f_follow_up_dateB\v\n" +
 	"\t_priority\"\x1d\n" +
@@ -7913,7 +8472,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x05R\x05index\x125\n" +
 	"\aoutputs\x18\x03 \x03(\v2\x1b.millrace.v1.EvaluatedValueR\aoutputs\",\n" +
 	"\x04Jobs\x12$\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x10.millrace.v1.JobR\x04jobs\"\x8c\x03\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x10.millrace.v1.JobR\x04jobs\"\x91\x05\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12!\n" +
@@ -7931,7 +8490,21 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	" \x01(\x03R\bdeadline\x12\x1c\n" +
 	"\tvariables\x18\v \x01(\fR\tvariables\x12\x1f\n" +
 	"\vbusiness_id\x18\f \x01(\tR\n" +
-	"businessId\"\x8f\x06\n" +
+	"businessId\x12)\n" +
+	"\x04kind\x18\r \x01(\x0e2\x15.millrace.v1.Job.KindR\x04kind\x12A\n" +
+	"\x0elistener_event\x18\x0e \x01(\x0e2\x1a.millrace.v1.ListenerEventR\rlistenerEvent\x128\n" +
+	"\vtask_change\x18\x0f \x01(\v2\x17.millrace.v1.TaskChangeR\n" +
+	"taskChange\"[\n" +
+	"\x04Kind\x12\x10\n" +
+	"\fBPMN_ELEMENT\x10\x00\x12\x16\n" +
+	"\x12EXECUTION_LISTENER\x10\x01\x12\x11\n" +
+	"\rTASK_LISTENER\x10\x02\x12\x16\n" +
+	"\x12AD_HOC_SUB_PROCESS\x10\x03\"~\n" +
+	"\n" +
+	"TaskChange\x12)\n" +
+	"\x04task\x18\x01 \x01(\v2\x15.millrace.v1.UserTaskR\x04task\x12\x16\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\x12-\n" +
+	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\xfb\x06\n" +
 	"\bUserTask\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.millrace.v1.UserTask.StateR\x05state\x12!\n" +
@@ -7957,11 +8530,17 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x0ecustom_headers\x18\x10 \x01(\fR\rcustomHeaders\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x11 \x01(\x03R\tcreatedAt\x12\x19\n" +
-	"\bended_at\x18\x12 \x01(\x03R\aendedAt\"1\n" +
+	"\bended_at\x18\x12 \x01(\x03R\aendedAt\x12/\n" +
+	"\x06change\x18\x13 \x01(\v2\x17.millrace.v1.TaskChangeR\x06change\"l\n" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\f\n" +
-	"\bCANCELED\x10\x02\"\xa2\x03\n" +
+	"\bCANCELED\x10\x02\x12\f\n" +
+	"\bCREATING\x10\x03\x12\r\n" +
+	"\tASSIGNING\x10\x04\x12\f\n" +
+	"\bUPDATING\x10\x05\x12\x0e\n" +
+	"\n" +
+	"COMPLETING\x10\x06\"\xa2\x03\n" +
 	"\x04View\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12'\n" +
 	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\x12(\n" +
@@ -8043,7 +8622,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	" \x01(\tR\ferrorMessage\"^\n" +
 	"\aJournal\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.millrace.v1.EventR\x06events\x12'\n" +
-	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\x94\x03\n" +
+	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\xd7\x03\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x12\n" +
@@ -8059,7 +8638,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x0fcorrelation_key\x18\n" +
 	" \x01(\tR\x0ecorrelationKey\x12\x18\n" +
 	"\aretries\x18\v \x01(\x05R\aretries\x12#\n" +
-	"\rerror_message\x18\f \x01(\tR\ferrorMessage\x12\x14\n" +
+	"\rerror_message\x18\f \x01(\tR\ferrorMessage\x12A\n" +
+	"\x0elistener_event\x182 \x01(\x0e2\x1a.millrace.v1.ListenerEventR\rlistenerEvent\x12\x14\n" +
 	"\x05local\x18\r \x01(\bR\x05local\x122\n" +
 	"\tuser_task\x18\x1e \x01(\v2\x15.millrace.v1.UserTaskR\buserTask\"\xe1\x02\n" +
 	"\rMessageStatus\x12\x10\n" +
@@ -8224,7 +8804,16 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x12RESOURCE_EXHAUSTED\x10\b\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\t\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\x14\x12\x15\n" +
-	"\x11PERMISSION_DENIED\x10\x15*2\n" +
+	"\x11PERMISSION_DENIED\x10\x15*o\n" +
+	"\rListenerEvent\x12\x0f\n" +
+	"\vUNSPECIFIED\x10\x00\x12\t\n" +
+	"\x05START\x10\x01\x12\a\n" +
+	"\x03END\x10\x02\x12\f\n" +
+	"\bCREATING\x10\x03\x12\r\n" +
+	"\tASSIGNING\x10\x04\x12\f\n" +
+	"\bUPDATING\x10\x05\x12\x0e\n" +
+	"\n" +
+	"COMPLETING\x10\x06*2\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\r\n" +
@@ -8246,262 +8835,281 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 	return file_millrace_v1_api_proto_rawDescData
 }
 
-var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
-	(State)(0),                // 1: millrace.v1.State
-	(GetResource_Kind)(0),     // 2: millrace.v1.GetResource.Kind
-	(UserTask_State)(0),       // 3: millrace.v1.UserTask.State
-	(MessageStatus_State)(0),  // 4: millrace.v1.MessageStatus.State
-	(BatchPlan_Type)(0),       // 5: millrace.v1.BatchPlan.Type
-	(Batch_State)(0),          // 6: millrace.v1.Batch.State
-	(*RequestBatch)(nil),      // 7: millrace.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 8: millrace.v1.ResponseBatch
-	(*Request)(nil),           // 9: millrace.v1.Request
-	(*Response)(nil),          // 10: millrace.v1.Response
-	(*Start)(nil),             // 11: millrace.v1.Start
-	(*Await)(nil),             // 12: millrace.v1.Await
-	(*Publish)(nil),           // 13: millrace.v1.Publish
-	(*Broadcast)(nil),         // 14: millrace.v1.Broadcast
-	(*SendMessage)(nil),       // 15: millrace.v1.SendMessage
-	(*Cancel)(nil),            // 16: millrace.v1.Cancel
-	(*ActivateJobs)(nil),      // 17: millrace.v1.ActivateJobs
-	(*CompleteJob)(nil),       // 18: millrace.v1.CompleteJob
-	(*FailJob)(nil),           // 19: millrace.v1.FailJob
-	(*ThrowError)(nil),        // 20: millrace.v1.ThrowError
-	(*UpdateJob)(nil),         // 21: millrace.v1.UpdateJob
-	(*ResolveIncident)(nil),   // 22: millrace.v1.ResolveIncident
-	(*SetVariables)(nil),      // 23: millrace.v1.SetVariables
-	(*Modify)(nil),            // 24: millrace.v1.Modify
-	(*Activation)(nil),        // 25: millrace.v1.Activation
-	(*ScopedVariables)(nil),   // 26: millrace.v1.ScopedVariables
-	(*Termination)(nil),       // 27: millrace.v1.Termination
-	(*Migrate)(nil),           // 28: millrace.v1.Migrate
-	(*ElementMapping)(nil),    // 29: millrace.v1.ElementMapping
-	(*CompleteUserTask)(nil),  // 30: millrace.v1.CompleteUserTask
-	(*AssignUserTask)(nil),    // 31: millrace.v1.AssignUserTask
-	(*UpdateUserTask)(nil),    // 32: millrace.v1.UpdateUserTask
-	(*Names)(nil),             // 33: millrace.v1.Names
-	(*GetUserTask)(nil),       // 34: millrace.v1.GetUserTask
-	(*DeleteResource)(nil),    // 35: millrace.v1.DeleteResource
-	(*Deploy)(nil),            // 36: millrace.v1.Deploy
-	(*Resource)(nil),          // 37: millrace.v1.Resource
-	(*GetView)(nil),           // 38: millrace.v1.GetView
-	(*GetInstance)(nil),       // 39: millrace.v1.GetInstance
-	(*GetJournal)(nil),        // 40: millrace.v1.GetJournal
-	(*GetMessage)(nil),        // 41: millrace.v1.GetMessage
-	(*GetSignal)(nil),         // 42: millrace.v1.GetSignal
-	(*ListInstances)(nil),     // 43: millrace.v1.ListInstances
-	(*GetCluster)(nil),        // 44: millrace.v1.GetCluster
-	(*BeginBackup)(nil),       // 45: millrace.v1.BeginBackup
-	(*GetBackup)(nil),         // 46: millrace.v1.GetBackup
-	(*Backup)(nil),            // 47: millrace.v1.Backup
-	(*Definition)(nil),        // 48: millrace.v1.Definition
-	(*StartForm)(nil),         // 49: millrace.v1.StartForm
-	(*Deployment)(nil),        // 50: millrace.v1.Deployment
-	(*Requirements)(nil),      // 51: millrace.v1.Requirements
-	(*Decision)(nil),          // 52: millrace.v1.Decision
-	(*Form)(nil),              // 53: millrace.v1.Form
-	(*GetResource)(nil),       // 54: millrace.v1.GetResource
-	(*StoredResource)(nil),    // 55: millrace.v1.StoredResource
-	(*EvaluateDecision)(nil),  // 56: millrace.v1.EvaluateDecision
-	(*Evaluation)(nil),        // 57: millrace.v1.Evaluation
-	(*EvaluatedDecision)(nil), // 58: millrace.v1.EvaluatedDecision
-	(*EvaluatedValue)(nil),    // 59: millrace.v1.EvaluatedValue
-	(*MatchedRule)(nil),       // 60: millrace.v1.MatchedRule
-	(*Jobs)(nil),              // 61: millrace.v1.Jobs
-	(*Job)(nil),               // 62: millrace.v1.Job
-	(*UserTask)(nil),          // 63: millrace.v1.UserTask
-	(*View)(nil),              // 64: millrace.v1.View
-	(*Found)(nil),             // 65: millrace.v1.Found
-	(*Item)(nil),              // 66: millrace.v1.Item
-	(*Counts)(nil),            // 67: millrace.v1.Counts
-	(*DefinitionCount)(nil),   // 68: millrace.v1.DefinitionCount
-	(*Feed)(nil),              // 69: millrace.v1.Feed
-	(*FeedStep)(nil),          // 70: millrace.v1.FeedStep
-	(*Instance)(nil),          // 71: millrace.v1.Instance
-	(*Wait)(nil),              // 72: millrace.v1.Wait
-	(*Journal)(nil),           // 73: millrace.v1.Journal
-	(*Event)(nil),             // 74: millrace.v1.Event
-	(*MessageStatus)(nil),     // 75: millrace.v1.MessageStatus
-	(*Delivery)(nil),          // 76: millrace.v1.Delivery
-	(*SignalStatus)(nil),      // 77: millrace.v1.SignalStatus
-	(*Keys)(nil),              // 78: millrace.v1.Keys
-	(*Drain)(nil),             // 79: millrace.v1.Drain
-	(*Cluster)(nil),           // 80: millrace.v1.Cluster
-	(*JobQueue)(nil),          // 81: millrace.v1.JobQueue
-	(*Move)(nil),              // 82: millrace.v1.Move
-	(*Node)(nil),              // 83: millrace.v1.Node
-	(*Activity)(nil),          // 84: millrace.v1.Activity
-	(*Shard)(nil),             // 85: millrace.v1.Shard
-	(*MoveTimer)(nil),         // 86: millrace.v1.MoveTimer
-	(*Erase)(nil),             // 87: millrace.v1.Erase
-	(*BatchPlan)(nil),         // 88: millrace.v1.BatchPlan
-	(*SteerBatch)(nil),        // 89: millrace.v1.SteerBatch
-	(*GetBatches)(nil),        // 90: millrace.v1.GetBatches
-	(*Batches)(nil),           // 91: millrace.v1.Batches
-	(*Batch)(nil),             // 92: millrace.v1.Batch
-	(*BatchOrder)(nil),        // 93: millrace.v1.BatchOrder
-	(*BatchFailure)(nil),      // 94: millrace.v1.BatchFailure
-	(*Search)(nil),            // 95: millrace.v1.Search
-	(*Count)(nil),             // 96: millrace.v1.Count
-	(*GetDefinition)(nil),     // 97: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 98: millrace.v1.ReadFeed
-	(*Place)(nil),             // 99: millrace.v1.Place
-	(*Coverage)(nil),          // 100: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 101: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 102: millrace.v1.Variable
-	(*HourCount)(nil),         // 103: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 104: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 105: millrace.v1.FeedCursor
-	(*Condition)(nil),         // 106: millrace.v1.Condition
+	(ListenerEvent)(0),        // 1: millrace.v1.ListenerEvent
+	(State)(0),                // 2: millrace.v1.State
+	(GetResource_Kind)(0),     // 3: millrace.v1.GetResource.Kind
+	(Job_Kind)(0),             // 4: millrace.v1.Job.Kind
+	(UserTask_State)(0),       // 5: millrace.v1.UserTask.State
+	(MessageStatus_State)(0),  // 6: millrace.v1.MessageStatus.State
+	(BatchPlan_Type)(0),       // 7: millrace.v1.BatchPlan.Type
+	(Batch_State)(0),          // 8: millrace.v1.Batch.State
+	(*RequestBatch)(nil),      // 9: millrace.v1.RequestBatch
+	(*ResponseBatch)(nil),     // 10: millrace.v1.ResponseBatch
+	(*Request)(nil),           // 11: millrace.v1.Request
+	(*Response)(nil),          // 12: millrace.v1.Response
+	(*Start)(nil),             // 13: millrace.v1.Start
+	(*Await)(nil),             // 14: millrace.v1.Await
+	(*Publish)(nil),           // 15: millrace.v1.Publish
+	(*Broadcast)(nil),         // 16: millrace.v1.Broadcast
+	(*SendMessage)(nil),       // 17: millrace.v1.SendMessage
+	(*Cancel)(nil),            // 18: millrace.v1.Cancel
+	(*ActivateJobs)(nil),      // 19: millrace.v1.ActivateJobs
+	(*CompleteJob)(nil),       // 20: millrace.v1.CompleteJob
+	(*TaskVerdict)(nil),       // 21: millrace.v1.TaskVerdict
+	(*ActivateAdHoc)(nil),     // 22: millrace.v1.ActivateAdHoc
+	(*AdHocInstruction)(nil),  // 23: millrace.v1.AdHocInstruction
+	(*AdHocActivation)(nil),   // 24: millrace.v1.AdHocActivation
+	(*FailJob)(nil),           // 25: millrace.v1.FailJob
+	(*ThrowError)(nil),        // 26: millrace.v1.ThrowError
+	(*UpdateJob)(nil),         // 27: millrace.v1.UpdateJob
+	(*ResolveIncident)(nil),   // 28: millrace.v1.ResolveIncident
+	(*SetVariables)(nil),      // 29: millrace.v1.SetVariables
+	(*Modify)(nil),            // 30: millrace.v1.Modify
+	(*Activation)(nil),        // 31: millrace.v1.Activation
+	(*ScopedVariables)(nil),   // 32: millrace.v1.ScopedVariables
+	(*Termination)(nil),       // 33: millrace.v1.Termination
+	(*Migrate)(nil),           // 34: millrace.v1.Migrate
+	(*ElementMapping)(nil),    // 35: millrace.v1.ElementMapping
+	(*CompleteUserTask)(nil),  // 36: millrace.v1.CompleteUserTask
+	(*AssignUserTask)(nil),    // 37: millrace.v1.AssignUserTask
+	(*UpdateUserTask)(nil),    // 38: millrace.v1.UpdateUserTask
+	(*Names)(nil),             // 39: millrace.v1.Names
+	(*GetUserTask)(nil),       // 40: millrace.v1.GetUserTask
+	(*DeleteResource)(nil),    // 41: millrace.v1.DeleteResource
+	(*Deploy)(nil),            // 42: millrace.v1.Deploy
+	(*Resource)(nil),          // 43: millrace.v1.Resource
+	(*GetView)(nil),           // 44: millrace.v1.GetView
+	(*GetInstance)(nil),       // 45: millrace.v1.GetInstance
+	(*GetJournal)(nil),        // 46: millrace.v1.GetJournal
+	(*GetMessage)(nil),        // 47: millrace.v1.GetMessage
+	(*GetSignal)(nil),         // 48: millrace.v1.GetSignal
+	(*ListInstances)(nil),     // 49: millrace.v1.ListInstances
+	(*GetCluster)(nil),        // 50: millrace.v1.GetCluster
+	(*BeginBackup)(nil),       // 51: millrace.v1.BeginBackup
+	(*GetBackup)(nil),         // 52: millrace.v1.GetBackup
+	(*Backup)(nil),            // 53: millrace.v1.Backup
+	(*Definition)(nil),        // 54: millrace.v1.Definition
+	(*StartForm)(nil),         // 55: millrace.v1.StartForm
+	(*Deployment)(nil),        // 56: millrace.v1.Deployment
+	(*Requirements)(nil),      // 57: millrace.v1.Requirements
+	(*Decision)(nil),          // 58: millrace.v1.Decision
+	(*Form)(nil),              // 59: millrace.v1.Form
+	(*GetResource)(nil),       // 60: millrace.v1.GetResource
+	(*StoredResource)(nil),    // 61: millrace.v1.StoredResource
+	(*EvaluateDecision)(nil),  // 62: millrace.v1.EvaluateDecision
+	(*Evaluation)(nil),        // 63: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil), // 64: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),    // 65: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),       // 66: millrace.v1.MatchedRule
+	(*Jobs)(nil),              // 67: millrace.v1.Jobs
+	(*Job)(nil),               // 68: millrace.v1.Job
+	(*TaskChange)(nil),        // 69: millrace.v1.TaskChange
+	(*UserTask)(nil),          // 70: millrace.v1.UserTask
+	(*View)(nil),              // 71: millrace.v1.View
+	(*Found)(nil),             // 72: millrace.v1.Found
+	(*Item)(nil),              // 73: millrace.v1.Item
+	(*Counts)(nil),            // 74: millrace.v1.Counts
+	(*DefinitionCount)(nil),   // 75: millrace.v1.DefinitionCount
+	(*Feed)(nil),              // 76: millrace.v1.Feed
+	(*FeedStep)(nil),          // 77: millrace.v1.FeedStep
+	(*Instance)(nil),          // 78: millrace.v1.Instance
+	(*Wait)(nil),              // 79: millrace.v1.Wait
+	(*Journal)(nil),           // 80: millrace.v1.Journal
+	(*Event)(nil),             // 81: millrace.v1.Event
+	(*MessageStatus)(nil),     // 82: millrace.v1.MessageStatus
+	(*Delivery)(nil),          // 83: millrace.v1.Delivery
+	(*SignalStatus)(nil),      // 84: millrace.v1.SignalStatus
+	(*Keys)(nil),              // 85: millrace.v1.Keys
+	(*Drain)(nil),             // 86: millrace.v1.Drain
+	(*Cluster)(nil),           // 87: millrace.v1.Cluster
+	(*JobQueue)(nil),          // 88: millrace.v1.JobQueue
+	(*Move)(nil),              // 89: millrace.v1.Move
+	(*Node)(nil),              // 90: millrace.v1.Node
+	(*Activity)(nil),          // 91: millrace.v1.Activity
+	(*Shard)(nil),             // 92: millrace.v1.Shard
+	(*MoveTimer)(nil),         // 93: millrace.v1.MoveTimer
+	(*Erase)(nil),             // 94: millrace.v1.Erase
+	(*BatchPlan)(nil),         // 95: millrace.v1.BatchPlan
+	(*SteerBatch)(nil),        // 96: millrace.v1.SteerBatch
+	(*GetBatches)(nil),        // 97: millrace.v1.GetBatches
+	(*Batches)(nil),           // 98: millrace.v1.Batches
+	(*Batch)(nil),             // 99: millrace.v1.Batch
+	(*BatchOrder)(nil),        // 100: millrace.v1.BatchOrder
+	(*BatchFailure)(nil),      // 101: millrace.v1.BatchFailure
+	(*Search)(nil),            // 102: millrace.v1.Search
+	(*Count)(nil),             // 103: millrace.v1.Count
+	(*GetDefinition)(nil),     // 104: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 105: millrace.v1.ReadFeed
+	(*Place)(nil),             // 106: millrace.v1.Place
+	(*Coverage)(nil),          // 107: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 108: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 109: millrace.v1.Variable
+	(*HourCount)(nil),         // 110: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 111: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 112: millrace.v1.FeedCursor
+	(*Condition)(nil),         // 113: millrace.v1.Condition
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
-	9,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
-	10,  // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
-	11,  // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
-	13,  // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
-	18,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
-	17,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
-	38,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	95,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	96,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	97,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	98,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
-	14,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
-	15,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
-	16,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
-	19,  // 14: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
-	20,  // 15: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
-	21,  // 16: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
-	22,  // 17: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
-	23,  // 18: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
-	24,  // 19: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
-	28,  // 20: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
-	30,  // 21: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
-	31,  // 22: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
-	32,  // 23: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
-	34,  // 24: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
-	35,  // 25: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
-	36,  // 26: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
-	39,  // 27: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
-	40,  // 28: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
-	41,  // 29: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
-	42,  // 30: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
-	43,  // 31: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
-	44,  // 32: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
-	45,  // 33: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
-	46,  // 34: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
-	79,  // 35: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
-	56,  // 36: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
-	54,  // 37: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	88,  // 38: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
-	89,  // 39: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
-	90,  // 40: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
-	87,  // 41: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
-	86,  // 42: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
-	0,   // 43: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	48,  // 44: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	63,  // 45: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	61,  // 46: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	64,  // 47: millrace.v1.Response.view:type_name -> millrace.v1.View
-	65,  // 48: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	67,  // 49: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	69,  // 50: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	50,  // 51: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	71,  // 52: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	73,  // 53: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	75,  // 54: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	77,  // 55: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	78,  // 56: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	80,  // 57: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	47,  // 58: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
-	57,  // 59: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	55,  // 60: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	91,  // 61: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
-	12,  // 62: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	25,  // 63: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	27,  // 64: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	26,  // 65: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	29,  // 66: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	33,  // 67: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	33,  // 68: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	37,  // 69: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	12,  // 70: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	49,  // 71: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
-	48,  // 72: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	51,  // 73: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	52,  // 74: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	53,  // 75: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	2,   // 76: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
-	53,  // 77: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	52,  // 78: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	58,  // 79: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	52,  // 80: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	59,  // 81: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	60,  // 82: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	59,  // 83: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	62,  // 84: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	48,  // 85: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	3,   // 86: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	48,  // 87: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	1,   // 88: millrace.v1.View.state:type_name -> millrace.v1.State
-	48,  // 89: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	66,  // 90: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	99,  // 91: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	100, // 92: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	99,  // 93: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	64,  // 94: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	101, // 95: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	102, // 96: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	63,  // 97: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	51,  // 98: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
-	52,  // 99: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
-	72,  // 100: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
-	62,  // 101: millrace.v1.Item.job:type_name -> millrace.v1.Job
-	68,  // 102: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	103, // 103: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	100, // 104: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	48,  // 105: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	104, // 106: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	70,  // 107: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	105, // 108: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	105, // 109: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	48,  // 110: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	74,  // 111: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	64,  // 112: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	72,  // 113: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	104, // 114: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
-	74,  // 115: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	63,  // 116: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	4,   // 117: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	76,  // 118: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	83,  // 119: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	85,  // 120: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	82,  // 121: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	81,  // 122: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
-	85,  // 123: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	85,  // 124: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	84,  // 125: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	5,   // 126: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
-	106, // 127: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
-	29,  // 128: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
-	6,   // 129: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
-	92,  // 130: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
-	100, // 131: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
-	88,  // 132: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
-	93,  // 133: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
-	6,   // 134: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
-	94,  // 135: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
-	6,   // 136: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
-	7,   // 137: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	8,   // 138: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	138, // [138:139] is the sub-list for method output_type
-	137, // [137:138] is the sub-list for method input_type
-	137, // [137:137] is the sub-list for extension type_name
-	137, // [137:137] is the sub-list for extension extendee
-	0,   // [0:137] is the sub-list for field type_name
+	11,  // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
+	12,  // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
+	13,  // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
+	15,  // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
+	20,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
+	19,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
+	44,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
+	102, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	103, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	104, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	105, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	16,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
+	17,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
+	18,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
+	25,  // 14: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
+	26,  // 15: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
+	27,  // 16: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
+	28,  // 17: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
+	29,  // 18: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
+	30,  // 19: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
+	34,  // 20: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
+	36,  // 21: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
+	37,  // 22: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
+	38,  // 23: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
+	40,  // 24: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
+	41,  // 25: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
+	22,  // 26: millrace.v1.Request.activate_ad_hoc:type_name -> millrace.v1.ActivateAdHoc
+	42,  // 27: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
+	45,  // 28: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
+	46,  // 29: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
+	47,  // 30: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
+	48,  // 31: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
+	49,  // 32: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
+	50,  // 33: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
+	51,  // 34: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
+	52,  // 35: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
+	86,  // 36: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
+	62,  // 37: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
+	60,  // 38: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
+	95,  // 39: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
+	96,  // 40: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
+	97,  // 41: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
+	94,  // 42: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
+	93,  // 43: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
+	0,   // 44: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	54,  // 45: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	70,  // 46: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	67,  // 47: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	71,  // 48: millrace.v1.Response.view:type_name -> millrace.v1.View
+	72,  // 49: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	74,  // 50: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	76,  // 51: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	56,  // 52: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	78,  // 53: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	80,  // 54: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	82,  // 55: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	84,  // 56: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	85,  // 57: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	87,  // 58: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	53,  // 59: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
+	63,  // 60: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	61,  // 61: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	98,  // 62: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
+	14,  // 63: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	21,  // 64: millrace.v1.CompleteJob.verdict:type_name -> millrace.v1.TaskVerdict
+	23,  // 65: millrace.v1.CompleteJob.ad_hoc:type_name -> millrace.v1.AdHocInstruction
+	38,  // 66: millrace.v1.TaskVerdict.corrections:type_name -> millrace.v1.UpdateUserTask
+	23,  // 67: millrace.v1.ActivateAdHoc.instruction:type_name -> millrace.v1.AdHocInstruction
+	24,  // 68: millrace.v1.AdHocInstruction.activate:type_name -> millrace.v1.AdHocActivation
+	31,  // 69: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	33,  // 70: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	32,  // 71: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	35,  // 72: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	39,  // 73: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	39,  // 74: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	43,  // 75: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	14,  // 76: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	55,  // 77: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
+	54,  // 78: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	57,  // 79: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	58,  // 80: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	59,  // 81: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	3,   // 82: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
+	59,  // 83: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	58,  // 84: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	64,  // 85: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	58,  // 86: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	65,  // 87: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	66,  // 88: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	65,  // 89: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	68,  // 90: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	54,  // 91: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	4,   // 92: millrace.v1.Job.kind:type_name -> millrace.v1.Job.Kind
+	1,   // 93: millrace.v1.Job.listener_event:type_name -> millrace.v1.ListenerEvent
+	69,  // 94: millrace.v1.Job.task_change:type_name -> millrace.v1.TaskChange
+	70,  // 95: millrace.v1.TaskChange.task:type_name -> millrace.v1.UserTask
+	5,   // 96: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	54,  // 97: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	69,  // 98: millrace.v1.UserTask.change:type_name -> millrace.v1.TaskChange
+	2,   // 99: millrace.v1.View.state:type_name -> millrace.v1.State
+	54,  // 100: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	73,  // 101: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	106, // 102: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	107, // 103: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	106, // 104: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	71,  // 105: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	108, // 106: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	109, // 107: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	70,  // 108: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	57,  // 109: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
+	58,  // 110: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
+	79,  // 111: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
+	68,  // 112: millrace.v1.Item.job:type_name -> millrace.v1.Job
+	75,  // 113: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	110, // 114: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	107, // 115: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	54,  // 116: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	111, // 117: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	77,  // 118: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	112, // 119: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	112, // 120: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	54,  // 121: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	81,  // 122: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	71,  // 123: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	79,  // 124: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	111, // 125: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	81,  // 126: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	1,   // 127: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
+	70,  // 128: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	6,   // 129: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	83,  // 130: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	90,  // 131: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	92,  // 132: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	89,  // 133: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	88,  // 134: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
+	92,  // 135: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	92,  // 136: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	91,  // 137: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	7,   // 138: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	113, // 139: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	35,  // 140: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	8,   // 141: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	99,  // 142: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	107, // 143: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	95,  // 144: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	100, // 145: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	8,   // 146: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	101, // 147: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	8,   // 148: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	9,   // 149: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	10,  // 150: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	150, // [150:151] is the sub-list for method output_type
+	149, // [149:150] is the sub-list for method input_type
+	149, // [149:149] is the sub-list for extension type_name
+	149, // [149:149] is the sub-list for extension extendee
+	0,   // [0:149] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -8535,6 +9143,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_UpdateUserTask)(nil),
 		(*Request_GetUserTask)(nil),
 		(*Request_DeleteResource)(nil),
+		(*Request_ActivateAdHoc)(nil),
 		(*Request_Deploy)(nil),
 		(*Request_GetInstance)(nil),
 		(*Request_GetJournal)(nil),
@@ -8573,15 +9182,16 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Resource)(nil),
 		(*Response_Batches)(nil),
 	}
-	file_millrace_v1_api_proto_msgTypes[14].OneofWrappers = []any{}
-	file_millrace_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
+	file_millrace_v1_api_proto_msgTypes[12].OneofWrappers = []any{}
+	file_millrace_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
+	file_millrace_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   88,
+			NumEnums:      9,
+			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

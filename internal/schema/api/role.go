@@ -38,7 +38,7 @@ func (r *Request) Role() Role {
 		return RoleWrite
 	case *Request_ActivateJobs, *Request_CompleteJob, *Request_FailJob, *Request_ThrowError, *Request_UpdateJob:
 		return RoleWrite
-	case *Request_Cancel, *Request_ResolveIncident, *Request_SetVariables:
+	case *Request_Cancel, *Request_ResolveIncident, *Request_SetVariables, *Request_ActivateAdHoc:
 		return RoleWrite
 	case *Request_Modify, *Request_Migrate, *Request_CompleteUserTask, *Request_AssignUserTask, *Request_UpdateUserTask:
 		return RoleWrite

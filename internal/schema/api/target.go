@@ -19,6 +19,8 @@ func (r *Request) Target() (key uint64, noun string) {
 		return op.ResolveIncident.GetIncidentKey(), "incident"
 	case *Request_SetVariables:
 		return op.SetVariables.GetScopeKey(), "element instance"
+	case *Request_ActivateAdHoc:
+		return op.ActivateAdHoc.GetSubprocessKey(), "ad-hoc subprocess"
 	case *Request_SendMessage:
 		return op.SendMessage.GetInstanceKey(), NounInstance
 	case *Request_Cancel:

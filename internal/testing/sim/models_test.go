@@ -53,7 +53,8 @@ func runRandomModels(t *testing.T, draw func(seed uint64) plan, count uint64) {
 	if *onlySeed == 0 && count >= 50 {
 		require.Subset(t, slices.Collect(maps.Keys(seen)), strings.Fields(`INSTANCE_COMPLETED INSTANCE_MODIFIED INSTANCE_MIGRATED WAIT_CLOSED
 			JOIN_OPENED FLOWS_DISCARDED MULTI_INSTANCE_COMPLETED MULTI_INSTANCE_TERMINATED COMPLETION_CONDITION_MET ERROR_CAUGHT ESCALATION_CAUGHT
-			COMPENSATION_THROWN TIMER_FIRED SIGNAL_RECEIVED MESSAGE_RECEIVED MESSAGE_CONSUMED CHILD_COMPLETED USER_TASK_CANCELED`))
+			COMPENSATION_THROWN TIMER_FIRED SIGNAL_RECEIVED MESSAGE_RECEIVED MESSAGE_CONSUMED CHILD_COMPLETED USER_TASK_CANCELED
+			USER_TASK_COMPLETING USER_TASK_CORRECTED AD_HOC_PATH_BEGUN CONDITION_MET`))
 	}
 }
 
@@ -181,7 +182,9 @@ func (p *randomClients) answer(key uint64, wait *api.Wait) {
 	case wait.Kind == "JOB" && p.chance(0.25):
 		p.tell(key, &api.Request{Op: &api.Request_ThrowError{ThrowError: &api.ThrowError{JobKey: wait.Key, ErrorCode: oneOf(p.rand, "E", "F"), Variables: doc}}})
 	case wait.Kind == "JOB":
-		p.tell(key, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: wait.Key, Variables: doc}}})
+		p.completeJob(key, wait, doc)
+	case wait.Kind == "CONDITION":
+		p.tell(key, &api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{ScopeKey: key, Variables: doc}}})
 	case wait.Kind == "USER_TASK":
 		p.tell(key, &api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: &api.CompleteUserTask{UserTaskKey: wait.ElementInstanceKey, Variables: doc}}})
 	case wait.Kind == "MESSAGE" && p.chance(0.5):
@@ -195,6 +198,25 @@ func (p *randomClients) answer(key uint64, wait *api.Wait) {
 		p.tell(key, &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: wait.Key}}})
 	case wait.Kind == "CHILD" && wait.Key != 0:
 		p.drive(wait.Key, nil)
+	}
+}
+
+// completeJob does not know what the job is for, so it tries each kind of result until one is accepted.
+func (p *randomClients) completeJob(key uint64, wait *api.Wait, doc []byte) {
+	activations := []*api.AdHocActivation{{ElementId: wait.ElementId + "-0", Variables: doc}, {ElementId: wait.ElementId + "-1"}}
+	attempts := []*api.CompleteJob{
+		{Variables: doc},
+		{Verdict: oneOf(p.rand, &api.TaskVerdict{Denied: true}, &api.TaskVerdict{Assignee: new("bob")})},
+	}
+	if p.chance(0.5) {
+		instruction := oneOf(p.rand, &api.AdHocInstruction{Activate: activations}, &api.AdHocInstruction{Complete: true})
+		attempts = slices.Insert(attempts, 0, &api.CompleteJob{AdHoc: instruction})
+	}
+	for _, attempt := range attempts {
+		attempt.JobKey = wait.Key
+		if p.tell(key, &api.Request{Op: &api.Request_CompleteJob{CompleteJob: attempt}}).Code != api.Code_INVALID_ARGUMENT {
+			return
+		}
 	}
 }
 
@@ -300,7 +322,7 @@ func (f *fold) read(e *api.Event) (ok bool) {
 	switch e.Type {
 	case "INSTANCE_STARTED", "ELEMENT_ACTIVATED", "MULTI_INSTANCE_ACTIVATED":
 		f.active[e.ElementId]++
-	case "MESSAGE_RECEIVED", "MESSAGE_CONSUMED", "SIGNAL_RECEIVED", "TIMER_FIRED", "ERROR_CAUGHT", "ESCALATION_CAUGHT":
+	case "MESSAGE_RECEIVED", "MESSAGE_CONSUMED", "SIGNAL_RECEIVED", "TIMER_FIRED", "ERROR_CAUGHT", "ESCALATION_CAUGHT", "CONDITION_MET":
 		if triggered(e.ElementId) {
 			f.active[e.ElementId]++
 		}

@@ -9,7 +9,7 @@ import (
 // Random describes a family of random models. They use the variables a to d, the job
 // type j, the messages and signals x, y and z, the correlation key k and the codes E and F.
 type Random struct {
-	// Shape decides the activities, gateways and flows, and Trim the events around
+	// Shape decides the activities, gateways and flows, and Trim the events and listeners around
 	// them. Models of one shape can so be migrated to each other.
 	Shape, Trim uint64
 	// Loops lets flows lead back. A model may then run, and fork, without end.
@@ -21,7 +21,7 @@ type Random struct {
 // Sketch returns the model as text for [Sketch]. It may deadlock and have incidents.
 func (r Random) Sketch() string {
 	g := generator{Random: r, shape: dice{rand.New(rand.NewPCG(r.Shape, 0))}, trim: dice{rand.New(rand.NewPCG(r.Trim, 1))}}
-	return g.scope(g.shape, "n", "start", 0)
+	return fmt.Sprintf("process: process%s\n", g.trim.listeners("start", "end")) + g.scope(g.shape, "n", "start", 0)
 }
 
 type dice struct{ *rand.Rand }
@@ -49,10 +49,26 @@ func (d dice) mappings(kinds ...string) (properties string) {
 	return properties
 }
 
+func (d dice) listeners(events ...string) (properties string) {
+	for _, event := range events {
+		rarity := 3 // Task listeners are more frequent, because few elements can have them.
+		if event == "start" || event == "end" {
+			rarity = 8
+		}
+		for d.IntN(rarity) == 0 {
+			properties += fmt.Sprintf("; listen %s %s", event, d.pick("j", "j", "j", "=b"))
+		}
+	}
+	return properties
+}
+
 // trigger takes a name that no other event of the same element has.
 func (d dice) trigger(name string) string {
 	if d.IntN(6) == 0 {
 		return d.pick("duration =c", "message =b =a", "signal =a")
+	}
+	if d.IntN(6) == 0 {
+		return d.sometimes(4, "filter variableEvents update; ") + "when =" + d.pick("a = 1", "d", "b = c", "assert(d, d != null)")
 	}
 	return d.pick("duration PT1S", "message "+name+" k", "signal "+name)
 }
@@ -89,7 +105,9 @@ type scope struct {
 	dice
 	prefix      string
 	size, depth int
-	text        strings.Builder
+	// isAdHoc keeps flows from leading to the activities, so that those can be activated.
+	isAdHoc bool
+	text    strings.Builder
 }
 
 func (g *generator) scope(d dice, prefix, start string, depth int) string {
@@ -98,15 +116,49 @@ func (g *generator) scope(d dice, prefix, start string, depth int) string {
 	for i := range s.size {
 		s.element(i)
 	}
-	for i, name := range []string{"v", "w"} {
-		if id := prefix + name; depth < maxDepth && g.trim.IntN(4) == 0 {
-			s.add("%s: eventSubProcess%s", id, g.trim.mappings("input", "output"))
-			// A boundary event of the scope may be waiting for y or z.
-			trigger := g.trim.interruption([]string{"x", "new"}[i], []string{"E", ""}[i], true)
-			s.nest(fmt.Sprintf("%s-on: startEvent; %s%s\n", id, trigger, g.trim.mappings("output")) + g.scope(g.trim, id, id+"-on", depth+1))
+	s.eventSubProcesses()
+	return s.text.String()
+}
+
+// adHocScope returns what is inside an ad-hoc subprocess. A path can begin at the activities 0 and 1.
+func (g *generator) adHocScope(d dice, prefix string, depth int) string {
+	s := scope{generator: g, dice: d, prefix: prefix, size: 2, depth: depth, isAdHoc: true}
+	s.add("%s-end: task", prefix)
+	for i := range s.size {
+		s.activity(i, s.task())
+		if d.IntN(2) == 0 {
+			s.add("%s -> %s-end", s.id(i), prefix)
 		}
 	}
+	s.eventSubProcesses()
 	return s.text.String()
+}
+
+func (s *scope) eventSubProcesses() {
+	for i, name := range []string{"v", "w"} {
+		if id := s.prefix + name; s.depth < maxDepth && s.trim.IntN(4) == 0 {
+			s.add("%s: eventSubProcess%s%s", id, s.trim.mappings("input", "output"), s.trim.listeners("start", "end"))
+			// A boundary event of the scope may be waiting for y or z.
+			trigger := s.trim.interruption([]string{"x", "new"}[i], []string{"E", ""}[i], true)
+			start := fmt.Sprintf("%s-on: startEvent; %s%s%s\n", id, trigger, s.trim.mappings("output"), s.trim.listeners("end"))
+			s.nest(start + s.generator.scope(s.trim, id, id+"-on", s.depth+1))
+		}
+	}
+}
+
+func (d dice) task() string {
+	return d.pick("serviceTask; job j", "serviceTask; job j", "serviceTask; job =b", "receiveTask; message x k", "scriptTask; script a =b",
+		"task", "userTask; with userTask", "userTask; with userTask; with assignmentDefinition assignee ada")
+}
+
+// adHoc returns the kind of an ad-hoc subprocess, with the properties that say how it is steered.
+func (d dice) adHoc(id string) string {
+	kind := "adHocSubProcess; with adHoc" + d.sometimes(2, " outputCollection "+d.variable()+" outputElement ="+d.pick("b", "c.b", "1"))
+	if d.IntN(3) == 0 {
+		return kind + "; job j"
+	}
+	kind += " activeElementsCollection =" + d.pick(`["`+id+`-0"]`, `["`+id+`-0","`+id+`-1","`+id+`-1"]`, "[]", "a")
+	return kind + d.sometimes(2, "; completes ="+d.condition()) + d.sometimes(2, "; keeps-remaining")
 }
 
 func (s *scope) add(format string, args ...any) { fmt.Fprintf(&s.text, format+"\n", args...) }
@@ -119,6 +171,9 @@ func (s *scope) nest(inner string) {
 
 // after returns where a flow from element i may lead.
 func (s *scope) after(d dice, i int) string {
+	if s.isAdHoc {
+		return s.id(s.size)
+	}
 	to := i + 1 + d.IntN(s.size-i)
 	if s.Loops && d.IntN(3) == 0 {
 		to = d.IntN(s.size)
@@ -135,18 +190,19 @@ func (s *scope) id(i int) string {
 
 func (s *scope) element(i int) {
 	id := s.id(i)
-	switch n := s.IntN(20); {
+	switch n := s.IntN(21); {
 	case n == 0 && s.Calls != "":
 		s.activity(i, "callActivity; call "+s.Calls)
 	case n < 9:
-		s.activity(i, s.pick("serviceTask; job j", "serviceTask; job j", "serviceTask; job =b", "receiveTask; message x k", "scriptTask; script a =b",
-			"task", "userTask; with userTask"))
+		s.activity(i, s.task())
+	case n == 20 && s.depth < maxDepth:
+		s.activity(i, s.adHoc(id))
 	case n < 12 && s.depth < maxDepth:
 		s.activity(i, "subProcess")
 	case n < 13:
-		s.add("%s: intermediateCatchEvent; %s%s", id, s.trigger("x"), s.mappings("input", "output"))
+		s.add("%s: intermediateCatchEvent; %s%s%s", id, s.trigger("x"), s.mappings("input", "output"), s.trim.listeners("start", "end"))
 	case n < 15:
-		s.add("%s: intermediateThrowEvent; %s", id, s.pick("escalation E", "escalation F", "compensate"))
+		s.add("%s: intermediateThrowEvent; %s%s", id, s.pick("escalation E", "escalation F", "compensate"), s.trim.listeners("start", "end"))
 	case n < 16:
 		s.add("%s: parallelGateway", id)
 	default:
@@ -173,14 +229,21 @@ func (s *scope) activity(i int, kind string) {
 		s.add("%su: %s; handler%s", id, s.pick("task", "serviceTask; job j"), s.loop())
 		undo = "; undo " + id + "u"
 	}
-	s.add("%s: %s%s%s%s", id, kind, s.mappings("input", "output"), s.loop(), undo)
+	listeners := s.trim.listeners("start", "end")
+	if strings.HasPrefix(kind, "userTask") {
+		listeners += s.trim.listeners("creating", "assigning", "updating", "completing")
+	}
+	s.add("%s: %s%s%s%s%s", id, kind, s.mappings("input", "output"), s.loop(), undo, listeners)
+	isAdHoc := strings.HasPrefix(kind, "adHoc")
 	if kind == "subProcess" {
 		s.nest(s.generator.scope(s.dice, id+"-", id+"-start", s.depth+1))
+	} else if isAdHoc {
+		s.nest(s.adHocScope(s.dice, id+"-", s.depth+1))
 	}
 	for j, name := range []string{"y", "z"} {
 		if s.trim.IntN(3) == 0 {
-			trigger := s.trim.interruption(name, []string{"E", ""}[j], kind == "subProcess" || strings.HasPrefix(kind, "call"))
-			s.add("%s%s: boundaryEvent; on %[1]s; %[3]s%s", id, name, trigger, s.trim.mappings("output"))
+			trigger := s.trim.interruption(name, []string{"E", ""}[j], kind == "subProcess" || isAdHoc || strings.HasPrefix(kind, "call"))
+			s.add("%s%s: boundaryEvent; on %[1]s; %[3]s%s%s", id, name, trigger, s.trim.mappings("output"), s.trim.listeners("end"))
 			s.add("%s%s -> %s", id, name, s.after(s.trim, i))
 		}
 	}
@@ -189,7 +252,7 @@ func (s *scope) activity(i int, kind string) {
 func (s *scope) gateway(i int) {
 	id := s.id(i)
 	kind := s.pick("exclusiveGateway", "inclusiveGateway", "inclusiveGateway", "eventBasedGateway")
-	s.add("%s: %s", id, kind)
+	s.add("%s: %s%s", id, kind, s.trim.listeners("start"))
 	for _, name := range []string{"y", "z"} {
 		if kind == "eventBasedGateway" {
 			s.add("%s%s: intermediateCatchEvent; %s%s", id, name, s.trigger(name), s.mappings("output"))

@@ -18,10 +18,12 @@ import (
 //	choice -> pack by default
 //
 // What is inside a subProcess or an eventSubProcess follows it, indented. An id that
-// ends in "start" or "end" needs no declaration.
+// ends in "start" or "end" needs no declaration. The line "process: process; listen end audit" gives the process itself
+// properties.
 func Sketch(processID, text string) []byte {
 	s := sketcher{defaults: map[string]string{}}
 	process := s.scope(text)
+	process = s.processExtensions + process
 	return fmt.Appendf(nil,
 		`<definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL" xmlns:z="http://camunda.org/schema/zeebe/1.0">
 		<process id=%q isExecutable="true">%s</process>%s</definitions>`, processID, process, s.roots)
@@ -58,9 +60,10 @@ func (s *sketcher) scope(text string) (xml string) {
 var references = regexp.MustCompile(`Ref="(.*?)"`)
 
 type sketcher struct {
-	roots    string
-	flows    int
-	defaults map[string]string
+	roots             string
+	processExtensions string
+	flows             int
+	defaults          map[string]string
 }
 
 func tag(name, content string, attrs ...string) string {
@@ -93,6 +96,7 @@ func (s *sketcher) element(declaration, inner string) string {
 	properties := strings.Split(rest, "; ")
 	attrs := []string{"id", id, "default", s.defaults[id]}
 	var extensions, mappings, headers, definition, beside string
+	var executionListeners, taskListeners, filter string
 	var loop loop
 	for _, property := range properties[1:] {
 		name, value, _ := strings.Cut(property, " ")
@@ -108,6 +112,20 @@ func (s *sketcher) element(declaration, inner string) string {
 			extensions += tag("z:calledElement", "", append([]string{"processId", first}, strings.Fields(second)...)...)
 		case "with":
 			extensions += tag("z:"+first, "", strings.Fields(second)...)
+		case "listen":
+			if first == "start" || first == "end" {
+				executionListeners += tag("z:executionListener", "", "eventType", first, "type", second)
+			} else {
+				taskListeners += tag("z:taskListener", "", "eventType", first, "type", second)
+			}
+		case "filter": // It must come before the condition.
+			filter = tag("extensionElements", tag("z:conditionalFilter", "", strings.Fields(value)...))
+		case "when":
+			definition = tag("conditionalEventDefinition", filter+tag("condition", html.EscapeString(value)))
+		case "completes":
+			definition = tag("completionCondition", html.EscapeString(value))
+		case "keeps-remaining":
+			attrs = append(attrs, "cancelRemainingInstances", "false")
 		case "input", "output":
 			mappings += tag("z:"+name, "", "target", first, "source", second)
 		case "on":
@@ -156,6 +174,16 @@ func (s *sketcher) element(declaration, inner string) string {
 		}
 	}
 	extensions += tag("z:ioMapping", mappings) + tag("z:taskHeaders", headers)
+	if executionListeners != "" {
+		extensions += tag("z:executionListeners", executionListeners)
+	}
+	if taskListeners != "" {
+		extensions += tag("z:taskListeners", taskListeners)
+	}
+	if properties[0] == "process" {
+		s.processExtensions = tag("extensionElements", extensions)
+		return ""
+	}
 	if properties[0] == "eventSubProcess" {
 		properties[0] = "subProcess"
 		attrs = append(attrs, "triggeredByEvent", "true")

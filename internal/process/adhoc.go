@@ -1,0 +1,280 @@
+package process
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/feel"
+	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// An ad-hoc subprocess begins a path for each element that its model, a client or its worker activates. A
+// path is a scope of its own, and its first element waits in the queue of arrivals. So a step can pause
+// between any two paths.
+
+// maxActivations bounds the paths that are begun at once.
+const maxActivations = 1000
+
+// pathLoad is what a new path adds to the load: its scope and an arrival.
+const pathLoad = 2
+
+func (r *Runner) enterAdHoc(t *token) (f *failure) {
+	model := t.element.AdHoc
+	if !r.inst.hasRoom(r.scope.mapped.bound + len(model.Locals)) {
+		return noRoom()
+	}
+	r.staged = append(r.staged, write{t, model.Locals}.event())
+	r.scope.mapped.set(model.Locals)
+	var created event
+	var initial []*bpmn.Element
+	switch {
+	case t.element.Job != nil:
+		created, f = r.evaluateJob(t.element.Job)
+	case model.Initial != nil:
+		initial, f = r.evaluateActivations(model)
+	}
+	if f == nil {
+		f = r.awaitEvents(t)
+	}
+	if f != nil {
+		return f
+	}
+	if t.element.Job != nil {
+		r.emitAbout(t, r.withKeys(t, &created))
+	}
+	for _, element := range initial {
+		r.beginPath(t, element, nil)
+	}
+	return nil
+}
+
+func (r *Runner) evaluateActivations(model *bpmn.AdHoc) (elements []*bpmn.Element, f *failure) {
+	const what = "collection of active elements"
+	value, f := r.evaluate(model.Initial)
+	if f != nil {
+		return nil, f
+	}
+	ids, isList := value.(feel.List)
+	if !isList || len(ids) > maxActivations {
+		return nil, r.wrongType(what, model.Initial, value, "a list of at most 1,000 ids")
+	}
+	for _, id := range ids {
+		element := model.Activatable[textOf(id)]
+		if element == nil {
+			return nil, r.wrongType("item of the "+what, model.Initial, id, "the id of an element inside the subprocess that has no incoming flow")
+		}
+		elements = append(elements, element)
+	}
+	return elements, r.inst.admit(pathLoad * len(elements))
+}
+
+// beginPath sends a token to an element, in a new scope that has some variables.
+func (r *Runner) beginPath(subprocess *token, element *bpmn.Element, doc []byte) {
+	model := subprocess.element.AdHoc
+	path := r.activate(subprocess, model.Path)
+	var locals store
+	if model.ResultPath != nil {
+		// The variable is local, so that paths that run side by side do not overwrite each other's results.
+		locals.set(variables.Append(nil, []byte(model.ResultPath[0]), null))
+	}
+	locals.set(doc)
+	if !locals.empty() {
+		r.write([]write{{path, locals.document()}})
+	}
+	r.emit(&event{kind: adHocPathBegun, element: element, subject: path.id})
+}
+
+func (inst *Instance) applyPath(path *token, element *bpmn.Element) bool {
+	if path.element.Kind != bpmn.AdHocPath || element.Scope != path.element || element.Entry == nil {
+		return false
+	}
+	inst.addArrival(path, element.Entry)
+	return true
+}
+
+// leaveAdHocChild is leave for a path or an event subprocess in an ad-hoc subprocess.
+func (r *Runner) leaveAdHocChild(t *token, writes []write) (f *failure) {
+	subprocess := t.parent
+	model := subprocess.element.AdHoc
+	if len(writes) == 0 {
+		r.scope.reset(t)
+	}
+	if t.element.Kind == bpmn.AdHocPath && model.Result != nil {
+		writes, f = r.collectPathResult(subprocess)
+		if f != nil {
+			return f
+		}
+	}
+
+	r.scope.token = subprocess
+	var done bool
+	var created event
+	// A job that has an incident, or whose error is with the parent, will be offered again by itself.
+	needsJob := subprocess.element.Job != nil && !subprocess.interrupted && subprocess.incident == nil && subprocess.waitFor(ParentWait) == nil
+	switch {
+	case needsJob:
+		created, f = r.evaluateJob(subprocess.element.Job)
+	case model.Until != nil && !subprocess.interrupted:
+		done, f = r.evaluateCondition("completion condition", model.Until)
+	}
+	if f != nil {
+		return f
+	}
+
+	r.write(writes)
+	r.emitAbout(t, &event{kind: elementCompleted})
+	if done {
+		r.emitAbout(subprocess, &event{kind: completionConditionMet})
+	}
+	if done && model.CancelRemaining {
+		r.empty(subprocess, nil)
+	}
+	if needsJob {
+		r.replaceJob(subprocess, &created)
+	}
+	return nil
+}
+
+// collectPathResult returns the write that adds the result of r.scope's path to the output collection.
+func (r *Runner) collectPathResult(subprocess *token) ([]write, *failure) {
+	model := subprocess.element.AdHoc
+	result, f := r.evaluatePath(model.Result, model.ResultPath)
+	if f != nil {
+		return nil, f
+	}
+	list := subprocess.variables.get(model.Results)
+	switch {
+	case list == nil || bytes.Equal(list, null) || string(list) == "[]":
+		list = slices.Concat([]byte("["), result, []byte("]"))
+	case list[0] == '[':
+		list = slices.Concat(list[:len(list)-1], []byte(","), result, []byte("]"))
+	default:
+		return nil, fail(extractValueError, "the output collection %q is %.60s, but must be a list", model.Results, list)
+	}
+	doc, f := document(model.Results, list)
+	if f != nil {
+		return nil, f
+	}
+	writes := []write{{subprocess, doc}}
+	if !r.inst.fits(writes, 0) {
+		return nil, noRoom()
+	}
+	r.scope.mapped.set(doc)
+	return writes, nil
+}
+
+// adHocResults returns a document of an ad-hoc subprocess's output collection, or nil if it has none.
+func (t *token) adHocResults() []byte {
+	name := t.element.AdHoc.Results
+	list := t.variables.get(name)
+	if name == "" || list == nil {
+		return nil
+	}
+	return variables.Append(nil, []byte(name), list)
+}
+
+// replaceJob gives a subprocess a new job. A worker that has the old one has not seen the latest results,
+// so its answer will be refused.
+func (r *Runner) replaceJob(subprocess *token, created *event) {
+	if subprocess.job.key != 0 {
+		r.emitAbout(subprocess, &event{kind: jobCanceled, key: subprocess.job.key})
+	}
+	r.emitAbout(subprocess, r.withKeys(subprocess, created))
+}
+
+// dismissWorker drops the job of a subprocess that is to complete, in whatever state the job is.
+func (inst *Instance) dismissWorker(subprocess *token) {
+	if w := subprocess.waitFor(ParentWait); w != nil {
+		inst.closeWait(w)
+	}
+	inst.setIncident(subprocess, nil)
+	inst.dropJob(subprocess)
+}
+
+// awaitsActivations reports whether t is an ad-hoc subprocess that goes on although nothing is active in it.
+func (t *token) awaitsActivations() bool {
+	model := t.element.AdHoc
+	return model != nil && !t.interrupted && (t.element.Job != nil || model.Until != nil)
+}
+
+// ActivateAdHoc begins paths in an ad-hoc subprocess.
+func (r *Runner) ActivateAdHoc(inst *Instance, c Cause, req *api.ActivateAdHoc) ([]byte, *Refusal) {
+	key := req.SubprocessKey
+	t := inst.tokenWith(key)
+	switch {
+	case t == nil || t.key != key || t.element.AdHoc == nil:
+		return nil, refuse(api.Code_NOT_FOUND, "there is no active ad-hoc subprocess with key %d", key)
+	case t.interrupted || t.finished:
+		return nil, refuse(api.Code_INVALID_STATE, "the ad-hoc subprocess %d is completing, and activates nothing more", key)
+	case !t.listens():
+		return nil, refuse(api.Code_INVALID_STATE, "the ad-hoc subprocess %d has not been entered yet: complete its listeners or resolve its incident first", key)
+	}
+	if refusal := inst.checkInstruction(t, req.Instruction, 0); refusal != nil {
+		return nil, refusal
+	}
+	r.begin(inst, &c)
+	r.emitAbout(t, &event{kind: adHocInstructed})
+	r.followInstruction(t, req.Instruction)
+	return r.finish(), nil
+}
+
+// completeAdHocJob takes a worker's variables and its instruction. The subprocess has no job afterwards,
+// until one of its paths or event subprocesses completes.
+func (r *Runner) completeAdHocJob(inst *Instance, c Cause, t *token, req *api.CompleteJob) ([]byte, *Refusal) {
+	if refusal := inst.checkInstruction(t, req.AdHoc, len(req.Variables)); refusal != nil {
+		return nil, refusal
+	}
+	r.begin(inst, &c)
+	writes := []write{{t, req.Variables}}
+	if len(t.element.Outputs) == 0 {
+		writes = r.spread(t, req.Variables)
+	}
+	if !inst.fits(writes, 0) {
+		return nil, tooLarge()
+	}
+	r.emitWithWrites(t, &event{kind: jobCompleted, key: req.JobKey, variables: req.Variables}, writes)
+	r.followInstruction(t, req.AdHoc)
+	return r.finish(), nil
+}
+
+// checkInstruction refuses an instruction that cannot be followed as a whole. It may be nil. size is that of
+// the other variables that the request brings.
+func (inst *Instance) checkInstruction(subprocess *token, instruction *api.AdHocInstruction, size int) *Refusal {
+	activations := instruction.GetActivate()
+	if len(activations) == 0 {
+		return nil
+	}
+	for _, a := range activations {
+		if subprocess.element.AdHoc.Activatable[a.ElementId] == nil {
+			return refuse(api.Code_INVALID_ARGUMENT, "the ad-hoc subprocess %q cannot activate %q: choose an element inside it that has no incoming flow", subprocess.element.ID, a.ElementId)
+		}
+		size += len(a.Variables)
+	}
+	switch {
+	case instruction.Complete:
+		return refuse(api.Code_INVALID_ARGUMENT, "a subprocess cannot both complete and activate elements: do one of the two")
+	case inst.admit(pathLoad*len(activations)) != nil:
+		return refuse(api.Code_INVALID_STATE, "the instance would have more than %d active elements and waits: try again when some have ended", maxLoad)
+	case size > 0 && !inst.hasRoom(size):
+		return tooLarge()
+	}
+	return nil
+}
+
+func (r *Runner) followInstruction(subprocess *token, instruction *api.AdHocInstruction) {
+	cancels := instruction.GetCancelRemaining() && subprocess.children > 0
+	if cancels {
+		r.empty(subprocess, nil)
+	}
+	for _, a := range instruction.GetActivate() {
+		r.beginPath(subprocess, subprocess.element.AdHoc.Activatable[a.ElementId], a.Variables)
+	}
+	if instruction.GetComplete() {
+		r.emitAbout(subprocess, &event{kind: completionConditionMet})
+	}
+	if cancels || instruction.GetComplete() {
+		r.settle(subprocess)
+	}
+}

@@ -1,0 +1,167 @@
+package process
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/variables"
+)
+
+// conditionChecks is what a step still has to do for conditional events.
+//
+// A condition is checked when its wait opens, and again when one of its variables changes in the scope of
+// the wait or in a scope around it. The checks run between elements, and before the next arrival. A check
+// that finds the condition false leaves no event. If the step runs out of budget, it journals the checks
+// that are left, and the step that resumes it finds them as Pending waits.
+type conditionChecks struct {
+	// changes has the watched variables that have changed, by the ID of their scope. The value says
+	// whether the variable is new.
+	changes map[uint64]map[string]bool
+	// due has the IDs of the waits to check, in ascending order. A wait may have closed since.
+	due []uint64
+	// mayHaveDeferred is set until the Pending waits have been added to due.
+	mayHaveDeferred bool
+}
+
+func (c *conditionChecks) begin(inst *Instance) {
+	*c = conditionChecks{mayHaveDeferred: inst.paused() && inst.Awaits(ConditionWait)}
+	inst.conditions = c
+}
+
+func (c *conditionChecks) outstanding() bool {
+	return len(c.changes) > 0 || len(c.due) > 0 || c.mayHaveDeferred
+}
+
+// noteChanges is called in a live step, just before variables are put somewhere.
+func (inst *Instance) noteChanges(t *token, to destination, doc []byte) {
+	if to == toInstance {
+		t = &inst.root
+	} else if to != toLocals {
+		return
+	}
+	c := inst.conditions
+	for name, value := range variables.All(doc) {
+		if !inst.Model.Watched[string(name)] {
+			continue
+		}
+		old := t.variables.get(string(name))
+		if bytes.Equal(old, value) {
+			continue
+		}
+		if c.changes == nil {
+			c.changes = map[uint64]map[string]bool{}
+		}
+		if c.changes[t.id] == nil {
+			c.changes[t.id] = map[string]bool{}
+		}
+		c.changes[t.id][string(name)] = c.changes[t.id][string(name)] || old == nil
+	}
+}
+
+// findAffectedConditions turns the changes into checks.
+func (r *Runner) findAffectedConditions() {
+	c := &r.conditions
+	for _, id := range slices.Sorted(maps.Keys(c.changes)) {
+		if scope := r.inst.token(id); scope != nil {
+			r.findAffectedWithin(scope, c.changes[id], map[*bpmn.Condition]bool{})
+		}
+	}
+	c.changes = nil
+	r.sortDueConditions()
+}
+
+// findAffectedWithin looks at t and all that is inside it. affected remembers the answer for each condition.
+func (r *Runner) findAffectedWithin(t *token, changes map[string]bool, affected map[*bpmn.Condition]bool) {
+	r.work++
+	for w := t.waits; w != nil; w = w.next {
+		r.work++
+		if w.Kind != ConditionWait {
+			continue
+		}
+		condition := w.element.Trigger.Condition
+		if _, known := affected[condition]; !known {
+			r.work += len(condition.Variables)
+			affected[condition] = isAffected(condition, changes)
+		}
+		if affected[condition] {
+			r.conditions.due = append(r.conditions.due, w.ID)
+		}
+	}
+	r.inst.loadChildren(t)
+	for child := t.newestChild; child != nil; child = child.older {
+		r.findAffectedWithin(child, changes, affected)
+	}
+}
+
+func isAffected(condition *bpmn.Condition, changes map[string]bool) bool {
+	return slices.ContainsFunc(condition.Variables, func(name string) bool {
+		created, changed := changes[name]
+		return created && condition.OnCreate || changed && !created && condition.OnUpdate
+	})
+}
+
+// sortDueConditions puts older waits first, and so those of outer scopes.
+func (r *Runner) sortDueConditions() {
+	c := &r.conditions
+	r.work += len(c.due)
+	slices.Sort(c.due)
+	c.due = slices.Compact(c.due)
+}
+
+func (r *Runner) findDeferredConditions() {
+	r.inst.loadAll()
+	r.work += len(r.inst.waits) / tokensPerWork
+	for _, w := range r.inst.waits {
+		if w.Kind == ConditionWait && w.Pending {
+			r.conditions.due = append(r.conditions.due, w.ID)
+		}
+	}
+	r.conditions.mayHaveDeferred = false
+	r.sortDueConditions()
+}
+
+// checkNextCondition triggers the first event that is due, if its condition is true. Any other value leaves
+// the event waiting, because a variable that does not exist yet makes most conditions null.
+func (r *Runner) checkNextCondition() {
+	c := &r.conditions
+	if c.mayHaveDeferred {
+		r.findDeferredConditions()
+	}
+	if len(c.due) == 0 {
+		return
+	}
+	w := r.inst.Wait(c.due[0])
+	c.due = c.due[1:]
+	if w == nil {
+		return
+	}
+	if w.Pending {
+		r.emit(&event{kind: conditionResumed, element: w.element, subject: w.ID})
+	}
+	r.scope.reset(w.token)
+	switch value, f := r.evaluate(w.element.Trigger.Condition.Expression); {
+	case f != nil:
+		r.emit(&event{kind: conditionFailed, element: w.element, subject: w.ID, text: clip(f.message, maxErrorMessage)})
+	case value == true:
+		r.trigger(w, &event{kind: conditionMet}, nil, 0)
+	}
+}
+
+// deferConditions journals the checks that a step has no budget for. maxLoad bounds their number.
+func (r *Runner) deferConditions() {
+	for _, id := range r.conditions.due {
+		if w := r.inst.Wait(id); w != nil && !w.Pending {
+			r.emit(&event{kind: conditionDeferred, element: w.element, subject: w.ID})
+		}
+	}
+}
+
+func applyToCondition(w *Wait, e *event) bool {
+	if w == nil || w.Kind != ConditionWait {
+		return false
+	}
+	w.Pending = e.kind == conditionDeferred
+	return true
+}

@@ -1,0 +1,194 @@
+package process
+
+import (
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// A listener is a job that an element waits for as it is entered or left, or as its user task changes.
+// The job belongs to the element's own token, which never has two jobs at once. So retries, back-offs,
+// incidents, paging and termination treat it like any other job.
+//
+// The process has no token that could hold a job, and an event subprocess is entered by its start event.
+// Their start listeners therefore run on the start event's token. The process's end listeners run on the
+// last token that leaves it.
+
+// A stage says which listeners a token runs. Its values are stored.
+type stage uint8
+
+const (
+	noListeners stage = iota
+	starting
+	// startingScope runs the start listeners of a start event's process or event subprocess.
+	startingScope
+	ending
+	// endingProcess runs the end listeners of the process.
+	endingProcess
+	creatingTask
+	assigningTask
+	updatingTask
+	completingTask
+	stageCount
+)
+
+var stageEvents = [stageCount]api.ListenerEvent{
+	starting: api.ListenerEvent_START, startingScope: api.ListenerEvent_START,
+	ending: api.ListenerEvent_END, endingProcess: api.ListenerEvent_END,
+	creatingTask: api.ListenerEvent_CREATING, assigningTask: api.ListenerEvent_ASSIGNING,
+	updatingTask: api.ListenerEvent_UPDATING, completingTask: api.ListenerEvent_COMPLETING,
+}
+
+func (s stage) event() api.ListenerEvent {
+	if s >= stageCount { // Only a corrupt journal has such a stage.
+		return api.ListenerEvent_UNSPECIFIED
+	}
+	return stageEvents[s]
+}
+
+func (s stage) isLeaving() bool { return s == ending || s == endingProcess }
+
+func (s stage) changesTask() bool { return s >= creatingTask }
+
+// listenerProgress says how far a token has come with its listeners. It outlasts the last listener of an
+// element's start or end, so that resolving a later incident repeats neither the listeners nor the mappings.
+type listenerProgress struct {
+	stage stage
+	// done counts the listeners of the stage whose jobs have been completed.
+	done uint8
+}
+
+// hasListenerJob reports whether t's job is a listener's. Creating the element's own job ends the stage.
+func (t *token) hasListenerJob() bool { return t.listeners.stage != noListeners && t.job.key != 0 }
+
+// listenedTo returns the token whose listeners t runs in a stage.
+func (t *token) listenedTo(at stage) *token {
+	if at == startingScope || at == endingProcess {
+		return t.parent
+	}
+	return t
+}
+
+// nextListener returns the first listener of a stage whose job has not been completed, or nil.
+func (t *token) nextListener(at stage) *bpmn.Job {
+	listeners := t.listenedTo(at).element.Listeners.On(at.event())
+	done := 0
+	if t.listeners.stage == at {
+		done = int(t.listeners.done)
+	}
+	if done >= len(listeners) {
+		return nil
+	}
+	return listeners[done]
+}
+
+func (t *token) nextStartListener() *bpmn.Job {
+	if t.element.Listeners == nil || t.element.Kind == bpmn.EventSubProcess {
+		return nil
+	}
+	return t.nextListener(starting)
+}
+
+// nextEndListener returns the listener that has to run before t can be left, or nil.
+func (t *token) nextEndListener() (stage, *bpmn.Job) {
+	if t.element.Listeners != nil && t.listeners.stage != endingProcess {
+		if listener := t.nextListener(ending); listener != nil {
+			return ending, listener
+		}
+	}
+	scope := t.parent
+	if scope.element.Listeners == nil || scope.parent != nil {
+		return noListeners, nil
+	}
+	if isLast := scope.children == 1 && len(t.element.Outgoing) == 0; !isLast && t.listeners.stage != endingProcess {
+		return noListeners, nil
+	}
+	return endingProcess, t.nextListener(endingProcess)
+}
+
+// runListener emits the staged events and creates a listener's job, or does neither.
+func (r *Runner) runListener(t *token, at stage, listener *bpmn.Job) *failure {
+	created, f := r.evaluateJob(listener)
+	if f != nil {
+		return f
+	}
+	r.emitStaged()
+	created.kind = listenerJobCreated
+	created.number = uint64(at)
+	r.emitAbout(t, r.withKeys(t, &created))
+	return nil
+}
+
+// runEndListener is runListener for an element that has its result. The listener sees the element's outputs.
+func (r *Runner) runEndListener(t *token, at stage, listener *bpmn.Job) *failure {
+	r.scope.reset(t)
+	r.staged = r.staged[:0]
+	writes, f := r.resultWrites(t)
+	if f != nil {
+		return f
+	}
+	for _, w := range writes {
+		r.staged = append(r.staged, w.event())
+	}
+	return r.runListener(t, at, listener)
+}
+
+func (inst *Instance) applyListenerJob(t *token, e *event, now int64) bool {
+	if e.number == uint64(noListeners) || e.number >= uint64(stageCount) {
+		return false
+	}
+	at := stage(e.number)
+	if t.listeners.stage != at {
+		t.listeners = listenerProgress{stage: at}
+	}
+	if at.isLeaving() {
+		inst.finish(t)
+		inst.put(t, toHeld, nil) // The result has been written by now.
+	}
+	if at == endingProcess {
+		inst.interrupt(t.parent)
+	}
+	t.job = job{key: e.key, kind: e.name, retries: e.retries}
+	inst.takeKeys(t, e)
+	inst.offerJob(t, e, now)
+	return true
+}
+
+// completeExecutionListener writes a listener's variables, and goes on entering or leaving its element.
+func (r *Runner) completeExecutionListener(inst *Instance, c Cause, t *token, req *api.CompleteJob) ([]byte, *Refusal) {
+	r.begin(inst, &c)
+	at := t.listeners.stage
+	var writes []write
+	switch {
+	case len(req.Variables) == 0:
+	case !at.isLeaving():
+		writes = []write{{t.listenedTo(at), req.Variables}}
+	case t.item > 0:
+		writes = r.spread(t, req.Variables) // They may set its output element.
+	default:
+		writes = r.spread(t.parent, req.Variables)
+	}
+	if !inst.fits(writes, 0) {
+		return nil, tooLarge()
+	}
+	r.emitWithWrites(t, &event{kind: jobCompleted, key: req.JobKey, variables: req.Variables}, writes)
+	switch at {
+	case starting:
+		r.enter(t)
+	case startingScope:
+		r.complete(t)
+	default:
+		r.depart(t)
+	}
+	return r.finish(), nil
+}
+
+// listenerHeaders returns the headers of t's listener job, and those of its element beneath them.
+func (t *token) listenerHeaders() (headers store) {
+	at := t.listeners.stage
+	// After a migration, the target may lack the listener.
+	if listener := t.nextListener(at); listener != nil {
+		headers.setHeaders(t.listenedTo(at).element.Listeners.Headers)
+		headers.setHeaders(listener.Headers)
+	}
+	return headers
+}
