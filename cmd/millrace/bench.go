@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -25,6 +26,7 @@ func init() {
 	for _, s := range bench.Scenarios {
 		cmd.AddCommand(scenarioCommand(s))
 	}
+	cmd.AddCommand(residentsCommand())
 	cmd.AddCommand(&cobra.Command{
 		Use:   "merge REPORT.json...",
 		Short: "Make one report of those of several generators",
@@ -34,9 +36,9 @@ func init() {
 	root.AddCommand(cmd)
 }
 
-func scenarioCommand(s bench.Scenario) *cobra.Command {
-	var cfg bench.Config
-	cmd := &cobra.Command{Use: s.Name, Short: s.Summary, Args: cobra.NoArgs}
+// benchCommand returns a command with the flags that say which cluster to use, and as which generator.
+func benchCommand(use, short string, cfg *bench.Config, run func(*cobra.Command) error) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(cfg.Addresses) > 0 && cmd.Flags().Changed("nodes") {
 			return errors.New("give --address (or MILLRACE_ADDRESS) for a running cluster, or --nodes to start one, not both")
@@ -44,16 +46,51 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 		debug.SetGCPercent(generatorGCPercent)
 		defer runtime.KeepAlive(make([]byte, generatorBallast))
 		cfg.Progress = cmd.ErrOrStderr()
+		return run(cmd)
+	}
+
+	f := cmd.Flags()
+	f.StringSliceVar(&cfg.Addresses, "address", nil, "HTTP addresses of nodes of a running cluster; generators that --meet with the same list share it out")
+	cfg.Login.Add(f)
+	f.IntVar(&cfg.Residents, "residents", 200_000, "instances for each node to load beforehand")
+	f.StringVar(&cfg.Population, "population", "", "the `name` of residents that are loaded once and then serve many runs")
+	cfg.Generators = 1
+	f.Func("generator", "run as generator `i/n`, such as 2/4", func(text string) error {
+		_, err := fmt.Sscanf(text, "%d/%d", &cfg.Generator, &cfg.Generators)
+		cfg.Generator--
+		return err
+	})
+	f.StringVar(&cfg.Meet, "meet", "", "the `host:port` at which generator 1 listens, so that all work in step and report together")
+	return cmd
+}
+
+func residentsCommand() *cobra.Command {
+	var cfg bench.Config
+	return benchCommand("residents", "Load a --population of residents, for other scenarios to find", &cfg, func(cmd *cobra.Command) error {
+		return loadPopulation(cmd, cfg)
+	})
+}
+
+func loadPopulation(cmd *cobra.Command, cfg bench.Config) error {
+	report, err := bench.Load(cmd.Context(), cfg)
+	if err != nil {
+		return err
+	}
+	return writeBenchReport(cmd, report, int64(report.Wrong))
+}
+
+func scenarioCommand(s bench.Scenario) *cobra.Command {
+	var cfg bench.Config
+	cmd := benchCommand(s.Name, s.Summary, &cfg, func(cmd *cobra.Command) error {
 		report, err := bench.Run(cmd.Context(), s, cfg)
 		if err != nil {
 			return err
 		}
-		return writeBenchReport(cmd, report)
-	}
+		return writeBenchReport(cmd, report, report.Wrong)
+	})
 
 	f := cmd.Flags()
-	f.StringSliceVar(&cfg.Addresses, "address", nil, "HTTP addresses of a few nodes of a running cluster")
-	cfg.Login.Add(f)
+	f.DurationVar(&cfg.ClockSkew, "clock-skew", 0, "how far the clocks of the nodes at --address may be ahead of this machine's, beyond 50ms")
 	f.IntVar(&cfg.ServerCores, "server-cores", 0, "how many cores run that cluster's nodes, for the score")
 	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start, without --address")
 	f.StringVar(&cfg.Dir, "data", "", "an empty folder in which to keep the nodes' data and logs (default: a temporary one)")
@@ -68,15 +105,7 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	f.Float64Var(&cfg.Rate, "rate", 0, "arrivals a second, from all generators together (default: search for the score)")
 	f.Float64Var(&cfg.Guess, "guess", 0, "a rate near the score's, which shortens the search")
 	f.DurationVar(&cfg.Duration, "duration", s.Duration, "how long the rate is held")
-	f.IntVar(&cfg.Residents, "residents", 200_000, "instances for each node to load beforehand")
 	f.Uint64Var(&cfg.Seed, "seed", 1, "decides the arrivals, ports and variables")
-	cfg.Generators = 1
-	f.Func("generator", "run as generator `i/n`, such as 2/4", func(text string) error {
-		_, err := fmt.Sscanf(text, "%d/%d", &cfg.Generator, &cfg.Generators)
-		cfg.Generator--
-		return err
-	})
-	f.StringVar(&cfg.Meet, "meet", "", "the `host:port` at which generator 1 listens, so that all search in step and report together")
 	f.TimeVar(&cfg.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "when the clock starts, in RFC 3339 (default: after loading)")
 	if s.Timers > 0 {
 		f.IntVar(&cfg.Timers, "timers", s.Timers, "how many timers are due at once")
@@ -103,10 +132,10 @@ func mergeReports(cmd *cobra.Command, files []string) error {
 	if err != nil {
 		return err
 	}
-	return writeBenchReport(cmd, merged)
+	return writeBenchReport(cmd, merged, merged.Wrong)
 }
 
-func writeBenchReport(cmd *cobra.Command, report *bench.Report) (err error) {
+func writeBenchReport(cmd *cobra.Command, report interface{ Print(io.Writer) error }, wrong int64) (err error) {
 	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
 		encoder := json.NewEncoder(cmd.OutOrStdout())
 		encoder.SetIndent("", "  ")
@@ -114,8 +143,8 @@ func writeBenchReport(cmd *cobra.Command, report *bench.Report) (err error) {
 	} else {
 		err = report.Print(cmd.OutOrStdout())
 	}
-	if err == nil && report.Wrong > 0 {
-		err = fmt.Errorf("%d answers were wrong, so the run does not count", report.Wrong)
+	if err == nil && wrong > 0 {
+		err = fmt.Errorf("%d answers were wrong, so the run does not count", wrong)
 	}
 	return err
 }

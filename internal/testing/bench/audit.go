@@ -62,7 +62,7 @@ func (r *run) follow(it item, key int64, s stage, v *stallWatch) (events []clien
 		if err != nil {
 			return events, got, err
 		}
-		if got.awaited == "" {
+		if got.reached(s) {
 			v.arrived()
 			return events, got, nil
 		}

@@ -89,11 +89,11 @@ func (r *run) load(what string, c *cohort, awaited func(*cohort) *cohort) {
 		return
 	}
 	r.say("loading %s", what)
-	unmeasured := newMeter()
-	r.withWorkers(unmeasured, []string{bookCarrier}, nil, func() {
+	offClock := unmeasured()
+	r.withWorkers(offClock, []string{bookCarrier}, nil, func() {
 		r.each("loading "+what, len(c.keys), func(i int) {
 			if it := c.item(i); it.role != listening || r.audience(r.signalFor(it)) > 0 {
-				c.keys[i], _ = r.send(unmeasured, r.startRequest(it, time.Now(), true))
+				c.keys[i], _ = r.send(offClock, r.startRequest(it, time.Now(), true))
 			}
 		})
 		r.await(awaited(c), loaded)
@@ -105,10 +105,15 @@ func whole(c *cohort) *cohort { return c }
 // spread takes a sample that would show a shard whose jobs have fallen behind.
 func spread(c *cohort) *cohort { return c.part(max(0, len(c.keys)-1)%sampleEvery, sampleEvery) }
 
+// residents returns how many there are in the whole cluster, and how many of those are on timers.
+func (r *run) residents() (total, timed int) {
+	total = r.cfg.Residents * len(r.servers.all)
+	return total, total * residentsOnTimers / 100
+}
+
 func (r *run) loadResidents() (forCustoms, onTimers *cohort) {
-	total := r.cfg.Residents * len(r.servers.all)
+	total, timed := r.residents()
 	began := time.Now()
-	timed := total * residentsOnTimers / 100
 	onTimers = r.newCohort(parked, r.cfg.share(timed))
 	forCustoms = r.newCohort(waiting, r.cfg.share(total-timed))
 	// Every generator must watch the same hundred. Their starts are safe to repeat.
@@ -132,9 +137,13 @@ func (r *run) finishResidents(m *meter, forCustoms, onTimers *cohort) {
 	for _, c := range []*cohort{forCustoms, onTimers} {
 		r.audit(m, c, loaded, func(int, reading) { m.add(countResidents, 1) })
 	}
-	cleared := forCustoms.part(0, sampleEvery)
-	unmeasured := newMeter()
-	r.each("clearing residents", len(cleared.keys), func(i int) { r.clearCustoms(unmeasured, cleared.item(i), time.Now()) })
+	r.clearResidents(m, forCustoms.part(0, sampleEvery), func(reading) { m.add(countResidentsEnded, 1) })
+}
+
+// clearResidents sends residents their message, after which they must finish.
+func (r *run) clearResidents(m *meter, cleared *cohort, passed func(reading)) {
+	offClock := unmeasured()
+	r.each("clearing residents", len(cleared.keys), func(i int) { r.clearCustoms(offClock, cleared.item(i), time.Now()) })
 	r.pending.Wait()
-	r.audit(m, cleared, finished, func(int, reading) { m.add(countResidentsEnded, 1) })
+	r.audit(m, cleared, finished, func(_ int, got reading) { passed(got) })
 }

@@ -34,6 +34,8 @@ type Config struct {
 	// ServerCores counts the cores of a running cluster, which it cannot be asked.
 	ServerCores int
 	Protocol    string
+	// ClockSkew is how far the nodes' clocks may be ahead of the generator's.
+	ClockSkew time.Duration
 
 	// Rate is offered by all generators together. Zero searches for the score.
 	Rate     float64
@@ -42,7 +44,9 @@ type Config struct {
 	Guess float64
 	// Residents is for each node.
 	Residents int
-	Seed      uint64
+	// Population names residents that outlive the run. [Load] starts them, and a scenario then finds them there.
+	Population string
+	Seed       uint64
 	// Timers is the size of a storm, and Subscribers that of a signal.
 	Timers, Subscribers int
 
@@ -61,14 +65,14 @@ func (c Config) validate() error {
 	switch {
 	case c.Protocol != Stream && c.Protocol != REST:
 		return fmt.Errorf("--protocol is %s or %s, not %q", Stream, REST, c.Protocol)
-	case c.Duration <= 0:
-		return errors.New("--duration must be positive")
 	case c.Rate < 0 || c.Guess < 0 || c.Residents < 0 || c.Timers < 0 || c.Subscribers < 0:
 		return errors.New("--rate, --guess, --residents, --timers and --subscribers cannot be negative")
 	case c.Generator < 0 || c.Generator >= c.Generators:
 		return errors.New("--generator is i/n with i from 1 to n, such as 2/4")
 	case several && (len(c.Addresses) == 0 || c.Meet == "" && c.StartAt.IsZero()):
 		return errors.New("several generators need --address, and the same --meet or --start-at")
+	case several && c.Population != "" && c.Meet == "":
+		return errors.New("several generators with a --population need the same --meet")
 	case c.Rate == 0 && !c.StartAt.IsZero():
 		return errors.New("a search cannot begin at a set time: give --rate, or leave --start-at out")
 	}

@@ -54,6 +54,8 @@ type stage int
 const (
 	// loaded is as far as it goes without a message, a signal or a timer of its own.
 	loaded stage = iota
+	// resting is for a resident to which an earlier run may have sent its message: it is loaded or finished.
+	resting
 	// finished is as far as the run takes it.
 	finished
 )
@@ -116,6 +118,11 @@ type reading struct {
 	// lateness has an entry for each timer fired; it is negative for an early one.
 	lateness []time.Duration
 	jobWaits []time.Duration
+}
+
+// reached takes the stage for which the story was told.
+func (r reading) reached(s stage) bool {
+	return r.awaited == "" || s == resting && r.awaited == messageReceived
 }
 
 // read compares a whole journal with the story. One that only stops short of the

@@ -118,3 +118,35 @@ func (r *run) pool(own *meter) *meter {
 }
 
 func (r *run) allSound() bool { return !slices.Contains(compare(r, r.sound()), false) }
+
+// dealAddresses returns the nodes that this generator talks to. Generators that were all given the same
+// list take its nodes in turn, provided that each gets two, since a duplicate goes to another node.
+func (r *run) dealAddresses() (own []string) {
+	given := r.cfg.Addresses
+	differ := slices.ContainsFunc(compare(r, given), func(other []string) bool { return !slices.Equal(other, given) })
+	if differ || len(given) < 2*r.cfg.Generators {
+		return given
+	}
+	for i := r.cfg.Generator; i < len(given); i += r.cfg.Generators {
+		own = append(own, given[i])
+	}
+	return own
+}
+
+// sum adds up a number over all generators.
+func (r *run) sum(own int) (total int) {
+	for _, n := range compare(r, own) {
+		total += n
+	}
+	return total
+}
+
+// decided returns what the first generator's decide returns, once all generators have got this far.
+func decided[T any](r *run, decide func() T) T {
+	r.together(0)
+	var own T
+	if r.cfg.Generator == 0 {
+		own = decide()
+	}
+	return compare(r, own)[0]
+}

@@ -56,6 +56,7 @@ const (
 	countStormTimers    counter = "stormTimers"
 	countSubscribers    counter = "subscribers"
 	countCensuses       counter = "censuses"
+	countTotals         counter = "totals"
 	countUnrecovered    counter = "unrecovered"
 	countWrong          counter = "wrong"
 )
@@ -90,6 +91,8 @@ func (s series) late() series  { return s + "Late" }
 // of several generators add up exactly. Its exported fields are its JSON.
 type meter struct {
 	mu sync.Mutex
+	// deaf leaves requests out, which spares them the lock.
+	deaf bool
 
 	Start    time.Time          `json:"start"`
 	Duration time.Duration      `json:"duration"`
@@ -106,6 +109,13 @@ func newMeter() *meter {
 	return &meter{Requests: map[kind]*tally{}, Counts: map[counter]int64{}, Samples: map[series]summary{}}
 }
 
+// unmeasured returns a meter for requests that are off the clock.
+func unmeasured() *meter {
+	m := newMeter()
+	m.deaf = true
+	return m
+}
+
 // A tally counts requests by the outcome of their first attempt.
 type tally struct {
 	Sent     int64 `json:"sent"`
@@ -117,6 +127,9 @@ type tally struct {
 }
 
 func (m *meter) tally(k kind, update func(*tally)) {
+	if m.deaf {
+		return
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.Requests[k] == nil {

@@ -45,6 +45,9 @@ func (r *Report) printTotals(w io.Writer) {
 	if r.CensusTaken {
 		fmt.Fprintln(w, "\tthe shards' lists, for instances lost, doubled or made in spite of a refusal")
 	}
+	if r.TotalsChecked {
+		fmt.Fprintln(w, "\tthe cluster's totals, for instances lost, doubled or made in spite of a refusal")
+	}
 	fmt.Fprintf(w, "generator\t%.0f%% busy; sent %.1f ms behind plan on average, %.0f ms at most\n", 100*r.GeneratorLoad, r.SendingDelayMeanMs, r.SendingDelayMaxMs)
 }
 

@@ -29,6 +29,7 @@ type Setting struct {
 	Nodes            int     `json:"nodes"`
 	ServerCores      int     `json:"serverCores,omitempty"`
 	ResidentsPerNode int     `json:"residentsPerNode"`
+	Population       string  `json:"population,omitempty"`
 	// Generator counts from one, and is zero in a merged report.
 	Generator  int `json:"generator,omitempty"`
 	Generators int `json:"generators"`
@@ -70,6 +71,7 @@ type Report struct {
 	ResidentsChecked  int64 `json:"residentsChecked"`
 	ResidentsFinished int64 `json:"residentsFinished"`
 	CensusTaken       bool  `json:"censusTaken"`
+	TotalsChecked     bool  `json:"totalsChecked,omitempty"`
 	ForeignJobs       int64 `json:"foreignJobs"`
 
 	// BurstJobsMs runs from the first result of a storm's or a closure's jobs to the last.
@@ -152,7 +154,7 @@ func newReport(s Setting, m *meter) *Report {
 		BacklogGrowthMs: round(max(m.growth(transit), m.growth(viewLag), m.growth(signalSeen))),
 
 		JournalsRead: counts[countJournals], ResidentsChecked: counts[countResidents], ResidentsFinished: counts[countResidentsEnded],
-		CensusTaken: counts[countCensuses] > 0, ForeignJobs: counts[countForeignJobs],
+		CensusTaken: counts[countCensuses] > 0, TotalsChecked: counts[countTotals] > 0, ForeignJobs: counts[countForeignJobs],
 
 		GeneratorLoad:      round(samples[generatorLoad].Max),
 		SendingDelayMeanMs: round(samples[sendingDelay].mean()), SendingDelayMaxMs: samples[sendingDelay].Max,

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ const (
 	// examplesKept is how many wrong answers are described; the rest are counted.
 	examplesKept     = 20
 	progressInterval = 5 * time.Second
+	callContextCount = 64
 )
 
 // A Scenario is one of the workloads.
@@ -60,6 +62,8 @@ type run struct {
 	ctx   context.Context
 	abort context.CancelCauseFunc
 	began time.Time
+	// callContexts end with ctx. Every waiting call takes its context's lock, so one would hold back many cores.
+	callContexts []context.Context
 
 	servers *servers
 	// meeting is nil unless several generators run in step.
@@ -76,6 +80,8 @@ type run struct {
 
 	// cohorts lists every instance that this generator tried to start.
 	cohorts []*cohort
+	// populationFound is when a run began to look for residents that were loaded before it.
+	populationFound time.Time
 	// loadRate is the residents loaded a second, or zero if they were too few to tell.
 	loadRate float64
 	// rate is that of the latest trial. scored says that a search found it.
@@ -90,43 +96,72 @@ type run struct {
 	examples   []string
 }
 
-// Run measures a scenario. Wrong answers are in the report, not in the error.
-func Run(ctx context.Context, s Scenario, cfg Config) (_ *Report, err error) {
-	if err := cfg.validate(); err != nil {
-		return nil, err
-	}
-	r := &run{workload: newWorkload(cfg), cfg: cfg, began: time.Now()}
+func newRun(ctx context.Context, w workload, cfg Config) *run {
+	r := &run{workload: w, cfg: cfg, began: time.Now()}
 	r.ctx, r.abort = context.WithCancelCause(ctx)
+	for range callContextCount {
+		child, cancel := context.WithCancel(r.ctx)
+		context.AfterFunc(r.ctx, cancel)
+		r.callContexts = append(r.callContexts, child)
+	}
+	return r
+}
+
+func (r *run) callContext() context.Context { return r.callContexts[rand.N(len(r.callContexts))] }
+
+// Run measures a scenario. Wrong answers are in the report, not in the error.
+func Run(ctx context.Context, s Scenario, cfg Config) (report *Report, err error) {
+	if cfg.Duration <= 0 {
+		return nil, errors.New("--duration must be positive")
+	}
+	err = connected(ctx, cfg, func(r *run) { report = r.measure(s) })
+	return report, err
+}
+
+func (r *run) measure(s Scenario) *Report {
+	var m *meter
+	if r.cfg.Population == "" {
+		earlier := r.earlierInstances()
+		waiting, parked := r.loadResidents()
+		m = s.measure(r)
+		r.finishResidents(m, waiting, parked)
+		r.census(m, earlier)
+	} else {
+		before := r.findPopulation()
+		m = s.measure(r)
+		r.checkPopulation(m, before)
+	}
+	m.add(countWrong, r.wrongCount)
+	return r.report(s, m)
+}
+
+// connected meets the other generators, connects to the cluster and calls do. It returns what ended the run early.
+func connected(ctx context.Context, cfg Config, do func(*run)) (err error) {
+	if err := cfg.validate(); err != nil {
+		return err
+	}
+	r := newRun(ctx, newWorkload(cfg), cfg)
 	defer func() { err = errors.Join(err, r.close()) }()
 	if cfg.Meet != "" && cfg.Generators > 1 {
 		r.meeting, err = meet(r.ctx, cfg)
 		if err != nil {
-			return nil, fmt.Errorf("meet the other generators at %s: %w", cfg.Meet, err)
+			return fmt.Errorf("meet the other generators at %s: %w", cfg.Meet, err)
 		}
 		cfg.StartAt = r.together(0)
 		r.workload = newWorkload(cfg)
+		r.cfg.Addresses = r.dealAddresses()
 	}
 	if err := r.connect(); err != nil {
-		return nil, err
+		return err
 	}
-
-	earlier := r.earlierInstances()
-	waiting, parked := r.loadResidents()
-	m := s.measure(r)
-	r.finishResidents(m, waiting, parked)
-	r.census(m, earlier)
-	m.add(countWrong, r.wrongCount)
-	report := r.report(s, m)
-	if err := context.Cause(r.ctx); err != nil {
-		return nil, err
-	}
-	return report, nil
+	do(r)
+	return context.Cause(r.ctx)
 }
 
 func (r *run) report(s Scenario, m *meter) *Report {
 	report := newReport(Setting{
 		Scenario: s.Name, Run: r.run, Protocol: r.cfg.Protocol, Seed: r.cfg.Seed, Rate: round(r.rate),
-		Nodes: len(r.servers.all), ServerCores: r.servers.cores, ResidentsPerNode: r.cfg.Residents,
+		Nodes: len(r.servers.all), ServerCores: r.servers.cores, ResidentsPerNode: r.cfg.Residents, Population: r.cfg.Population,
 		Generator: r.cfg.Generator + 1, Generators: r.cfg.Generators,
 	}, m)
 	report.WrongExamples = r.examples
@@ -170,7 +205,7 @@ func (r *run) connect() (err error) {
 			{Name: "midnight-release.bpmn", Content: models.MidnightRelease},
 		}})
 	})
-	r.say("run %s on %d nodes, through %v", r.run, len(r.servers.all), r.servers.http)
+	r.say("run %s on %d nodes, through %d of them, from %s on", r.run, len(r.servers.all), len(r.servers.http), r.servers.http[0])
 	return err
 }
 
@@ -190,7 +225,7 @@ func (r *run) close() (err error) {
 
 // ask makes a call that is not measured, and ends the run if it gets no answer.
 func ask[T any](r *run, call func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, stallTimeout)
+	ctx, cancel := context.WithTimeout(r.callContext(), stallTimeout)
 	defer cancel()
 	answer, err := call(ctx)
 	if transient(err) {
@@ -200,6 +235,10 @@ func ask[T any](r *run, call func(context.Context) (T, error)) (T, error) {
 }
 
 func (r *run) wrong(about item, format string, args ...any) {
+	r.wrongAbout(r.trackingNumber(about), format, args...)
+}
+
+func (r *run) wrongAbout(subject, format string, args ...any) {
 	if r.ctx.Err() != nil {
 		return // Calls that were cut short prove nothing.
 	}
@@ -207,7 +246,7 @@ func (r *run) wrong(about item, format string, args ...any) {
 	defer r.mu.Unlock()
 	r.wrongCount++
 	if r.wrongCount <= examplesKept {
-		example := r.trackingNumber(about) + ": " + fmt.Sprintf(format, args...)
+		example := subject + ": " + fmt.Sprintf(format, args...)
 		r.examples = append(r.examples, example)
 		r.say("WRONG %s", example)
 	}

@@ -140,14 +140,14 @@ func (r *run) backOff(pause *time.Duration) bool {
 func (r *run) startRequest(it item, planned time.Time, insist bool) request {
 	start := r.start(it)
 	return request{kindStart, it, planned, insist, func(d endpoint) (int64, error) {
-		started, err := d.Start(r.ctx, start)
+		started, err := d.Start(r.callContext(), start)
 		return started.InstanceKey, err
 	}}
 }
 
 func (r *run) clearanceRequest(it item, planned time.Time) request {
 	message := r.clearance(it)
-	return request{kindPublish, it, planned, true, func(d endpoint) (int64, error) { return d.Publish(r.ctx, message) }}
+	return request{kindPublish, it, planned, true, func(d endpoint) (int64, error) { return d.Publish(r.callContext(), message) }}
 }
 
 func (r *run) clearCustoms(m *meter, it item, planned time.Time) bool {

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -15,9 +14,7 @@ import (
 )
 
 func testRun(t *testing.T) *run {
-	r := &run{workload: *testWorkload(), cfg: Config{Generators: 1, Progress: io.Discard}}
-	r.ctx, r.abort = context.WithCancelCause(t.Context())
-	return r
+	return newRun(t.Context(), *testWorkload(), Config{Generators: 1, Progress: io.Discard})
 }
 
 // scriptedRun has one node, which answers with each status in turn and then with key 42.
@@ -94,7 +91,7 @@ func TestDuplicateMustGetTheFirstAnswer(t *testing.T) {
 func TestForeignJobIsLeftAlone(t *testing.T) {
 	r := scriptedRun(t)
 	m := newMeter()
-	r.work(r.ctx, m, client.Job{Type: bookCarrier, BusinessID: "KP-000001"}, time.Now())
+	r.work(m, client.Job{Type: bookCarrier, BusinessID: "KP-000001"}, time.Now())
 	require.Empty(t, m.Requests)
 	require.EqualValues(t, 1, m.Counts[countForeignJobs])
 }

@@ -108,18 +108,8 @@ type trial struct {
 func (r *run) conduct(t trial) *meter {
 	m := newMeter()
 	r.withWorkers(m, t.jobTypes, t.burstTypes, func() {
-		if t.start.IsZero() && r.meeting != nil {
-			t.start = r.together(notice)
-		}
-		m.Start = t.start
 		m.Duration = t.duration
-		if !t.start.IsZero() {
-			r.awaitStart(t.start)
-		}
-		before := r.gauges()
-		if t.start.IsZero() {
-			m.Start = time.Now()
-		}
+		before := r.startClock(m, t.start)
 		r.say("offering %.0f a second for %s", t.rate, t.duration)
 		stop := every(progressInterval, func() { r.say("%s", m.status()) })
 		var drivers sync.WaitGroup
@@ -137,13 +127,32 @@ func (r *run) conduct(t trial) *meter {
 	return m
 }
 
-func (r *run) awaitStart(start time.Time) {
+// startClock sets m.Start and waits for it. It returns a look at the nodes from just before,
+// because that look is slow on a large cluster and must not delay the first arrivals.
+func (r *run) startClock(m *meter, start time.Time) (before []gauge) {
+	if start.IsZero() {
+		r.together(0)
+		before = r.gauges()
+		start = time.Now()
+		if r.meeting != nil {
+			start = r.together(notice)
+		}
+	} else {
+		r.announceStart(start)
+		r.sleepUntil(start.Add(-gaugeTime(len(r.servers.all))))
+		before = r.gauges()
+	}
+	r.sleepUntil(start)
+	m.Start = start
+	return before
+}
+
+func (r *run) announceStart(start time.Time) {
 	wait := time.Until(start).Round(time.Millisecond)
 	if wait < 0 {
 		r.abort(fmt.Errorf("loading ended %s after the clock should have started: give a later --start-at", -wait))
 	}
 	r.say("the clock starts in %s", wait)
-	r.sleepUntil(start)
 }
 
 func (m *meter) status() string {

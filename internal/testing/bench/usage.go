@@ -10,7 +10,15 @@ import (
 )
 
 // scrapeInterval is how often memory is looked at where no kernel keeps the peak for us.
-const scrapeInterval = 2 * time.Second
+// The look costs the first generator more, the more nodes there are.
+func scrapeInterval(nodes int) time.Duration {
+	return max(2*time.Second, time.Duration(nodes)*50*time.Millisecond)
+}
+
+// gaugeTime is allowed for a look at every node.
+func gaugeTime(nodes int) time.Duration {
+	return 100*time.Millisecond + time.Duration(nodes)*5*time.Millisecond
+}
 
 // NodeLoad is what one node used while load was offered.
 type NodeLoad struct {
@@ -98,7 +106,7 @@ func (r *run) measureLoad(m *meter, before []gauge) {
 	}
 	stop := func() {}
 	if r.servers.own == nil {
-		stop = every(scrapeInterval, func() { look() })
+		stop = every(scrapeInterval(len(peaks)), func() { look() })
 	}
 	r.sleepUntil(m.Start.Add(m.Duration))
 	stop()

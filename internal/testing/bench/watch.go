@@ -62,8 +62,8 @@ func (r *run) watchTimers(m *meter, it item, key int64) (events []client.Event, 
 			}
 		}
 		look := nextLook(expected)
-		if wait := time.Until(due); wait > earlyLook {
-			look = due.Add(-earlyLook)
+		if wait := time.Until(due); wait > earlyLook+r.cfg.ClockSkew {
+			look = due.Add(-earlyLook - r.cfg.ClockSkew)
 		} else if wait > 0 {
 			look = due.Add(firstPause)
 		}
@@ -79,7 +79,7 @@ func (r *run) timerSeen(m *meter, it item, late time.Duration) {
 	if it.role == stored {
 		m.time(stormSeen, late)
 	}
-	if late < -earlyLook/2 {
+	if late < -earlyLook/2-r.cfg.ClockSkew {
 		m.add(countEarlyTimers, 1)
 		r.wrong(it, "a timer was seen fired %s before it was due", -late)
 	}

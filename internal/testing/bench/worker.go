@@ -35,17 +35,15 @@ const (
 // through the jobs that they hold, which may be another generator's.
 func (r *run) withWorkers(m *meter, jobTypes, burstTypes []string, during func()) {
 	polling, stop := context.WithCancel(r.ctx)
-	calling, finish := context.WithCancel(r.ctx)
-	defer finish()
 	// A burst's results are ten times as many as the shipments' requests, which are not to wait at their locks.
 	var apart []*meter
 	for _, d := range r.endpoints {
 		for _, jobType := range jobTypes {
-			r.employ(polling, &worker{ctx: r.ctx, meter: m, endpoint: d, jobType: jobType})
+			r.employ(polling, &worker{meter: m, endpoint: d, jobType: jobType})
 		}
 		for _, burstType := range burstTypes {
 			apart = append(apart, newMeter())
-			r.employ(polling, &worker{ctx: calling, meter: apart[len(apart)-1], endpoint: d, jobType: burstType, yields: true})
+			r.employ(polling, &worker{meter: apart[len(apart)-1], endpoint: d, jobType: burstType, yields: true})
 		}
 	}
 	during()
@@ -58,7 +56,6 @@ func (r *run) withWorkers(m *meter, jobTypes, burstTypes []string, during func()
 
 // A worker takes the jobs of one type from one node.
 type worker struct {
-	ctx      context.Context
 	meter    *meter
 	endpoint endpoint
 	jobType  string
@@ -109,7 +106,7 @@ func (r *run) poll(polling context.Context, w *worker) {
 		room.Release(int64(jobsPerPoll - len(jobs)))
 		for _, job := range jobs {
 			r.pending.Go(func() {
-				r.work(w.ctx, m, job, received)
+				r.work(m, job, received)
 				room.Release(1)
 			})
 		}
@@ -124,7 +121,7 @@ func (r *run) poll(polling context.Context, w *worker) {
 	}
 }
 
-func (r *run) work(ctx context.Context, m *meter, job client.Job, received time.Time) {
+func (r *run) work(m *meter, job client.Job, received time.Time) {
 	it, ours := r.recognise(job.BusinessID)
 	if !ours {
 		m.add(countForeignJobs, 1)
@@ -135,7 +132,7 @@ func (r *run) work(ctx context.Context, m *meter, job client.Job, received time.
 	}
 	result := r.result(it, job.Type)
 	result.JobKey = job.Key
-	complete := func(d endpoint) (int64, error) { return 0, d.CompleteJob(ctx, result) }
+	complete := func(d endpoint) (int64, error) { return 0, d.CompleteJob(r.callContext(), result) }
 	k := kindComplete
 	if it.role == stored || it.role == stranded {
 		k = kindBurst
@@ -183,7 +180,7 @@ func (r *run) lookUp(m *meter, it item, key int64, planned time.Time) {
 		it, key = r.watched.pick()
 	}
 	_, _ = r.send(m, request{kindView, it, planned, false, func(d endpoint) (int64, error) {
-		view, err := d.View(r.ctx, key, 0)
+		view, err := d.View(r.callContext(), key, 0)
 		if client.CodeOf(err) == client.CodeNotFound {
 			m.add(countViewsMissing, 1) // A right answer, from a view that lags.
 			return 0, nil

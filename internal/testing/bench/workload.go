@@ -25,6 +25,12 @@ const (
 	unheardEvery = 10
 )
 
+// The two models' process ids, and the elements at which their instances wait.
+const (
+	shipmentProcess, stormProcess = "shipment", "midnight-release"
+	awaitCustoms, onHold          = "await-customs", "hold"
+)
+
 // The job types of the two models, which are also their tasks' ids.
 const (
 	bookCarrier = "book-carrier"
@@ -50,6 +56,10 @@ const (
 	bystanding role = 'B' // An instance that runs beside a flood.
 )
 
+func (r role) isShipment() bool {
+	return slices.Contains([]role{travelling, waiting, parked, stranded, listening, dormant}, r)
+}
+
 // An item is one instance or signal of a run. Generator i of n makes those whose
 // number is i modulo n.
 type item struct {
@@ -67,10 +77,27 @@ type workload struct {
 	// Content depends on the seed alone; ids must differ between runs as well.
 	contentSalt, idSalt     uint64
 	generators, subscribers int
+	// population is the origin of the residents, which is the run itself unless they outlive it.
+	population origin
 	// midnight is when a storm is due.
 	midnight time.Time
 	// These make the measured shipments variants of the main job's.
 	bulky, inspected bool
+}
+
+// An origin has the prefix of some items' names, and the salts of their content and ids.
+type origin struct {
+	name                string
+	contentSalt, idSalt uint64
+}
+
+func prefixOf(name uint64) string { return fmt.Sprintf("%010X", name>>24) }
+
+func (w *workload) originOf(it item) origin {
+	if it.role == waiting || it.role == parked {
+		return w.population
+	}
+	return origin{w.run, w.contentSalt, w.idSalt}
 }
 
 func newWorkload(cfg Config) workload {
@@ -78,11 +105,17 @@ func newWorkload(cfg Config) workload {
 	if cfg.Generators > 1 {
 		name = xxhash.Sum64(fmt.Append(nil, cfg.StartAt.UnixNano(), "/", cfg.Seed))
 	}
-	return workload{
-		run:         fmt.Sprintf("%010X", name>>24),
+	w := workload{
+		run:         prefixOf(name),
 		contentSalt: xxhash.Sum64(fmt.Append(nil, cfg.Seed)), idSalt: name,
 		generators: cfg.Generators, subscribers: cfg.Subscribers,
 	}
+	w.population = origin{w.run, w.contentSalt, w.idSalt}
+	if cfg.Population != "" {
+		salt := xxhash.Sum64String(cfg.Population)
+		w.population = origin{prefixOf(salt), ^salt, salt}
+	}
+	return w
 }
 
 // The steps of an item's life, each of which has random bytes of its own.
@@ -105,7 +138,7 @@ func (it item) random(salt, step uint64) *rand.PCG {
 
 // id is as long and as random as a UUID.
 func (w *workload) id(it item, step uint64) string {
-	return string(appendNoise(make([]byte, 0, 36), it.random(w.idSalt, step), 36, "0123456789abcdef"))
+	return string(appendNoise(make([]byte, 0, 36), it.random(w.originOf(it).idSalt, step), 36, "0123456789abcdef"))
 }
 
 // noiseAlphabet has every character that JSON encoders leave as it is.
@@ -126,7 +159,7 @@ func appendNoise(dst []byte, source *rand.PCG, length int, alphabet string) []by
 // fill returns template with each # replaced by random characters, as many as
 // the next length says.
 func (w *workload) fill(it item, step uint64, template string, lengths ...int) []byte {
-	source := it.random(w.contentSalt, step)
+	source := it.random(w.originOf(it).contentSalt, step)
 	filled := make([]byte, 0, 448)
 	for _, length := range lengths {
 		var before string
@@ -137,17 +170,18 @@ func (w *workload) fill(it item, step uint64, template string, lengths ...int) [
 }
 
 func (w *workload) trackingNumber(it item) string {
-	return fmt.Sprintf("%s-%c%010d", w.run, it.role, it.number)
+	return fmt.Sprintf("%s-%c%010d", w.originOf(it).name, it.role, it.number)
 }
 
-// recognise reports false for a business id that is not of this run.
+// recognise reports false for a business id that is neither of this run nor of its population.
 func (w *workload) recognise(businessID string) (item, bool) {
-	rest, ours := strings.CutPrefix(businessID, w.run+"-")
-	if !ours || rest == "" {
+	prefix, rest, _ := strings.Cut(businessID, "-")
+	if rest == "" {
 		return item{}, false
 	}
 	number, err := strconv.Atoi(rest[1:])
-	return item{role(rest[0]), number}, err == nil
+	it := item{role(rest[0]), number}
+	return it, err == nil && prefix == w.originOf(it).name
 }
 
 // portWeights is the running sum of Zipf's weights.
@@ -164,9 +198,9 @@ func (w *workload) port(it item) string {
 	if it.role == stranded || it.role == listening {
 		return w.trackingNumber(w.signalFor(it))
 	}
-	draw := rand.New(it.random(w.contentSalt, stepPort)).Float64()
+	draw := rand.New(it.random(w.originOf(it).contentSalt, stepPort)).Float64()
 	rank, _ := slices.BinarySearch(portWeights[:], draw*portWeights[ports-1])
-	return w.run + "-" + strconv.Itoa(rank+1)
+	return w.originOf(it).name + "-" + strconv.Itoa(rank+1)
 }
 
 // signalFor names the signal that a subscriber waits for. A narrow signal and
@@ -209,9 +243,9 @@ func (w *workload) startVariables(it item) []byte {
 }
 
 func (w *workload) start(it item) client.StartRequest {
-	process := "shipment"
+	process := shipmentProcess
 	if it.role == stored {
-		process = "midnight-release"
+		process = stormProcess
 	} else if w.inspectionsOf(it) != nil {
 		process = inspectedProcess
 	}
@@ -231,7 +265,7 @@ func (w *workload) result(it item, jobType string) client.CompleteJobRequest {
 	case bookCarrier:
 		return client.CompleteJobRequest{RequestID: w.id(it, stepBooking), Variables: []byte(`{"customsRef":"` + w.id(it, stepReference) + `"}`)}
 	case reroute:
-		return client.CompleteJobRequest{RequestID: w.id(it, stepLastJob), Variables: []byte(`{"port":"` + w.run + `-diverted"}`)}
+		return client.CompleteJobRequest{RequestID: w.id(it, stepLastJob), Variables: []byte(`{"port":"` + w.originOf(it).name + `-diverted"}`)}
 	default:
 		return client.CompleteJobRequest{RequestID: w.id(it, stepLastJob), Variables: w.fill(it, stepLastJob, `{"releasedBy":"#"}`, 16)}
 	}

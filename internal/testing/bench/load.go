@@ -1,0 +1,186 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/millrace-io/millrace/client"
+)
+
+const (
+	// Loading pauses while more than this many refused starts wait for their next try. Otherwise all
+	// callers would gather at the slowest shard, and their repeats would slow it further.
+	putOffAtLeast, putOffPerEndpoint = 256, 8
+	loadingPause                     = 5 * time.Millisecond
+)
+
+// A LoadReport says what [Load] left in the cluster.
+type LoadReport struct {
+	Population string `json:"population"`
+	Nodes      int    `json:"nodes"`
+	Generators int    `json:"generators"`
+	Residents  int    `json:"residents"`
+	// Instances includes the storms and subscribers of any nights.
+	Instances     int      `json:"instances"`
+	Seconds       float64  `json:"seconds"`
+	PerSecond     float64  `json:"perSecond"`
+	Wrong         int      `json:"wrong"`
+	WrongExamples []string `json:"wrongExamples,omitempty"`
+	// GeneratorMicroseconds is the CPU time of all generators for each instance.
+	GeneratorMicroseconds float64 `json:"generatorMicroseconds"`
+}
+
+// Load starts the residents of a population, and returns once all are in their places.
+// It is safe to run again after an interruption.
+func Load(ctx context.Context, cfg Config) (report *LoadReport, err error) {
+	if cfg.Population == "" || len(cfg.Addresses) == 0 {
+		return nil, errors.New("give the --address of a running cluster, and a --population to name what is loaded")
+	}
+	cfg.Protocol = Stream
+	err = connected(ctx, cfg, func(r *run) { report = r.loadPopulation() })
+	return report, err
+}
+
+// Print writes the report for a reader.
+func (l *LoadReport) Print(out io.Writer) error {
+	_, err := fmt.Fprintf(out, "population %s: %d residents on %d nodes\nloaded %d instances in %.1f s, %.0f a second, for %.0f µs of the generators' CPU each\nwrong: %d %v\n",
+		l.Population, l.Residents, l.Nodes, l.Instances, l.Seconds, l.PerSecond, l.GeneratorMicroseconds, l.Wrong, l.WrongExamples)
+	return err
+}
+
+func (r *run) loadPopulation() *LoadReport {
+	before := decided(r, r.readTotals)
+	began := time.Now()
+	cpuBefore := generatorCPU()
+	forCustoms, onTimers := r.residentSpans()
+	spans := []span{forCustoms, onTimers}
+	offClock := unmeasured()
+	r.withWorkers(offClock, []string{bookCarrier}, nil, func() {
+		r.startAll(offClock, spans)
+		decided(r, func() totals { return r.awaitLoaded(before, spans) })
+	})
+
+	report := &LoadReport{Population: r.cfg.Population, Nodes: len(r.servers.all), Generators: r.cfg.Generators, Seconds: round(time.Since(began).Seconds())}
+	report.Residents, _ = r.residents()
+	report.Instances = countOf(spans)
+	report.PerSecond = round(float64(report.Instances) / report.Seconds)
+	report.GeneratorMicroseconds = round(ratio(float64(r.sum(int((generatorCPU() - cpuBefore).Microseconds()))), float64(report.Instances)))
+	report.Wrong = r.sum(r.wrongCount)
+	report.WrongExamples = r.examples
+	return report
+}
+
+func countOf(spans []span) (count int) {
+	for _, s := range spans {
+		count += s.count
+	}
+	return count
+}
+
+// awaitLoaded returns the totals once they show every instance in its place. Some may have been there before.
+func (r *run) awaitLoaded(before totals, spans []span) totals {
+	loading := map[role]int{}
+	for _, s := range spans {
+		loading[s.role] += s.count
+	}
+	after := r.awaitTotals("the loaded instances", func(t totals) int {
+		shipments := t[shipmentProcess]
+		return max(
+			excess(shipments.At[bookCarrier], before[shipmentProcess].At[bookCarrier])+excess(loading[parked], shipments.At[onHold]),
+			excess(loading[waiting]+loading[stranded], shipments.At[awaitCustoms]+shipments.Completed),
+			excess(loading[stored], t[stormProcess].Started))
+	})
+	made := after[shipmentProcess].Started - before[shipmentProcess].Started + after[stormProcess].Started - before[stormProcess].Started
+	if made > countOf(spans) {
+		r.wrongAbout("the totals", "%d instances were loaded, but there are %d more than before", countOf(spans), made)
+	}
+	return after
+}
+
+// mingle yields this generator's items of all the spans, each span evenly spread among the others.
+func (r *run) mingle(spans []span) iter.Seq[item] {
+	return func(yield func(item) bool) {
+		next := make([]int, len(spans))
+		for i := range next {
+			next[i] = r.cfg.Generator
+		}
+		for {
+			behind := -1
+			for i, s := range spans {
+				if next[i] < s.count && (behind < 0 || next[i]*spans[behind].count < next[behind]*s.count) {
+					behind = i
+				}
+			}
+			if behind < 0 || !yield(item{spans[behind].role, spans[behind].first + next[behind]}) {
+				return
+			}
+			next[behind] += r.cfg.Generators
+		}
+	}
+}
+
+// A loader starts instances as fast as the cluster takes them, and keeps nothing about them.
+type loader struct {
+	*run
+	meter           *meter
+	started, putOff atomic.Int64
+	progress        *stallWatch
+}
+
+func (r *run) startAll(m *meter, spans []span) {
+	l := &loader{run: r, meter: m, progress: newVigil()}
+	own := r.cfg.share(countOf(spans))
+	var reported int64
+	defer every(progressInterval, func() {
+		started := l.started.Load()
+		r.say("loading: %d of %d, %.0f a second from this generator, %d put off", started, own, float64(started-reported)/progressInterval.Seconds(), l.putOff.Load())
+		reported = started
+	})()
+
+	queue := make(chan item)
+	var callers sync.WaitGroup
+	for range min(own+1, callsPerEndpoint*len(r.endpoints)) {
+		callers.Go(func() {
+			for it := range queue {
+				l.load(it)
+			}
+		})
+	}
+	mostPutOff := int64(putOffAtLeast + putOffPerEndpoint*len(r.endpoints))
+	for it := range r.mingle(spans) {
+		for l.putOff.Load() > mostPutOff {
+			time.Sleep(loadingPause)
+		}
+		if r.ctx.Err() != nil {
+			break
+		}
+		queue <- it
+	}
+	close(queue)
+	callers.Wait()
+}
+
+// load repeats a refused start for as long as the cluster takes any start at all.
+func (l *loader) load(it item) {
+	request := l.startRequest(it, time.Now(), false)
+	_, err := l.send(l.meter, request)
+	if transient(err) {
+		l.putOff.Add(1)
+		defer l.putOff.Add(-1)
+	}
+	for pause := firstPause; transient(err) && client.OutcomeOf(err) == client.Refused && l.backOff(&pause); {
+		if !l.progress.goesOn() {
+			l.abort(fmt.Errorf("the cluster has taken no start for %s: %w", stallTimeout, err))
+		}
+		request.planned = time.Now()
+		_, err = l.send(l.meter, request)
+	}
+	l.started.Add(1)
+	l.progress.arrived()
+}
