@@ -27,7 +27,7 @@ func useAdHocRoutes(d endpoint) {
 	done := object{"result": object{"type": "adHocSubProcess", "isCompletionConditionFulfilled": true}}
 	require.Equal(d.t, 404, d.send(post(done, "/v2/jobs/%d/completion", agent.Key)).status, "that job has not seen the result")
 	d.must(post(done, "/v2/jobs/%d/completion", d.waitOf(key, "JOB").Key))
-	d.pack(key)
+	d.must(post(nil, "/v2/jobs/%d/completion", d.waitOf(key, "JOB").Key))
 	require.Equal(d.t, "COMPLETED", d.instance(key).State)
 	require.JSONEq(d.t, `{"topics": ["fees"]}`, string(d.instance(key).Variables))
 }
